@@ -29,6 +29,10 @@ public record ClusterStatus(
    * @param activeReplicas the voters and search replicas that are reachable and up to date
    * @param expectedReplicaCount the copies that the index's settings ask for
    * @param sizeBytes the size of one replica's partitions
+   * @param isReported whether {@code documentCount} and {@code sizeBytes} come from a majority of
+   *     the voters
+   * @param mayBeMoving whether they may include a partition that another shard reports too, or omit
+   *     one
    */
   public record ShardStatus(
       ShardId id,
@@ -38,7 +42,9 @@ public record ClusterStatus(
       List<NodeId> activeReplicas,
       int expectedReplicaCount,
       long documentCount,
-      long sizeBytes) {}
+      long sizeBytes,
+      boolean isReported,
+      boolean mayBeMoving) {}
 
   /** The size of one generation. A partition that is moving may count twice or not at all. */
   public record GenerationStatus(IndexId indexId, int number, long documentCount, long sizeBytes) {}

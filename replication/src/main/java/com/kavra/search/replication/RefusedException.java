@@ -15,7 +15,7 @@ public final class RefusedException extends RuntimeException {
     NO_MAJORITY,
     /** Too many bytes are in flight, or another voter change is running. */
     BUSY,
-    /** The leader's disk is almost full. */
+    /** The disk of the leader, or those of most voters, are almost full. */
     DISK_FULL,
     /** The command is too large, or a voter change is malformed or outdated. */
     INVALID

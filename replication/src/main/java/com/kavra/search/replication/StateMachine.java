@@ -81,6 +81,14 @@ public interface StateMachine<R> {
   }
 
   /**
+   * Returns whether the leader must refuse {@code command} because disk space is short. Called only
+   * then.
+   */
+  default boolean needsDiskReserve(byte[] command) {
+    return true;
+  }
+
+  /**
    * Returns whether there is a backlog that cannot shrink, because file writes fail or hang. Called
    * on any thread.
    */

@@ -290,9 +290,10 @@ final class Controller {
   }
 
   private CompletableFuture<ClusterStatus> collectStatus() {
+    ClusterMap mapBeforePolls = context.getMap();
     return poller
         .awaitRound()
         .thenCompose(_ -> context.committer().commitChanges(nodeRegistry::planObservations))
-        .thenApply(statusBuilder::buildStatus);
+        .thenApply(map -> statusBuilder.buildStatus(mapBeforePolls, map));
   }
 }

@@ -228,6 +228,15 @@ final class LoadReports implements ReplicaStates {
     return findLatestReport(shard).map(ReplicaReport::generations).orElse(List.of());
   }
 
+  boolean isReportedByMajority(ShardInfo shard) {
+    GroupId groupId = ShardService.toGroupId(shard.id());
+    return shard.getVoters().stream()
+            .map(voter -> findReport(voter, groupId))
+            .filter(report -> report != null && report.serving())
+            .count()
+        > shard.getVoters().size() / 2;
+  }
+
   /** Counts every write that was acknowledged before a majority of the voters was polled. */
   long getDocumentCount(ShardInfo shard) {
     return findLatestReport(shard).map(ReplicaReport::documentCount).orElse(0L);

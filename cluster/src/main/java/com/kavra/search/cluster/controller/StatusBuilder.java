@@ -50,9 +50,10 @@ final class StatusBuilder {
                     id -> agesBySchemaChange.getOrDefault(id, Duration.ZERO).plus(interval)));
   }
 
-  ClusterStatus buildStatus(ClusterMap map) {
+  /** {@code mapBeforePolls} precedes every report. */
+  ClusterStatus buildStatus(ClusterMap mapBeforePolls, ClusterMap map) {
     List<ShardStatus> shards =
-        map.getShards().stream().map(shard -> describeShard(map, shard)).toList();
+        map.getShards().stream().map(shard -> describeShard(mapBeforePolls, map, shard)).toList();
     List<GenerationStatus> generations = new ArrayList<>();
     for (IndexMetadata index : map.getIndices()) {
       context
@@ -82,7 +83,7 @@ final class StatusBuilder {
     Health health = computeMetadataHealth(map);
     List<ShardId> unavailableShards = new ArrayList<>();
     for (ShardInfo shard : map.getShards()) {
-      ShardStatus status = describeShard(map, shard);
+      ShardStatus status = describeShard(map, map, shard);
       health = health.getWorse(status.health());
       if (status.health() == Health.RED
           && shard.getVoters().stream().filter(status.activeReplicas()::contains).count()
@@ -112,7 +113,7 @@ final class StatusBuilder {
     return hosts.stream().allMatch(host -> context.reports().isHealthy(host, groupId));
   }
 
-  private ShardStatus describeShard(ClusterMap map, ShardInfo shard) {
+  private ShardStatus describeShard(ClusterMap mapBeforePolls, ClusterMap map, ShardInfo shard) {
     NodeId leader = context.reports().findLeader(shard);
     List<NodeId> activeReplicas = context.reports().getActiveReplicas(shard);
     IndexMetadata index = map.getIndex(shard.indexId());
@@ -145,6 +146,9 @@ final class StatusBuilder {
         activeReplicas,
         copyCount,
         context.reports().getDocumentCount(shard),
-        loads.stream().mapToLong(GenerationLoad::sizeBytes).sum());
+        loads.stream().mapToLong(GenerationLoad::sizeBytes).sum(),
+        !holdsPartitions || context.reports().isReportedByMajority(shard),
+        mapBeforePolls.getNextOperationId() != map.getNextOperationId()
+            || mapBeforePolls.getMoves().stream().anyMatch(move -> move.involvesShard(shard.id())));
   }
 }

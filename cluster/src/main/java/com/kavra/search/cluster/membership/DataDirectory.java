@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * member/membership        the node id and the last stored map
  * member/disk-epoch-{0,1}  written in turn, in place
  * member/expelled          the nodes that a recovery has expelled, if any
+ * member/reserved-space    deleted when the disk is too full to replace member/membership
  * member/groups/NAME/      one replica
  * member/invalid           present once the directory must not be used again
  * quarantine/ID/           a former member/, kept until {@link #deleteQuarantine}
@@ -44,6 +46,7 @@ public final class DataDirectory {
   private static final String MEMBER = "member";
   private static final String GROUPS = "groups";
   private static final String INVALID_MARKER = "invalid";
+  private static final String RESERVED_SPACE = "reserved-space";
   private static final String QUARANTINE = "quarantine";
   private static final String TRASH = "trash";
   private static final int EPOCH_FILE_COUNT = 2;
@@ -191,9 +194,28 @@ public final class DataDirectory {
     }
   }
 
-  void writeMembership(ClusterMap map, List<GroupId> createdGroups) {
-    getMembershipFile(root.resolve(MEMBER))
-        .replace(new StoredMembership(getNodeId(), map.toUpdate(), createdGroups));
+  /** Works on a full disk too, because a replica is deleted only after this file says so. */
+  void writeMembership(ClusterMap map, List<GroupId> createdGroups) throws IOException {
+    StateFile<StoredMembership> file = getMembershipFile(root.resolve(MEMBER));
+    StoredMembership membership = new StoredMembership(getNodeId(), map.toUpdate(), createdGroups);
+    Path reservedSpace = root.resolve(MEMBER).resolve(RESERVED_SPACE);
+    try {
+      file.replace(membership);
+    } catch (UncheckedIOException e) {
+      if (!Files.deleteIfExists(reservedSpace)) {
+        throw e;
+      }
+      file.replace(membership);
+    }
+    try {
+      long sizeBytes = Files.size(file.path());
+      if (!Files.exists(reservedSpace) || Files.size(reservedSpace) < sizeBytes * 3 / 2) {
+        Files.write(
+            reservedSpace, new byte[Math.toIntExact(2 * sizeBytes)], StandardOpenOption.CREATE);
+      }
+    } catch (IOException e) {
+      LOGGER.debug("Cannot reserve space in {}; the next write tries again", reservedSpace, e);
+    }
   }
 
   /** Overwrites the older epoch file, so that a crash leaves the newer. One call at a time. */
@@ -241,6 +263,7 @@ public final class DataDirectory {
 
   private StoredEpochs readNewestEpochs(Path member) {
     StoredEpochs newest = null;
+    RuntimeException readFailure = null;
     for (int fileNumber = 0; fileNumber < EPOCH_FILE_COUNT; fileNumber++) {
       try {
         StoredEpochs epochs = getEpochFile(member, fileNumber).read();
@@ -251,13 +274,18 @@ public final class DataDirectory {
           newest = epochs;
           nextEpochFile = (fileNumber + 1) % EPOCH_FILE_COUNT;
         }
+      } catch (UncheckedIOException e) {
+        readFailure = e;
+        LOGGER.warn("Ignoring an unreadable epoch file", e);
       } catch (CorruptStateException e) {
         LOGGER.info(
             "Ignoring an epoch file, which a crash can leave half written: {}", e.getMessage());
       }
     }
     if (newest == null) {
-      throw new CorruptStateException(member + " has no readable disk epoch");
+      throw readFailure != null
+          ? readFailure
+          : new CorruptStateException(member + " has no readable disk epoch");
     }
     return newest;
   }
@@ -266,7 +294,8 @@ public final class DataDirectory {
     Path staging = root.resolve(TRASH).resolve(MEMBER);
     DurableFiles.createDirectories(staging.resolve(GROUPS));
     for (int fileNumber = 0; fileNumber < EPOCH_FILE_COUNT; fileNumber++) {
-      getEpochFile(staging, fileNumber).overwrite(new StoredEpochs(DiskHistory.INITIAL, List.of()));
+      getEpochFile(staging, fileNumber)
+          .overwrite(new StoredEpochs(DiskHistory.INITIAL, List.of(), List.of()));
     }
     getMembershipFile(staging).replace(new StoredMembership(nodeId, map.toUpdate(), List.of()));
     moveDirectory(staging, root.resolve(MEMBER));

@@ -13,9 +13,12 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.group.DurableIndexes;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +59,7 @@ final class DiskEpochMonitor {
   private final NodeEnvironment environment;
   private final DataDirectory directory;
   private final MapExchange mapExchange;
+  private final DurableIndexes durableIndexes;
   private final Listener listener;
   private final CoalescedOperation<Void> advance;
   private final SortedMap<NodeId, PeerEpoch> peerEpochs = new TreeMap<>();
@@ -90,14 +94,20 @@ final class DiskEpochMonitor {
       NodeEnvironment environment,
       DataDirectory directory,
       MapExchange mapExchange,
+      DurableIndexes durableIndexes,
       Listener listener) {
     this.environment = environment;
     this.directory = directory;
     this.mapExchange = mapExchange;
+    this.durableIndexes = durableIndexes;
     this.listener = listener;
     advance = new CoalescedOperation<>(environment.executor(), this::writeNextEpoch);
     history = directory.getInitialEpochs().history().startBoot(environment.random().nextLong());
     directory.getInitialEpochs().peers().forEach(peer -> peerEpochs.put(peer.nodeId(), peer));
+    directory
+        .getInitialEpochs()
+        .logs()
+        .forEach(log -> durableIndexes.recordIndex(log.groupId(), log.index()));
   }
 
   void start() {
@@ -120,6 +130,15 @@ final class DiskEpochMonitor {
   /** Returns whether the last write of an epoch failed, or has taken {@link #WRITE_TIMEOUT}. */
   boolean isDiskFailing() {
     return isDiskFailing;
+  }
+
+  /**
+   * Completes when the disk no longer records how far the log of the closed {@code groupId}
+   * reached.
+   */
+  CompletableFuture<Void> forgetLog(GroupId groupId) {
+    durableIndexes.removeIndex(groupId);
+    return advance.requestRun();
   }
 
   /** Sets the nodes that share a group with this one. */
@@ -196,7 +215,11 @@ final class DiskEpochMonitor {
         .removeIf(
             peer -> peer.mapVersion() < map.getVersion() && map.findNode(peer.nodeId()) == null);
     history = history.advanceCounter();
-    StoredEpochs epochs = new StoredEpochs(history, List.copyOf(peerEpochs.values()));
+    List<StoredEpochs.LogIndex> logs = new ArrayList<>();
+    durableIndexes
+        .collectIndexes()
+        .forEach((groupId, index) -> logs.add(new StoredEpochs.LogIndex(groupId, index)));
+    StoredEpochs epochs = new StoredEpochs(history, List.copyOf(peerEpochs.values()), logs);
     return FileTask.submitTask(environment, () -> directory.writeEpochs(epochs))
         .thenRun(
             () -> {

@@ -72,7 +72,9 @@ public final class MembershipService {
             directory.readFormerNodeIds(),
             Stream.concat(seeds.stream(), directory.readFormerPeerAddresses().stream()).toList());
     outboundCheck = new OutboundCheck(environment);
-    epochMonitor = new DiskEpochMonitor(environment, directory, mapExchange, new EpochListener());
+    epochMonitor =
+        new DiskEpochMonitor(
+            environment, directory, mapExchange, host.getDurableIndexes(), new EpochListener());
     reconciler =
         new ReplicaReconciler(environment, directory, localMap, mapExchange, host, epochMonitor);
   }

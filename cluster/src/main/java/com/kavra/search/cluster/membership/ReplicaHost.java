@@ -4,6 +4,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.group.DurableIndexes;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,4 +31,6 @@ public interface ReplicaHost {
 
   /** Returns how many open replicas the memory of this node holds. */
   int getMaxReplicaCount();
+
+  DurableIndexes getDurableIndexes();
 }

@@ -14,6 +14,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,9 +36,9 @@ import org.slf4j.LoggerFactory;
  * map, and with it a reason to delete a replica that votes or to re-create one that has voted. A
  * replica opens only when its group has confirmed the disk (I11).
  *
- * <p>A replica whose log is damaged or missing may have voted, so it is neither opened nor deleted.
- * The controller removes it from its group, and adds it again once it has been deleted. The same
- * frees the space of an outdated replica beside which no new checkpoint fits.
+ * <p>A replica whose log is damaged, unreadable or missing may have voted, so it is neither opened
+ * nor deleted. The controller removes it from its group, and adds it again once it has been
+ * deleted. The same frees the space of an outdated replica beside which no new checkpoint fits.
  *
  * <p>Confined to the control executor.
  */
@@ -47,6 +48,9 @@ final class ReplicaReconciler {
 
   /** How long a replica that could reopen stays closed for the controller to remove it. */
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A log that could not be read this many times in a row counts as damaged. */
+  private static final int MAX_READ_FAILURE_COUNT = 5;
 
   private final NodeEnvironment environment;
   private final DataDirectory directory;
@@ -63,6 +67,7 @@ final class ReplicaReconciler {
   private static final class Replica {
     boolean open;
     boolean needsReplacement;
+    int readFailureCount;
     CompletableFuture<Void> transition = completedFuture(null);
     long notBeforeNanos;
 
@@ -179,6 +184,7 @@ final class ReplicaReconciler {
               LOGGER.info("Opened the replica of {}", groupId);
               replica.open = true;
               replica.needsReplacement = false;
+              replica.readFailureCount = 0;
               store.addCreatedGroup(groupId);
             },
             environment.executor());
@@ -208,8 +214,9 @@ final class ReplicaReconciler {
   }
 
   private CompletableFuture<Void> deleteFiles(GroupId groupId) {
-    return store
-        .removeCreatedGroup(groupId)
+    return epochMonitor
+        .forgetLog(groupId)
+        .thenCompose(_ -> store.removeCreatedGroup(groupId))
         .thenCompose(_ -> FileTask.submitTask(environment, () -> directory.deleteGroup(groupId)))
         .thenRun(
             () -> {
@@ -220,10 +227,13 @@ final class ReplicaReconciler {
 
   private void handleFailure(GroupId groupId, Replica replica, Throwable failure) {
     boolean lacksSpace = failure instanceof InsufficientSpaceException;
+    List<Throwable> causes = Throwables.getCausalChain(failure);
+    replica.readFailureCount +=
+        causes.stream().anyMatch(UnreadableLogException.class::isInstance) ? 1 : 0;
     replica.needsReplacement |=
         lacksSpace
-            || Throwables.getCausalChain(failure).stream()
-                .anyMatch(CorruptLogException.class::isInstance);
+            || replica.readFailureCount >= MAX_READ_FAILURE_COUNT
+            || causes.stream().anyMatch(CorruptLogException.class::isInstance);
     Duration delay = lacksSpace ? REMOVAL_TIMEOUT : RETRY_DELAY;
     replica.notBeforeNanos = getNanos() + delay.toNanos();
     LOGGER.error("The replica of {} failed; retrying in {} s", groupId, delay.toSeconds(), failure);

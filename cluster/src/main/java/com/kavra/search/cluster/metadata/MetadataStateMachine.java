@@ -86,6 +86,12 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
     return true;
   }
 
+  /** Space is freed or added by changes of the map. */
+  @Override
+  public boolean needsDiskReserve(byte[] command) {
+    return false;
+  }
+
   @Override
   public void publish(long appliedIndex) {
     List<MapUpdate> updates = List.copyOf(unpublishedUpdates);
@@ -149,7 +155,7 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
   private static Checkpoint readCheckpoint(Path parent) {
     try {
       return getCheckpointFile(parent).read();
-    } catch (CorruptStateException e) {
+    } catch (CorruptStateException | UncheckedIOException e) {
       throw new CorruptCheckpointException(parent, e);
     }
   }

@@ -22,6 +22,7 @@ import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.replication.group.DurableIndexes;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.nio.file.Path;
@@ -129,6 +130,11 @@ final class LocalReplicas implements ReplicaHost {
   @Override
   public int getMaxReplicaCount() {
     return replication.getMaxReplicaCount();
+  }
+
+  @Override
+  public DurableIndexes getDurableIndexes() {
+    return replication.getDurableIndexes();
   }
 
   List<ReplicaReport> getReports() {

@@ -80,8 +80,8 @@ class DataDirectoryTest {
   void tornEpochWriteFallsBackToThePreviousEpoch() throws IOException {
     DataDirectory directory = open(true);
     DiskHistory previous = DiskHistory.INITIAL.startBoot(5);
-    directory.writeEpochs(new StoredEpochs(previous, List.of()));
-    directory.writeEpochs(new StoredEpochs(previous.advanceCounter(), List.of()));
+    directory.writeEpochs(new StoredEpochs(previous, List.of(), List.of()));
+    directory.writeEpochs(new StoredEpochs(previous.advanceCounter(), List.of(), List.of()));
     assertThat(open(false).getInitialEpochs().history()).isEqualTo(previous.advanceCounter());
 
     flipByte(root.resolve("member/disk-epoch-0"));

@@ -179,6 +179,7 @@ final class ChunkedDownload implements FileDownload {
     } catch (RuntimeException e) {
       recordFailure(e);
     }
+    directory.releaseSpace();
     Throwable cause = getFailure();
     if (cause == null) {
       directory.getRelayedFiles().closeWhenIdle();

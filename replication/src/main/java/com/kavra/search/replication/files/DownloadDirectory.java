@@ -26,20 +26,20 @@ import org.jspecify.annotations.Nullable;
 /** The local side of a copy. Methods block, and may run concurrently for different chunks. */
 final class DownloadDirectory {
 
-  /** Leaves space for the logs, which grow during a copy. */
-  private static final double REQUIRED_SPACE_FACTOR = 1.1;
-
   /** Other nodes read what was just written, so this many intervals stay in the page cache. */
   private static final int CACHED_INTERVAL_COUNT = 8;
 
   private final Path directory;
   private final RelayedFiles relayedFiles;
+  private final SpaceReservations reservations;
+  private final Map<String, Long> initialSizesByFileName = new ConcurrentHashMap<>();
   private final Map<String, Long> sizesByFileName = new ConcurrentHashMap<>();
   private final Queue<FileRange> cachedIntervalEnds = new ConcurrentLinkedQueue<>();
 
-  DownloadDirectory(Path directory, RelayedFiles relayedFiles) {
+  DownloadDirectory(Path directory, RelayedFiles relayedFiles, SpaceReservations reservations) {
     this.directory = directory.toAbsolutePath().normalize();
     this.relayedFiles = relayedFiles;
+    this.reservations = reservations;
   }
 
   RelayedFiles getRelayedFiles() {
@@ -60,6 +60,7 @@ final class DownloadDirectory {
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
           channel.truncate(file.sizeBytes());
           missingBytes += file.sizeBytes() - channel.size();
+          initialSizesByFileName.put(file.name(), channel.size());
         }
         relayedFiles.openFile(file.name(), path);
       }
@@ -68,11 +69,7 @@ final class DownloadDirectory {
           Files.delete(path);
         }
       }
-      long requiredBytes = (long) (missingBytes * REQUIRED_SPACE_FACTOR);
-      long freeBytes = Files.getFileStore(directory).getUsableSpace();
-      if (requiredBytes > freeBytes) {
-        throw new InsufficientSpaceException(directory, requiredBytes, freeBytes);
-      }
+      reservations.reserveSpace(this, directory, missingBytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -94,6 +91,9 @@ final class DownloadDirectory {
     try (FileChannel channel = FileChannel.open(path, WRITE)) {
       DurableFiles.writeFully(channel, ByteBuffer.wrap(content), range.offset());
       relayedFiles.recordStoredChunk(range, checksum);
+      if (range.getEnd() > initialSizesByFileName.getOrDefault(range.fileName(), 0L)) {
+        reservations.recordWrite(this, range.length());
+      }
       if (PageCache.isIntervalEnd(
           range.getEnd(), Objects.requireNonNull(sizesByFileName.get(range.fileName())))) {
         // One fsync at the end would stall the fsyncs of the logs.
@@ -103,6 +103,11 @@ final class DownloadDirectory {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Ends the reservation that {@link #prepareFiles} made. */
+  void releaseSpace() {
+    reservations.releaseSpace(this);
   }
 
   /** Makes every file and directory durable. */

@@ -46,6 +46,7 @@ public final class FileTransfer {
   private final Executor fileExecutor;
   private final ByteRateLimiter rateLimiter;
   private final Map<NodeId, AsyncSemaphore> requestsByPeer = new ConcurrentHashMap<>();
+  private final SpaceReservations reservations = new SpaceReservations();
   private final SharedSets sharedSets = new SharedSets();
   private final Map<DownloadKey, RelayedFiles> relayedDownloads = new ConcurrentHashMap<>();
 
@@ -106,7 +107,7 @@ public final class FileTransfer {
             fileExecutor,
             rateLimiter,
             new ChunkSource(transport, timerExecutor, source, name, sourceRequests),
-            new DownloadDirectory(directory, relayedFiles));
+            new DownloadDirectory(directory, relayedFiles, reservations));
     download.start();
     return download;
   }

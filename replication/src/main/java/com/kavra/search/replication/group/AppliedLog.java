@@ -16,6 +16,7 @@ final class AppliedLog {
   private List<NodeId> logVoters = List.of();
   private long logVotersIndex;
   private VoterState voters = VoterState.UNKNOWN;
+  private ElectionId election = ElectionId.NONE;
   private volatile PublishedState publishedState;
 
   AppliedLog(GroupCheckpoint checkpoint) {
@@ -58,6 +59,14 @@ final class AppliedLog {
     return !voters.isConfirmed() || !VoterChanger.haveSameNodes(voters.current(), logVoters);
   }
 
+  ElectionId getElection() {
+    return election;
+  }
+
+  void setElection(ElectionId newElection) {
+    election = newElection;
+  }
+
   void setVoters(VoterState newVoters) {
     voters = newVoters;
   }
@@ -77,7 +86,7 @@ final class AppliedLog {
   }
 
   GroupCheckpoint toCheckpoint() {
-    return new GroupCheckpoint(new LogCheckpoint(term, index, logVoters), voters);
+    return new GroupCheckpoint(new LogCheckpoint(term, index, logVoters), voters, election);
   }
 
   void restoreCheckpoint(GroupCheckpoint checkpoint) {
@@ -86,5 +95,6 @@ final class AppliedLog {
     logVoters = checkpoint.log().voters();
     logVotersIndex = index;
     voters = checkpoint.voters();
+    election = checkpoint.election();
   }
 }

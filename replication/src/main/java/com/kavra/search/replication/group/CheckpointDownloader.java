@@ -2,6 +2,7 @@ package com.kavra.search.replication.group;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptCheckpointException;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.files.FileDownload;
 import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
@@ -40,8 +41,10 @@ final class CheckpointDownloader {
     this.context = context;
   }
 
-  CompletableFuture<DownloadedCheckpoint> downloadCheckpoint(NodeId peer, long minimumIndex) {
-    CheckpointRequest request = new CheckpointRequest(context.groupId(), minimumIndex);
+  CompletableFuture<DownloadedCheckpoint> downloadCheckpoint(
+      NodeId peer, long minimumIndex, @Nullable LogPosition committedPosition) {
+    CheckpointRequest request =
+        new CheckpointRequest(context.groupId(), minimumIndex, committedPosition);
     scheduleLeaseRenewal(peer);
     return context
         .transport()

@@ -180,7 +180,7 @@ final class CheckpointInstaller {
     LOGGER.info("Copying a checkpoint of {} from node {}", context.groupId(), source);
     phase = Phase.DOWNLOADING;
     downloader
-        .downloadCheckpoint(source, minimumIndex)
+        .downloadCheckpoint(source, minimumIndex, /* committedPosition= */ null)
         .whenComplete(
             (checkpoint, failure) -> {
               if (failure == null) {

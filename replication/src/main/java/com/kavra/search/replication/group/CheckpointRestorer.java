@@ -3,6 +3,7 @@ package com.kavra.search.replication.group;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.util.List;
@@ -21,14 +22,14 @@ final class CheckpointRestorer {
 
   private final GroupContext context;
   private final StateMachine<?> stateMachine;
-  private final long minimumIndex;
+  private final LogPosition logBase;
   private final CheckpointDownloader downloader;
 
-  /** {@code minimumIndex} is the lowest checkpoint index from which the local log can continue. */
-  CheckpointRestorer(GroupContext context, StateMachine<?> stateMachine, long minimumIndex) {
+  /** {@code logBase} is the entry before the first of the local log. */
+  CheckpointRestorer(GroupContext context, StateMachine<?> stateMachine, LogPosition logBase) {
     this.context = context;
     this.stateMachine = stateMachine;
-    this.minimumIndex = Math.max(1, minimumIndex);
+    this.logBase = logBase;
     this.downloader = new CheckpointDownloader(context);
   }
 
@@ -41,7 +42,7 @@ final class CheckpointRestorer {
     NodeId peer = peers.getFirst();
     LOGGER.info("Restoring the checkpoint of {} from node {}", context.groupId(), peer);
     return downloader
-        .downloadCheckpoint(peer, minimumIndex)
+        .downloadCheckpoint(peer, logBase.index(), logBase)
         .thenCompose(checkpoint -> stateMachine.installCheckpoint(checkpoint.directory()))
         .whenCompleteAsync((_, _) -> downloader.finishInstall(), context.executor())
         .thenCompose(groupState -> downloader.close().thenApply(_ -> groupState))

@@ -241,7 +241,8 @@ final class CheckpointWriter {
   }
 
   private CompletableFuture<GroupCheckpoint> writeUnlessCovered(long minimumIndex) {
-    return durableCheckpoint.getIndex() >= minimumIndex
+    // Index 0 may stand for no files at all.
+    return durableCheckpoint.getIndex() >= Math.max(1, minimumIndex)
         ? CompletableFuture.completedFuture(durableCheckpoint)
         : writeCheckpoint();
   }

@@ -8,10 +8,12 @@ import com.kavra.search.replication.log.NodeIdCodecs;
 import org.jspecify.annotations.Nullable;
 
 /** The group's own state as of an entry. The state machine stores it in each checkpoint. */
-record GroupCheckpoint(LogCheckpoint log, VoterState voters) {
-  static final GroupCheckpoint EMPTY = new GroupCheckpoint(LogCheckpoint.EMPTY, VoterState.UNKNOWN);
+record GroupCheckpoint(LogCheckpoint log, VoterState voters, ElectionId election) {
+  static final GroupCheckpoint EMPTY =
+      new GroupCheckpoint(LogCheckpoint.EMPTY, VoterState.UNKNOWN, ElectionId.NONE);
 
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 has no election. */
+  private static final int FORMAT_VERSION = 2;
 
   long getIndex() {
     return log.index();
@@ -23,7 +25,7 @@ record GroupCheckpoint(LogCheckpoint log, VoterState voters) {
     NodeIdCodecs.NODE_LIST.write(writer, voters.current());
     NodeIdCodecs.NODE_LIST.write(
         writer.writeLong(voters.index()).writeLong(voters.changeNumber()), voters.previous());
-    return writer.writeBoolean(voters.isConfirmed()).toByteArray();
+    return election.write(writer.writeBoolean(voters.isConfirmed())).toByteArray();
   }
 
   /** Returns {@link #EMPTY} for null. */
@@ -33,9 +35,10 @@ record GroupCheckpoint(LogCheckpoint log, VoterState voters) {
     }
     BinaryReader reader = new BinaryReader(bytes);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new CorruptLogException(
-          "checkpoint state has format version %d, expected %d".formatted(version, FORMAT_VERSION));
+          "checkpoint state has format version %d, expected 1 to %d"
+              .formatted(version, FORMAT_VERSION));
     }
     return new GroupCheckpoint(
         new LogCheckpoint(
@@ -45,6 +48,7 @@ record GroupCheckpoint(LogCheckpoint log, VoterState voters) {
             reader.readLong(),
             reader.readLong(),
             NodeIdCodecs.NODE_LIST.read(reader),
-            reader.readBoolean()));
+            reader.readBoolean()),
+        version == 1 ? ElectionId.NONE : ElectionId.read(reader));
   }
 }

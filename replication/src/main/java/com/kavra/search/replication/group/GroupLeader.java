@@ -27,6 +27,7 @@ final class GroupLeader<R> {
   private final PendingAppends<R> pendingAppends = new PendingAppends<>();
   private final VoterChanger voterChanger;
   private boolean hasEnded;
+  private boolean hasAppendedElection;
   private boolean hasSkippedCommands;
 
   GroupLeader(
@@ -49,7 +50,10 @@ final class GroupLeader<R> {
 
   /** Returns whether every entry of earlier terms is applied, and the voters are known. */
   boolean isReady() {
-    return !hasSkippedCommands && appliedLog.getTerm() == term && appliedLog.getVoters().isKnown();
+    return hasAppendedElection
+        && !hasSkippedCommands
+        && appliedLog.getTerm() == term
+        && appliedLog.getVoters().isKnown();
   }
 
   CompletableFuture<R> append(byte[] command) {
@@ -100,12 +104,32 @@ final class GroupLeader<R> {
 
   /** Acts on new applied indexes, local or reported. */
   void advance() {
-    if (hasEnded || appliedLog.getTerm() != term) {
+    if (hasEnded || appliedLog.getTerm() != term || !tryAppendElection()) {
       return;
     }
     long quorumAppliedIndex = tracker.computeQuorumAppliedIndex(appliedLog.getPublishedState());
     pendingAppends.acknowledge(quorumAppliedIndex);
     voterChanger.advance(appliedLog, quorumAppliedIndex);
+  }
+
+  /**
+   * Returns whether the log holds this term's election record. It follows every entry of earlier
+   * terms.
+   */
+  boolean tryAppendElection() {
+    if (!hasAppendedElection && appliedLog.getTerm() == term) {
+      try {
+        log.append(
+            term,
+            new GroupRecord.Election(
+                    appliedLog.getElection().nonce(), ElectionId.generateNonce(context))
+                .encode());
+        hasAppendedElection = true;
+      } catch (RefusedException _) {
+        return false;
+      }
+    }
+    return hasAppendedElection;
   }
 
   void onTick(boolean isApplyBlocked, boolean isBacklogStalled) {

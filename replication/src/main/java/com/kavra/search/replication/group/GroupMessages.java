@@ -4,9 +4,11 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.OneWayMessageType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between the replicas of a group, besides those of its log. */
 final class GroupMessages {
@@ -16,6 +18,7 @@ final class GroupMessages {
   /** Sent by a follower to its leader after each run of entries, and once a second. */
   record ProgressReport(
       GroupId groupId,
+      ElectionId election,
       long appliedIndex,
       long backlogBytes,
       boolean isBacklogStalled,
@@ -23,7 +26,12 @@ final class GroupMessages {
       long freeHeapBytes,
       long maxHeapBytes) {}
 
-  record CheckpointRequest(GroupId groupId, long minimumIndex) {}
+  /**
+   * {@code committedPosition} lets a peer without a leader apply its log up to {@code
+   * minimumIndex}.
+   */
+  record CheckpointRequest(
+      GroupId groupId, long minimumIndex, @Nullable LogPosition committedPosition) {}
 
   /** A checkpoint that stays shared while the requester renews its lease. */
   record CheckpointOffer(String fileSetName, long index) {}
@@ -43,7 +51,9 @@ final class GroupMessages {
           Codec.of(
               (writer, report) -> {
                 GroupId.CODEC.write(writer, report.groupId);
-                writer
+                report
+                    .election
+                    .write(writer)
                     .writeVarLong(report.appliedIndex)
                     .writeVarLong(report.backlogBytes)
                     .writeBoolean(report.isBacklogStalled)
@@ -54,6 +64,7 @@ final class GroupMessages {
               reader ->
                   new ProgressReport(
                       GroupId.CODEC.read(reader),
+                      ElectionId.read(reader),
                       reader.readVarLong(),
                       reader.readVarLong(),
                       reader.readBoolean(),

@@ -13,6 +13,7 @@ sealed interface GroupRecord {
   byte COMMAND_V1 = 1;
   byte VOTERS_V1 = 2;
   byte VOTERS_CONFIRMED_V1 = 3;
+  byte ELECTION_V1 = 4;
 
   /** A command for the state machine. */
   record Command(byte[] command) implements GroupRecord {}
@@ -25,6 +26,12 @@ sealed interface GroupRecord {
    * Later leaders need not ask those again, so they may now be removed.
    */
   record VotersConfirmed(long votersIndex) implements GroupRecord {}
+
+  /**
+   * A leader's first record. A replica whose last {@link ElectionId} lacks {@code previousNonce}
+   * has diverged.
+   */
+  record Election(long previousNonce, long nonce) implements GroupRecord {}
 
   default byte[] encode() {
     return switch (this) {
@@ -39,6 +46,12 @@ sealed interface GroupRecord {
         NodeIdCodecs.NODE_LIST.write(writer, voters);
         yield writer.toByteArray();
       }
+      case Election(long previousNonce, long nonce) ->
+          new BinaryWriter()
+              .writeByte(ELECTION_V1)
+              .writeLong(previousNonce)
+              .writeLong(nonce)
+              .toByteArray();
       case VotersConfirmed(long votersIndex) ->
           new BinaryWriter().writeByte(VOTERS_CONFIRMED_V1).writeLong(votersIndex).toByteArray();
     };
@@ -50,6 +63,7 @@ sealed interface GroupRecord {
       case COMMAND_V1 -> new Command(Arrays.copyOfRange(payload, 1, payload.length));
       case VOTERS_V1 -> new Voters(reader.readLong(), NodeIdCodecs.NODE_LIST.read(reader));
       case VOTERS_CONFIRMED_V1 -> new VotersConfirmed(reader.readLong());
+      case ELECTION_V1 -> new Election(reader.readLong(), reader.readLong());
       default -> throw new CorruptLogException("unknown log record format " + payload[0]);
     };
   }

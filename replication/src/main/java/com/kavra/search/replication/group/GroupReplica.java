@@ -9,6 +9,7 @@ import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.ReadBarrierException;
+import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
@@ -19,6 +20,7 @@ import com.kavra.search.replication.log.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,14 +92,28 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public CompletableFuture<R> append(byte[] command) {
-    return leadership.callLeader(leadership.createAppend(command));
+    return leadership.callLeader(createAppend(command));
   }
 
   @Override
   public CompletableFuture<R> appendOnExecutor(byte[] command) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    leadership.startOperation(leadership.createAppend(command), result);
+    leadership.startOperation(createAppend(command), result);
     return result;
+  }
+
+  private Function<GroupLeader<R>, CompletableFuture<R>> createAppend(byte[] command) {
+    return leader -> {
+      if (!log.hasDiskReserve() && stateMachine.needsDiskReserve(command)) {
+        throw new RefusedException(
+            RefusedException.Reason.DISK_FULL,
+            null,
+            "the leader or most voters of "
+                + context.groupId()
+                + " have too little free disk space");
+      }
+      return leadership.createAppend(command).apply(leader);
+    };
   }
 
   @Override
@@ -220,12 +236,16 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
             report.reachedMemoryLimitBytes(),
             report.freeHeapBytes(),
             report.maxHeapBytes());
-    context.executor().execute(() -> recordProgress(progress));
+    context.executor().execute(() -> recordProgress(progress, report.election()));
   }
 
   /** Called on any thread. */
-  CompletableFuture<CheckpointOffer> leaseCheckpoint(NodeId peer, long minimumIndex) {
-    return callRunning(() -> checkpointWriter.leaseCheckpoint(peer, minimumIndex));
+  CompletableFuture<CheckpointOffer> leaseCheckpoint(
+      NodeId peer, GroupMessages.CheckpointRequest request) {
+    if (request.committedPosition() != null) {
+      log.recordCommittedPosition(request.committedPosition());
+    }
+    return callRunning(() -> checkpointWriter.leaseCheckpoint(peer, request.minimumIndex()));
   }
 
   /** Called on any thread. */
@@ -391,6 +411,13 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
           leadership.recordResult(entry, stateMachine.apply(entry.index(), command));
       case GroupRecord.Voters record ->
           appliedLog.setVoters(voters.withVoters(record, entry.index()));
+      case GroupRecord.Election(long previousNonce, long nonce) -> {
+        if (previousNonce != appliedLog.getElection().nonce()) {
+          throw ElectionId.createDivergenceException(
+              context.groupId(), appliedLog.getElection().term());
+        }
+        appliedLog.setElection(new ElectionId(entry.term(), nonce));
+      }
       case GroupRecord.VotersConfirmed(long votersIndex) ->
           appliedLog.setVoters(voters.withConfirmation(votersIndex));
     }
@@ -406,11 +433,17 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       leadership.reportProgress(backlogPolicy);
     }
     barrier.onPublished();
+    leadership.runIfLeader(GroupLeader::tryAppendElection);
     updateStatus();
     leadership.runIfLeader(GroupLeader::advance);
   }
 
-  private void recordProgress(FollowerProgress progress) {
+  private void recordProgress(FollowerProgress progress, ElectionId election) {
+    if (election.term() == appliedLog.getElection().term()
+        && !election.equals(appliedLog.getElection())) {
+      stopAfterFailure(ElectionId.createDivergenceException(context.groupId(), election.term()));
+      return;
+    }
     checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
     leadership.recordProgress(progress);
   }

@@ -141,6 +141,7 @@ final class Leadership<R> {
       ProgressReport report =
           new ProgressReport(
               context.groupId(),
+              appliedLog.getElection(),
               appliedLog.getPublishedState().appliedIndex(),
               backlogPolicy.getReportedBacklogBytes(),
               backlogPolicy.stateMachine().isBacklogStalled(),

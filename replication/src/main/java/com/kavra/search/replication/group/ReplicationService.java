@@ -5,14 +5,17 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.FileTransfer;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,7 @@ public final class ReplicationService {
   private final FileTransfer fileTransfer;
   private final ReplicationSettings settings;
   private final BarrierRoundScheduler roundScheduler;
+  private final DurableIndexes durableIndexes = new DurableIndexes();
   private final ApplyBudget applyBudget = new ApplyBudget(Runtime.getRuntime().maxMemory() / 128);
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
 
@@ -65,6 +69,10 @@ public final class ReplicationService {
   /** Returns how many open replicas the memory of this node holds. */
   public int getMaxReplicaCount() {
     return logFactory.getMaxLogCount();
+  }
+
+  public DurableIndexes getDurableIndexes() {
+    return durableIndexes;
   }
 
   public FileTransfer getFileTransfer() {
@@ -100,9 +108,14 @@ public final class ReplicationService {
                   context.getLogDirectory(),
                   config.foundingVoters(),
                   checkpoint.log(),
+                  durableIndexes.getIndex(groupId),
                   events)
               .thenApplyAsync(
-                  log -> new GroupReplica<>(context, log, stateMachine, checkpoint, roundScheduler),
+                  log -> {
+                    durableIndexes.addLog(groupId, log);
+                    return new GroupReplica<>(
+                        context, log, stateMachine, checkpoint, roundScheduler);
+                  },
                   executor)
               .whenCompleteAsync(
                   (replica, failure) -> {
@@ -112,6 +125,7 @@ public final class ReplicationService {
                     }
                     replicas.put(groupId, replica);
                     replica.getCloseStart().thenRun(() -> replicas.remove(groupId, replica));
+                    replica.getCloseStart().thenRun(() -> durableIndexes.removeLog(groupId));
                     result.complete(replica);
                     executor.execute(() -> events.attachReplica(replica));
                   },
@@ -145,16 +159,17 @@ public final class ReplicationService {
             settings);
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
-    return CompletableFuture.supplyAsync(
-            () -> readMinimumCheckpointIndex(context.getLogDirectory()), fileExecutor)
+    return CompletableFuture.supplyAsync(() -> readLogBase(context.getLogDirectory()), fileExecutor)
         .thenComposeAsync(
-            index -> new CheckpointRestorer(context, stateMachine, index).restoreFromPeers(peers),
+            base -> new CheckpointRestorer(context, stateMachine, base).restoreFromPeers(peers),
             executor);
   }
 
-  private long readMinimumCheckpointIndex(Path logDirectory) {
+  private LogPosition readLogBase(Path logDirectory) {
     try {
-      return logFactory.readMinimumCheckpointIndex(logDirectory);
+      return logFactory.readBasePosition(logDirectory);
+    } catch (UnreadableLogException e) {
+      throw new UncheckedIOException(e);
     } catch (IOException e) {
       throw new CorruptLogException("cannot list the log in " + logDirectory, e);
     }
@@ -175,7 +190,7 @@ public final class ReplicationService {
           if (replica == null) {
             throw ErrorType.UNAVAILABLE.createException("group %s is not open", request.groupId());
           }
-          return replica.leaseCheckpoint(sender, request.minimumIndex());
+          return replica.leaseCheckpoint(sender, request);
         });
     transport.registerOneWay(
         GroupMessages.RENEW_CHECKPOINT_LEASE,

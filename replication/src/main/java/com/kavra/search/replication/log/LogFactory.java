@@ -3,6 +3,7 @@ package com.kavra.search.replication.log;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,16 +17,22 @@ public interface LogFactory {
    * @param foundingVoters used until the log holds a configuration; the first of them starts an
    *     election at once. Empty for a member that waits to be added.
    * @param checkpoint where the state machine starts
+   * @param minimumIndex a log and checkpoint that end before this index have lost entries, and
+   *     count as damaged
    */
   CompletableFuture<ReplicatedLog> openLog(
       GroupId groupId,
       Path directory,
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
+      long minimumIndex,
       LogListener listener);
 
-  /** Returns the lowest checkpoint index from which the stored log can continue. Blocks. */
-  long readMinimumCheckpointIndex(Path directory) throws IOException;
+  /**
+   * Returns the entry before the first stored one, which is committed. Its term is -1 if the log
+   * does not record it. Blocks.
+   */
+  LogPosition readBasePosition(Path directory) throws IOException;
 
   /** Returns how many open logs the memory of this node holds. */
   default int getMaxLogCount() {

@@ -64,6 +64,18 @@ public interface ReplicatedLog {
   LogPosition getLastPosition();
 
   /**
+   * Returns the last index that is committed and durable on this member. May be called on any
+   * thread.
+   */
+  long getDurableCommitIndex();
+
+  /**
+   * Reports that another member knows the entry at {@code position} to be committed. May be called
+   * on any thread.
+   */
+  void recordCommittedPosition(LogPosition position);
+
+  /**
    * Starts a term in which this member is the only voter. The payloads are its first entries.
    *
    * @param createPayloads receives the index that the first payload gets
@@ -90,6 +102,12 @@ public interface ReplicatedLog {
    * leader hands over its leadership. May be called on any thread.
    */
   boolean isStalled();
+
+  /**
+   * On the leader, returns whether it and a majority of the voters have their reserve of disk
+   * space.
+   */
+  boolean hasDiskReserve();
 
   /** Writes to the disk, so that {@link #isStalled} covers it even if nothing is appended. */
   void probeDisk();

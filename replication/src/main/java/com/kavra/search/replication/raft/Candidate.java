@@ -20,7 +20,7 @@ final class Candidate implements Role {
   private final RaftContext context;
   private final VoteRequest request;
   private final Set<NodeId> grantingNodes = new HashSet<>();
-  private final long deadlineNanos;
+  private long deadlineNanos;
 
   private Candidate(RaftMember member, boolean isPreVote, boolean isTakeOver) {
     this.member = member;
@@ -33,11 +33,6 @@ final class Candidate implements Role {
             outline.getLastTerm(),
             isPreVote,
             isTakeOver);
-    // Half a timeout is enough for a round of votes, and shortens the outage after a split vote.
-    long timeoutNanos = member.drawElectionTimeoutNanos() / (isPreVote ? 2 : 1);
-    this.deadlineNanos =
-        context.getMonotonicNanos()
-            + (isPreVote && member.isFoundingLeader() ? FOUNDING_RETRY_NANOS : timeoutNanos);
   }
 
   static Candidate forPreVote(RaftMember member) {
@@ -53,6 +48,15 @@ final class Candidate implements Role {
     if (!request.isPreVote()) {
       member.setTerm(request.term(), context.getLocalNode());
     }
+    // Half a timeout is enough for a round of pre-votes, and shortens the outage after a split
+    // vote.
+    long timeoutNanos =
+        request.isPreVote() ? member.drawElectionTimeoutNanos() / 2 : member.drawVoteTimeoutNanos();
+    deadlineNanos =
+        context.getMonotonicNanos()
+            + (request.isPreVote() && member.isFoundingLeader()
+                ? FOUNDING_RETRY_NANOS
+                : timeoutNanos);
     for (NodeId voter : member.getVoters()) {
       if (!voter.equals(context.getLocalNode())) {
         context.sendMessage(voter, request);

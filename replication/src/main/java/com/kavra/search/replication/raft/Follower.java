@@ -41,9 +41,7 @@ final class Follower implements Role {
     this.outline = store.getOutline();
     this.leader = leader;
     this.timeoutNanos =
-        leader == null
-            ? member.drawElectionTimeoutNanos()
-            : drawStaggeredTimeoutNanos(member, leader);
+        leader == null ? member.drawVoteTimeoutNanos() : drawStaggeredTimeoutNanos(member, leader);
   }
 
   @Override
@@ -56,6 +54,10 @@ final class Follower implements Role {
     switch (message) {
       case Append append -> receiveAppend(append);
       case CheckpointNotice notice -> receiveCheckpointNotice(notice);
+      case RaftMessage.KeepAlive(long term) -> {
+        lastContactNanos = context.getMonotonicNanos();
+        context.sendMessage(sender, new RaftMessage.KeepAliveResponse(term));
+      }
       case TakeOver _ when canLead() -> member.changeRole(Candidate.forTakeOver(member), null);
       default -> {}
     }
@@ -217,7 +219,8 @@ final class Follower implements Role {
               rejectedIndex,
               retryIndex,
               isAdmitted,
-              member.isFitToLead()));
+              member.isFitToLead(),
+              store.getDiskSpace()));
     }
   }
 }

@@ -7,6 +7,7 @@ import com.kavra.search.replication.RefusedException.Reason;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
 import com.kavra.search.replication.raft.RaftMessage.TakeOver;
+import com.kavra.search.replication.raft.storage.DiskSpace;
 import com.kavra.search.replication.raft.storage.LogOutline;
 import com.kavra.search.replication.raft.storage.LogStore;
 import java.util.ArrayDeque;
@@ -99,13 +100,40 @@ final class Leader implements Role {
     if (!hasContactWithMajority(context.getMonotonicNanos(), context.getElectionTimeoutNanos())) {
       throw createRefusal(Reason.NO_MAJORITY, "has lost contact with a majority of the voters");
     }
-    if (store.isDiskAlmostFull()) {
+    if (!store.hasSpaceFor(payload.length)) {
       throw createRefusal(Reason.DISK_FULL, "has too little free disk space");
     }
     if (store.isBacklogged()) {
       throw createRefusal(Reason.BUSY, "is waiting for its disk");
     }
     appendEntry(new LogEntry.Data(term, outline.getLastIndex() + 1, payload));
+  }
+
+  /** Returns true also without a majority, which {@link #appendPayload} refuses for that reason. */
+  boolean hasDiskReserve() {
+    return !store.isDiskAlmostFull()
+        && (hasMajorityWith(DiskSpace.SUFFICIENT) || !member.isMajority(this::isResponding));
+  }
+
+  /**
+   * A full disk would stop the other replicas of its node too, so it gets entries only if it is
+   * needed.
+   */
+  private boolean shouldPause(Replicator replicator) {
+    return member.getVoters().contains(replicator.getFollower())
+        ? replicator.getDiskSpace() == DiskSpace.EXHAUSTED && hasMajorityWith(DiskSpace.LOW)
+        : replicator.getDiskSpace() != DiskSpace.SUFFICIENT;
+  }
+
+  /** Returns whether a majority of the voters responds and has at least {@code space}. */
+  private boolean hasMajorityWith(DiskSpace space) {
+    return computeMajorityValue(
+            store.getDiskSpace().compareTo(space),
+            replicator ->
+                isResponding(replicator.getFollower())
+                    ? replicator.getDiskSpace().compareTo(space)
+                    : -1)
+        >= 0;
   }
 
   /** Returns the first entry that a follower or learner may lack, unless it needs a checkpoint. */
@@ -226,14 +254,18 @@ final class Leader implements Role {
 
   @Override
   public void receiveMessage(NodeId sender, RaftMessage message) {
+    Replicator replicator = replicators.get(sender);
+    if (message instanceof RaftMessage.KeepAliveResponse && replicator != null) {
+      replicator.receiveKeepAliveResponse();
+    }
     if (!(message instanceof AppendResponse response)) {
       return;
     }
-    Replicator replicator = replicators.get(sender);
     if (replicator == null) {
       learners.receiveResponse(sender, response);
     } else {
       replicator.receiveResponse(response);
+      replicator.setPaused(shouldPause(replicator));
       advanceCommitIndex();
       replicator.sendUpdates();
       completeReads();
@@ -257,6 +289,7 @@ final class Leader implements Role {
     round++;
     replicators.values().forEach(replicator -> replicator.recordPeriodicHeartbeat(round));
     sendHeartbeats();
+    replicators.values().forEach(replicator -> replicator.sendKeepAliveIfDelayed(nowNanos));
     learners.sendHeartbeats();
     learners.updateLearners(replicators.keySet());
     expireOperations(nowNanos, 2 * contactTimeoutNanos);
@@ -299,7 +332,10 @@ final class Leader implements Role {
       return;
     }
     if (!member.getVoters().equals(change.voters)) {
-      if (transfer == null && change.joiner != null && change.joiner.isCaughtUp()) {
+      if (transfer == null
+          && change.joiner != null
+          && change.joiner.isCaughtUp()
+          && !shouldPause(change.joiner)) {
         appendEntry(new LogEntry.Configuration(term, outline.getLastIndex() + 1, change.voters));
       }
     } else if (member.getCommitIndex() >= outline.getVotersIndex()) {
@@ -368,7 +404,7 @@ final class Leader implements Role {
         && member.getVoters().contains(replicator.getFollower())
         && transfer == null
         && replicator.isFitToLead()
-        && nowNanos - replicator.getLastContactNanos() < context.getElectionTimeoutNanos() / 2;
+        && nowNanos - replicator.getLastResponseNanos() < context.getElectionTimeoutNanos() / 2;
   }
 
   private boolean hasContactWithMajority(long nowNanos, long timeoutNanos) {

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.raft;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.raft.storage.DiskSpace;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,7 @@ final class LearnerReplicators {
     Replicator replicator = replicators.get(sender);
     if (replicator != null) {
       replicator.receiveResponse(response);
+      replicator.setPaused(response.diskSpace() == DiskSpace.EXHAUSTED);
       replicator.sendUpdates();
     }
   }

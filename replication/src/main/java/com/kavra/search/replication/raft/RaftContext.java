@@ -36,6 +36,8 @@ record RaftContext(
 
   void sendMessage(NodeId node, RaftMessage message) {
     transport.sendOneWay(
-        node, RaftLogFactory.MESSAGE, new RaftLogFactory.Envelope(groupId, message));
+        node,
+        message.isControlMessage() ? RaftLogFactory.CONTROL_MESSAGE : RaftLogFactory.MESSAGE,
+        new RaftLogFactory.Envelope(groupId, message));
   }
 }

@@ -156,6 +156,25 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasDiskReserve() {
+    synchronized (store) {
+      return member.requireLeader().hasDiskReserve();
+    }
+  }
+
+  @Override
+  public long getDurableCommitIndex() {
+    synchronized (store) {
+      return Math.min(member.getCommitIndex(), store.getDurableIndex());
+    }
+  }
+
+  @Override
+  public void recordCommittedPosition(LogPosition position) {
+    member.runIfActive(() -> member.recordCommittedPosition(position));
+  }
+
+  @Override
   public boolean supportsLearners() {
     return true;
   }

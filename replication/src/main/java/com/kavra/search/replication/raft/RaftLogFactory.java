@@ -6,6 +6,7 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.log.LogListener;
@@ -42,6 +43,9 @@ public final class RaftLogFactory implements LogFactory {
               },
               reader -> new Envelope(GroupId.CODEC.read(reader), RaftMessage.read(reader))));
 
+  static final OneWayMessageType<Envelope> CONTROL_MESSAGE =
+      new OneWayMessageType<>("raft.control", Lane.INTERACTIVE, MESSAGE.codec());
+
   static final MessageType<GroupId, Long> READ_INDEX =
       new MessageType<>(
           "raft.read_index",
@@ -76,6 +80,7 @@ public final class RaftLogFactory implements LogFactory {
     this.settings = settings;
     this.random = new SplittableRandom(randomSeed);
     transport.registerOneWay(MESSAGE, this::deliverMessage);
+    transport.registerOneWay(CONTROL_MESSAGE, this::deliverMessage);
     transport.register(READ_INDEX, (_, groupId) -> confirmReadIndex(groupId));
   }
 
@@ -85,12 +90,13 @@ public final class RaftLogFactory implements LogFactory {
       Path directory,
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
+      long minimumIndex,
       LogListener listener) {
     RaftContext context =
         new RaftContext(groupId, transport, timerExecutor, diskExecutor, splitRandom(), settings);
     return CompletableFuture.supplyAsync(
         () -> {
-          LogStore store = openStore(directory, foundingVoters, checkpoint);
+          LogStore store = openStore(directory, foundingVoters, checkpoint, minimumIndex);
           RaftLog log = new RaftLog(new RaftMember(context, store, listener, checkpoint.index()));
           logs.put(groupId, log);
           log.start().thenRun(() -> logs.remove(groupId, log));
@@ -100,15 +106,21 @@ public final class RaftLogFactory implements LogFactory {
   }
 
   @Override
-  public long readMinimumCheckpointIndex(Path directory) throws IOException {
-    return LogStore.readBaseIndex(directory);
+  public LogPosition readBasePosition(Path directory) throws IOException {
+    return LogStore.readBasePosition(directory);
   }
 
   private LogStore openStore(
-      Path directory, List<NodeId> foundingVoters, LogCheckpoint checkpoint) {
+      Path directory, List<NodeId> foundingVoters, LogCheckpoint checkpoint, long minimumIndex) {
     try {
       return LogStore.open(
-          directory, foundingVoters, checkpoint, settings.storage(), memory, diskExecutor);
+          directory,
+          foundingVoters,
+          checkpoint,
+          minimumIndex,
+          settings.storage(),
+          memory,
+          diskExecutor);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

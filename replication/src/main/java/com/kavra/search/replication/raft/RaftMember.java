@@ -2,6 +2,7 @@ package com.kavra.search.replication.raft;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogListener;
@@ -41,6 +42,8 @@ final class RaftMember implements LogStore.Listener {
   /** Limits leadership transfers in a group where every node loses packets or stalls briefly. */
   private static final long MIN_TRANSFER_INTERVAL_NANOS = Duration.ofMinutes(2).toNanos();
 
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
   private final RaftContext context;
   private final LogStore store;
   private final LogListener listener;
@@ -54,6 +57,7 @@ final class RaftMember implements LogStore.Listener {
   private long commitIndex;
   private @Nullable NodeId leaderNode;
   private long announcedTerm;
+  private int leaderlessTermCount;
   private long firstUnreleasedIndex;
   private long firstNeededIndex;
   private List<NodeId> learners = List.of();
@@ -185,7 +189,17 @@ final class RaftMember implements LogStore.Listener {
     return timeoutNanos + context.random().nextLong(timeoutNanos);
   }
 
+  /**
+   * Returns how long to wait for the outcome of the current term's election. It doubles with each
+   * term that has had no leader, so that it outlasts the slowest disk that must store a vote.
+   */
+  long drawVoteTimeoutNanos() {
+    return drawElectionTimeoutNanos()
+        << Math.clamp(leaderlessTermCount - 1, 0, MAX_TIMEOUT_DOUBLINGS);
+  }
+
   void setTerm(long term, @Nullable NodeId votedFor) {
+    leaderlessTermCount += term > getTerm() ? 1 : 0;
     isVoteResponsePending = false;
     store.setVote(new Vote(term, votedFor, store.getVote().isAdmitted()));
   }
@@ -226,6 +240,9 @@ final class RaftMember implements LogStore.Listener {
   void changeRole(Role newRole, @Nullable NodeId newLeader) {
     Role oldRole = role;
     role = newRole;
+    if (newLeader != null) {
+      leaderlessTermCount = 0;
+    }
     if (!Objects.equals(newLeader, leaderNode)
         || (newLeader != null && announcedTerm != getTerm())) {
       leaderNode = newLeader;
@@ -244,6 +261,11 @@ final class RaftMember implements LogStore.Listener {
     switch (message) {
       case Append append -> receiveFromLeader(sender, append.header(), message);
       case CheckpointNotice notice -> receiveFromLeader(sender, notice.header(), message);
+      case RaftMessage.KeepAlive(long term) -> {
+        if (term == getTerm() && sender.equals(leaderNode)) {
+          role.receiveMessage(sender, message);
+        }
+      }
       case VoteRequest request -> receiveVoteRequest(sender, request);
       case CatchUpRequest request -> peerCatchUp.receiveRequest(sender, request);
       case CommittedEntries entries -> {
@@ -266,6 +288,14 @@ final class RaftMember implements LogStore.Listener {
   void requestCommittedEntries(NodeId peer, long index) {
     if (role instanceof Follower follower) {
       peerCatchUp.requestEntries(peer, index, follower.getLastContactNanos());
+    }
+  }
+
+  /** Commits up to {@code position} if the log has that entry. A leader learns it by itself. */
+  void recordCommittedPosition(LogPosition position) {
+    if (!(role instanceof Leader)
+        && store.getOutline().getTerm(position.index()) == position.term()) {
+      advanceCommitIndex(position.index());
     }
   }
 
@@ -306,7 +336,9 @@ final class RaftMember implements LogStore.Listener {
     }
     if (header.term() < getTerm()) {
       long none = AppendResponse.NONE;
-      context.sendMessage(sender, new AppendResponse(getTerm(), 0, 0, 0, none, none, false, false));
+      context.sendMessage(
+          sender,
+          new AppendResponse(getTerm(), 0, 0, 0, none, none, false, false, store.getDiskSpace()));
       return;
     }
     if (header.term() == getTerm() && role instanceof Leader) {

@@ -3,6 +3,7 @@ package com.kavra.search.replication.raft;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.raft.storage.DiskSpace;
 import com.kavra.search.replication.raft.storage.EntryCodec;
 import java.util.List;
 
@@ -16,11 +17,21 @@ sealed interface RaftMessage {
   int TAKE_OVER = 6;
   int CATCH_UP_REQUEST = 7;
   int COMMITTED_ENTRIES = 8;
+  int KEEP_ALIVE = 9;
+  int KEEP_ALIVE_RESPONSE = 10;
 
   /**
    * The sender's term; for a pre-vote and its grant, the term of the election that would follow.
    */
   long term();
+
+  /** Returns whether the message is small, and may overtake entries that were sent before it. */
+  default boolean isControlMessage() {
+    return this instanceof VoteRequest
+        || this instanceof VoteResponse
+        || this instanceof KeepAlive
+        || this instanceof KeepAliveResponse;
+  }
 
   /** What the receiver of a leader's message is to that leader. */
   enum MemberKind {
@@ -102,7 +113,8 @@ sealed interface RaftMessage {
       long rejectedIndex,
       long retryIndex,
       boolean isAdmitted,
-      boolean isFitToLead)
+      boolean isFitToLead,
+      DiskSpace diskSpace)
       implements RaftMessage {
     static final long NONE = -1;
   }
@@ -121,6 +133,11 @@ sealed interface RaftMessage {
 
   /** Tells a follower that has the whole log to start an election at once. */
   record TakeOver(long term) implements RaftMessage {}
+
+  /** Shows that the leader is alive while its heartbeats may be queued behind entries. */
+  record KeepAlive(long term) implements RaftMessage {}
+
+  record KeepAliveResponse(long term) implements RaftMessage {}
 
   /** Asks any member for the committed entries after {@code commitIndex}. */
   record CatchUpRequest(long term, long commitIndex) implements RaftMessage {}
@@ -154,7 +171,8 @@ sealed interface RaftMessage {
               .writeSignedVarLong(response.rejectedIndex)
               .writeSignedVarLong(response.retryIndex)
               .writeBoolean(response.isAdmitted)
-              .writeBoolean(response.isFitToLead);
+              .writeBoolean(response.isFitToLead)
+              .writeEnum(response.diskSpace);
       case VoteRequest request ->
           writer
               .writeByte(VOTE_REQUEST)
@@ -169,6 +187,8 @@ sealed interface RaftMessage {
               .writeVarLong(response.term)
               .writeBoolean(response.isPreVote)
               .writeBoolean(response.isGranted);
+      case KeepAlive(long term) -> writer.writeByte(KEEP_ALIVE).writeVarLong(term);
+      case KeepAliveResponse(long term) -> writer.writeByte(KEEP_ALIVE_RESPONSE).writeVarLong(term);
       case TakeOver takeOver -> writer.writeByte(TAKE_OVER).writeVarLong(takeOver.term);
       case CatchUpRequest request ->
           writer
@@ -207,7 +227,10 @@ sealed interface RaftMessage {
               reader.readSignedVarLong(),
               reader.readSignedVarLong(),
               reader.readBoolean(),
-              reader.readBoolean());
+              reader.readBoolean(),
+              reader.readEnum(DiskSpace.values()));
+      case KEEP_ALIVE -> new KeepAlive(reader.readVarLong());
+      case KEEP_ALIVE_RESPONSE -> new KeepAliveResponse(reader.readVarLong());
       case VOTE_REQUEST ->
           new VoteRequest(
               reader.readVarLong(),

@@ -7,8 +7,10 @@ import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
 import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
 import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
 import com.kavra.search.replication.raft.RaftMessage.MemberKind;
+import com.kavra.search.replication.raft.storage.DiskSpace;
 import com.kavra.search.replication.raft.storage.LogOutline;
 import com.kavra.search.replication.raft.storage.LogStore;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -27,6 +29,9 @@ import java.util.List;
 final class Replicator {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
   private static final long MAX_WINDOW_BYTES = 8L << 20;
+
+  /** After this long without a response to entries or heartbeats, the link counts as broken. */
+  private static final long MAX_KEEP_ALIVE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private record SentRange(long lastIndex, long sizeBytes) {}
 
@@ -47,6 +52,9 @@ final class Replicator {
   private long sentRound;
   private long acknowledgedRound;
   private long lastContactNanos;
+  private long lastResponseNanos;
+  private DiskSpace diskSpace = DiskSpace.SUFFICIENT;
+  private boolean isPaused;
   private boolean isProbing = true;
   private boolean isReadingDisk;
   private boolean isAdmitted;
@@ -69,6 +77,7 @@ final class Replicator {
     this.term = member.getTerm();
     this.nextIndex = getLastSendableIndex() + 1;
     this.lastContactNanos = context.getMonotonicNanos();
+    this.lastResponseNanos = lastContactNanos;
   }
 
   NodeId getFollower() {
@@ -89,6 +98,33 @@ final class Replicator {
 
   long getLastContactNanos() {
     return lastContactNanos;
+  }
+
+  /** Like {@link #getLastContactNanos}, without the responses to keep-alives. */
+  long getLastResponseNanos() {
+    return lastResponseNanos;
+  }
+
+  DiskSpace getDiskSpace() {
+    return diskSpace;
+  }
+
+  /** While paused, the follower gets heartbeats but no entries. */
+  void setPaused(boolean paused) {
+    isPaused = paused;
+  }
+
+  /** Sends a keep-alive if the last heartbeat is still unanswered. Called once in each interval. */
+  void sendKeepAliveIfDelayed(long nowNanos) {
+    long silenceNanos = nowNanos - lastResponseNanos;
+    if (silenceNanos > context.settings().heartbeatInterval().toNanos() * 5 / 4
+        && silenceNanos < MAX_KEEP_ALIVE_NANOS) {
+      context.sendMessage(follower, new RaftMessage.KeepAlive(term));
+    }
+  }
+
+  void receiveKeepAliveResponse() {
+    lastContactNanos = context.getMonotonicNanos();
   }
 
   /** Returns whether the follower may vote, and is at most one window behind. */
@@ -128,6 +164,7 @@ final class Replicator {
   /** Sends the entries that the window allows, or else a commit index that is news. */
   void sendUpdates() {
     while (!isProbing
+        && !isPaused
         && !isReadingDisk
         && windowBytes < MAX_WINDOW_BYTES
         && canCatchUpFromLog()
@@ -149,6 +186,8 @@ final class Replicator {
     acknowledgedRound = Math.max(acknowledgedRound, response.round());
     isAdmitted |= response.isAdmitted();
     isFitToLead = response.isFitToLead();
+    diskSpace = response.diskSpace();
+    lastResponseNanos = lastContactNanos;
     if (response.matchIndex() < outline.getBaseIndex()
         || response.matchTerm() == outline.getTerm(response.matchIndex())) {
       matchIndex = Math.max(matchIndex, response.matchIndex());

@@ -49,9 +49,10 @@ final class RatisDirectory {
 
   /**
    * Drops a torn tail, and throws {@link CorruptLogException} unless the vote is intact and the log
-   * holds every acknowledged entry after {@code checkpointIndex}.
+   * holds every acknowledged entry after {@code checkpointIndex}, and those up to {@code
+   * minimumIndex}.
    */
-  AcknowledgedIndex recoverLog(long checkpointIndex) throws IOException {
+  AcknowledgedIndex recoverLog(long checkpointIndex, long minimumIndex) throws IOException {
     OptionalLong acknowledgedIndex = AcknowledgedIndex.readIndex(root);
     long lastIndex = checkpointIndex;
     for (RatisSegment segment : RatisSegment.listSegments(root)) {
@@ -60,10 +61,11 @@ final class RatisDirectory {
       }
       lastIndex = Math.max(lastIndex, segment.recoverRecords(acknowledgedIndex));
     }
-    if (lastIndex < acknowledgedIndex.orElse(0)) {
+    long requiredIndex = Math.max(minimumIndex, acknowledgedIndex.orElse(0));
+    if (lastIndex < requiredIndex) {
       throw new CorruptLogException(
           "the log in %s ends at entry %d, before the acknowledged entry %d"
-              .formatted(root, lastIndex, acknowledgedIndex.getAsLong()));
+              .formatted(root, lastIndex, requiredIndex));
     }
     if (lastIndex > 0) {
       checkVoteFile();

@@ -23,6 +23,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -49,6 +51,7 @@ final class RatisLog implements ReplicatedLog {
   private final RaftGroupId ratisGroupId;
   private final ListenerStateMachine stateMachine;
   private final RatisDirectory directory;
+  private final Admission admission;
   private final ExecutorService requestExecutor;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong lastCallId = new AtomicLong();
@@ -60,7 +63,8 @@ final class RatisLog implements ReplicatedLog {
       Transport transport,
       RaftServer.Division division,
       ListenerStateMachine stateMachine,
-      RatisDirectory directory) {
+      RatisDirectory directory,
+      Admission admission) {
     this.groupId = groupId;
     this.transport = transport;
     this.server = division.getRaftServer();
@@ -68,6 +72,7 @@ final class RatisLog implements ReplicatedLog {
     this.ratisGroupId = division.getMemberId().getGroupId();
     this.stateMachine = stateMachine;
     this.directory = directory;
+    this.admission = admission;
     this.requestExecutor =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("ratis-" + groupId).daemon().factory());
@@ -79,6 +84,10 @@ final class RatisLog implements ReplicatedLog {
 
   RatisDirectory getDirectory() {
     return directory;
+  }
+
+  Admission getAdmission() {
+    return admission;
   }
 
   long getTerm() {
@@ -104,8 +113,9 @@ final class RatisLog implements ReplicatedLog {
   }
 
   /** Appends a leader's entries, and completes when their acknowledgement is recorded. */
-  CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
-      throws IOException {
+  CompletableFuture<AppendEntriesReplyProto> appendEntries(
+      TransportRpc.Request<AppendEntriesRequestProto> envelope) throws IOException {
+    AppendEntriesRequestProto request = envelope.message();
     return server
         .appendEntriesAsync(request)
         .thenApply(
@@ -114,9 +124,21 @@ final class RatisLog implements ReplicatedLog {
                   && request.getEntriesCount() > 0) {
                 stateMachine.recordAcknowledgement(
                     reply.getMatchIndex() + 1, request.getLeaderTerm());
+                admission.recordMatchIndex(reply.getMatchIndex() + 1, envelope);
               }
               return reply;
             });
+  }
+
+  InstallSnapshotReplyProto installSnapshot(
+      TransportRpc.Request<InstallSnapshotRequestProto> envelope) throws IOException {
+    InstallSnapshotReplyProto reply = server.installSnapshot(envelope.message());
+    switch (reply.getResult()) {
+      case SNAPSHOT_INSTALLED, ALREADY_INSTALLED ->
+          admission.recordMatchIndex(reply.getSnapshotIndex() + 1, envelope);
+      default -> {}
+    }
+    return reply;
   }
 
   @Override
@@ -260,6 +282,20 @@ final class RatisLog implements ReplicatedLog {
   public boolean isStalled() {
     return false;
   }
+
+  @Override
+  public boolean hasDiskReserve() {
+    return true;
+  }
+
+  /** The commit index of Ratis never passes its flush index. */
+  @Override
+  public long getDurableCommitIndex() {
+    return division.getRaftLog().getLastCommittedIndex() + 1;
+  }
+
+  @Override
+  public void recordCommittedPosition(LogPosition position) {}
 
   @Override
   public boolean supportsLearners() {

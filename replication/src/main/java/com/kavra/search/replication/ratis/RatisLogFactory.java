@@ -9,6 +9,7 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.log.LogListener;
@@ -57,16 +58,15 @@ public final class RatisLogFactory implements LogFactory {
     registerRpc(
         TransportRpc.VOTE,
         (log, request) -> {
-          var reply = log.getServer().requestVote(request);
+          var reply = log.getServer().requestVote(request.message());
           log.getDirectory().syncCurrentDirectory();
           return completedFuture(reply);
         });
     registerRpc(
-        TransportRpc.INSTALL,
-        (log, request) -> completedFuture(log.getServer().installSnapshot(request)));
+        TransportRpc.INSTALL, (log, request) -> completedFuture(log.installSnapshot(request)));
     registerRpc(
         TransportRpc.TAKE_OVER,
-        (log, request) -> completedFuture(log.getServer().startLeaderElection(request)));
+        (log, request) -> completedFuture(log.getServer().startLeaderElection(request.message())));
   }
 
   @Override
@@ -75,11 +75,13 @@ public final class RatisLogFactory implements LogFactory {
       Path directory,
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
+      long minimumIndex,
       LogListener listener) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            RatisLog log = startServer(groupId, directory, foundingVoters, checkpoint, listener);
+            RatisLog log =
+                startServer(groupId, directory, foundingVoters, checkpoint, minimumIndex, listener);
             logs.put(groupId, log);
             log.getCloseStart().thenRun(() -> logs.remove(groupId, log));
             return log;
@@ -91,11 +93,9 @@ public final class RatisLogFactory implements LogFactory {
   }
 
   @Override
-  public long readMinimumCheckpointIndex(Path directory) throws IOException {
-    return RatisSegment.listSegments(directory).stream()
-        .mapToLong(RatisSegment::previousIndex)
-        .min()
-        .orElse(0);
+  public LogPosition readBasePosition(Path directory) throws IOException {
+    List<RatisSegment> segments = RatisSegment.listSegments(directory);
+    return new LogPosition(-1, segments.isEmpty() ? 0 : segments.getFirst().previousIndex());
   }
 
   /** A quarter of the direct memory is left to the transport, HTTP and file reads. */
@@ -109,6 +109,7 @@ public final class RatisLogFactory implements LogFactory {
       Path root,
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
+      long minimumIndex,
       LogListener listener)
       throws IOException {
     RaftGroupId ratisGroupId =
@@ -116,7 +117,8 @@ public final class RatisLogFactory implements LogFactory {
     RatisDirectory directory = new RatisDirectory(root, ratisGroupId);
     boolean isNew = !directory.exists();
     directory.syncTree();
-    AcknowledgedIndex acknowledgedIndex = directory.recoverLog(checkpoint.index());
+    AcknowledgedIndex acknowledgedIndex = directory.recoverLog(checkpoint.index(), minimumIndex);
+    Admission admission = new Admission(root, isNew, /* isFounder= */ !foundingVoters.isEmpty());
     NodeId localNode = transport.getLocalNodeId();
     Parameters parameters = new Parameters();
     parameters.put(
@@ -146,17 +148,18 @@ public final class RatisLogFactory implements LogFactory {
       directory.syncParents();
     }
     return new RatisLog(
-        groupId, transport, server.getDivision(ratisGroupId), stateMachine, directory);
+        groupId, transport, server.getDivision(ratisGroupId), stateMachine, directory, admission);
   }
 
   private <Q, R> void registerRpc(
       MessageType<Request<Q>, R> type,
-      CheckedBiFunction<RatisLog, Q, CompletableFuture<R>, IOException> handler) {
+      CheckedBiFunction<RatisLog, Request<Q>, CompletableFuture<R>, IOException> handler) {
     transport.register(
         type,
         (_, request) -> {
           RatisLog log = getLog(request.groupId());
-          return log.callRatis(() -> handler.apply(log, request.message()));
+          log.getAdmission().checkRequest(request);
+          return log.callRatis(() -> handler.apply(log, request));
         });
   }
 

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -21,9 +22,11 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
@@ -35,7 +38,10 @@ final class TransportRpc implements RaftServerRpc {
   private static final int VOTE_ATTEMPTS = 20;
   private static final Duration VOTE_RETRY_DELAY = Duration.ofMillis(20);
 
-  record Request<Q>(GroupId groupId, Q message) {}
+  /**
+   * {@code admissionIndex} is that of the sender's configuration, or 0 if that lists the receiver.
+   */
+  record Request<Q>(GroupId groupId, long admissionIndex, Q message) {}
 
   static final MessageType<Request<AppendEntriesRequestProto>, AppendEntriesReplyProto> APPEND =
       createType("append", AppendEntriesRequestProto.parser(), AppendEntriesReplyProto.parser());
@@ -55,11 +61,17 @@ final class TransportRpc implements RaftServerRpc {
   private final GroupId groupId;
   private final Transport transport;
   private final RatisDirectory directory;
+  private final CompletableFuture<RaftServer> server = new CompletableFuture<>();
 
   TransportRpc(GroupId groupId, Transport transport, RatisDirectory directory) {
     this.groupId = groupId;
     this.transport = transport;
     this.directory = directory;
+  }
+
+  /** Called once, before any request. */
+  void setServer(RaftServer owner) {
+    server.complete(owner);
   }
 
   @Override
@@ -130,7 +142,7 @@ final class TransportRpc implements RaftServerRpc {
           .send(
               RatisIds.toNodeId(header.getReplyId()),
               type,
-              new Request<>(groupId, message),
+              new Request<>(groupId, computeAdmissionIndex(header), message),
               TIMEOUT)
           .get();
     } catch (ExecutionException e) {
@@ -138,6 +150,17 @@ final class TransportRpc implements RaftServerRpc {
     } catch (InterruptedException e) {
       throw toInterruptedIo();
     }
+  }
+
+  private long computeAdmissionIndex(RaftRpcRequestProto header) throws IOException {
+    var configuration =
+        server
+            .join()
+            .getDivision(RaftGroupId.valueOf(header.getRaftGroupId().getId()))
+            .getRaftConf();
+    return configuration.getPeer(RaftPeerId.valueOf(header.getReplyId())) == null
+        ? configuration.getLogEntryIndex() + 1
+        : 0;
   }
 
   private static InterruptedIOException toInterruptedIo() {
@@ -154,9 +177,11 @@ final class TransportRpc implements RaftServerRpc {
         Codec.of(
             (writer, value) -> {
               GroupId.CODEC.write(writer, value.groupId);
-              messageCodec.write(writer, value.message);
+              messageCodec.write(writer.writeVarLong(value.admissionIndex), value.message);
             },
-            reader -> new Request<>(GroupId.CODEC.read(reader), messageCodec.read(reader))),
+            reader ->
+                new Request<>(
+                    GroupId.CODEC.read(reader), reader.readVarLong(), messageCodec.read(reader))),
         createCodec(response));
   }
 

@@ -33,6 +33,7 @@ public final class TransportRpcType implements RpcType {
 
       @Override
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        rpc.setServer(server);
         return rpc;
       }
 

@@ -180,6 +180,20 @@ final class FileTransferTest {
   }
 
   @Test
+  void refusesTheSecondOfTwoCopiesThatFitOnlySingly() {
+    Path directory =
+        new SimulatedMachine(simulator, network, "small", LARGE_FILE_BYTES * 5L / 2)
+            .getDataDirectory();
+    FileDownload first = target.download(SOURCE, "set", directory.resolve("first"));
+    simulator.waitUntil(() -> first.getTotalBytes() > 0);
+    FileDownload second = target.download(SOURCE, "set", directory.resolve("second"));
+
+    assertThatThrownBy(() -> simulator.waitFor(second.getCompletion()))
+        .hasCauseInstanceOf(InsufficientSpaceException.class);
+    simulator.waitFor(first.getCompletion());
+  }
+
+  @Test
   void failsAndReleasesWhenTheSetIsNoLongerShared() {
     FileDownload download = target.download(SOURCE, "set", targetDirectory);
     simulator.runFor(Duration.ofSeconds(2));

@@ -245,6 +245,10 @@ final class GroupReplicaTest {
 
     assertThat(group.waitForLeader()).isSameAs(otherFollower);
     assertRefused(otherFollower.getGroup().transferLeadership(leader.id), Reason.BUSY);
+    assertRefused(otherFollower.append(1), Reason.DISK_FULL);
+
+    follower.machine.freeDisk();
+    simulator.runFor(Duration.ofMillis(1500));
     assertThat(simulator.waitFor(otherFollower.append(1))).isZero();
   }
 

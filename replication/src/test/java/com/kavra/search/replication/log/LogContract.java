@@ -165,6 +165,24 @@ abstract class LogContract {
     appendValues(5, 10);
     waitUntilAllHaveEveryValue();
     assertThat(members.get(3).group.getStatus().voters()).isEqualTo(newVoters);
+
+    stopMember(members.get(3));
+    startMember(3);
+    waitUntilAllHaveEveryValue();
+  }
+
+  @Test
+  void countsNoJoinerAsTheVoterThatItsNodeOnceWas() throws IOException {
+    appendValues(5, 10);
+    Member leader = waitForLeader();
+    Member emptied = findFollower();
+    stopMember(emptied);
+    Member other = findFollower();
+    DurableFiles.deleteRecursively(emptied.host.directory());
+    startMember(emptied.number, List.of());
+    stopMember(other);
+
+    assertThat(getFailure(leader.group.append(ListStateMachine.createCommand(5, 10)))).isNotNull();
   }
 
   @Test
@@ -237,6 +255,10 @@ abstract class LogContract {
   }
 
   private Member startMember(int number) {
+    return startMember(number, number < FOUNDERS.size() ? FOUNDERS : List.of());
+  }
+
+  private Member startMember(int number, List<NodeId> foundingVoters) {
     Host host = environment.startHost(number);
     ListStateMachine stateMachine =
         new ListStateMachine(host.directory().resolve("state"), host.fileExecutor());
@@ -244,7 +266,7 @@ abstract class LogContract {
         new GroupConfig(
             new GroupId("list"),
             host.directory().resolve("group"),
-            number < FOUNDERS.size() ? FOUNDERS : List.of(),
+            foundingVoters,
             stateMachine.getRecoveredGroupState());
     ReplicationService service =
         new ReplicationService(

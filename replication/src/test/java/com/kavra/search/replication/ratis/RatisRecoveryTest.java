@@ -10,6 +10,7 @@ import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.group.ListStateMachine;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.replication.log.LogEnvironment;
@@ -59,6 +60,7 @@ final class RatisRecoveryTest {
       group.append(ListStateMachine.createCommand(value, 150)).join();
     }
     group.close().join();
+    service.getDurableIndexes().removeIndex(new GroupId("list"));
     try (Stream<Path> files = Files.walk(logDirectory)) {
       segment =
           files
@@ -131,15 +133,27 @@ final class RatisRecoveryTest {
     assertThatThrownBy(this::openGroup).hasCauseInstanceOf(UncheckedIOException.class);
   }
 
+  @Test
+  void refusesTheLogOfAJoinerThatHadNotCaughtUp() throws IOException {
+    DurableFiles.deleteRecursively(logDirectory);
+    openGroup(List.of()).close().join();
+
+    assertThatThrownBy(() -> openGroup(List.of())).hasCauseInstanceOf(CorruptLogException.class);
+  }
+
   private void zeroFrom(int offset) throws IOException {
     Files.write(segment, Arrays.copyOf(Arrays.copyOf(content, offset), content.length + 100));
   }
 
   private ReplicatedGroup<Integer> openGroup() {
+    return openGroup(List.of(new NodeId(0)));
+  }
+
+  private ReplicatedGroup<Integer> openGroup(List<NodeId> foundingVoters) {
     stateMachine = new ListStateMachine(host.directory().resolve("state"), host.fileExecutor());
     GroupConfig config =
         new GroupConfig(
-            new GroupId("list"), host.directory().resolve("group"), List.of(new NodeId(0)), null);
+            new GroupId("list"), host.directory().resolve("group"), foundingVoters, null);
     return service.openGroup(config, stateMachine, host.groupExecutor()).join();
   }
 }

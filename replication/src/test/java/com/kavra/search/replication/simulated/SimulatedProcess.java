@@ -25,6 +25,7 @@ public final class SimulatedProcess {
   private final List<Runnable> crashListeners = new ArrayList<>();
   private final List<Runnable> blockedFileTasks = new ArrayList<>();
   private Duration maxTaskDelay = Duration.ofNanos(200_000);
+  private Duration minDiskDelay = Duration.ZERO;
   private Duration maxDiskDelay = Duration.ofMillis(3);
   private long wallClockOffsetMillis;
   private boolean isPaused;
@@ -48,7 +49,7 @@ public final class SimulatedProcess {
       if (isDiskBlocked) {
         blockedFileTasks.add(task);
       } else {
-        scheduleTask(simulator.drawSkewedNanos(maxDiskDelay), task);
+        scheduleTask(minDiskDelay.toNanos() + simulator.drawSkewedNanos(maxDiskDelay), task);
       }
     };
   }
@@ -73,6 +74,11 @@ public final class SimulatedProcess {
     maxTaskDelay = delay;
   }
 
+  public void setMinDiskDelay(Duration delay) {
+    minDiskDelay = delay;
+  }
+
+  /** Sets the most that a file operation takes beyond the minimum. */
   public void setMaxDiskDelay(Duration delay) {
     maxDiskDelay = delay;
   }

@@ -203,7 +203,9 @@ final class ClusterRenderer {
                 List.of(),
                 shard.plannedVoters().size(),
                 0,
-                0));
+                0,
+                /* isReported= */ false,
+                /* mayBeMoving= */ false));
   }
 
   private void putNodeNames(ObjectNode json, String field, List<NodeId> nodeIds) {

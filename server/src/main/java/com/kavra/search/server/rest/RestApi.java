@@ -5,6 +5,7 @@ import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.cluster.CatEndpoints;
+import com.kavra.search.server.rest.cluster.DocumentCounter;
 import com.kavra.search.server.rest.cluster.HealthEndpoint;
 import com.kavra.search.server.rest.cluster.IndexStatsEndpoint;
 import com.kavra.search.server.rest.cluster.InfoEndpoint;
@@ -30,8 +31,9 @@ public final class RestApi {
       SearchCoordinator searchCoordinator) {
     new InfoEndpoint(nodeName, mapSource).register(router);
     new HealthEndpoint(mapSource, admin).register(router);
-    new CatEndpoints(mapSource, admin).register(router);
-    new IndexStatsEndpoint(mapSource, admin).register(router);
+    DocumentCounter counter = new DocumentCounter(searchCoordinator);
+    new CatEndpoints(mapSource, admin, counter).register(router);
+    new IndexStatsEndpoint(mapSource, admin, counter).register(router);
     new IndexEndpoints(mapSource, admin).register(router);
     new AliasEndpoints(mapSource, admin).register(router);
     new AnalyzeEndpoint(mapSource).register(router);

@@ -55,6 +55,21 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public boolean hasDiskReserve() {
+    return log.hasDiskReserve();
+  }
+
+  @Override
+  public long getDurableCommitIndex() {
+    return log.getDurableCommitIndex();
+  }
+
+  @Override
+  public void recordCommittedPosition(LogPosition position) {
+    log.recordCommittedPosition(position);
+  }
+
+  @Override
   public boolean supportsLearners() {
     return log.supportsLearners();
   }

@@ -2,6 +2,7 @@ package com.kavra.search.simulation.cluster;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.log.LogListener;
@@ -20,9 +21,10 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
       Path directory,
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
+      long minimumIndex,
       LogListener listener) {
     return factory
-        .openLog(groupId, directory, foundingVoters, checkpoint, listener)
+        .openLog(groupId, directory, foundingVoters, checkpoint, minimumIndex, listener)
         .thenApply(
             log -> {
               cluster.getObservers().forEach(it -> it.onLogOpened(node, groupId));
@@ -36,8 +38,8 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
   }
 
   @Override
-  public long readMinimumCheckpointIndex(Path directory) throws IOException {
-    return factory.readMinimumCheckpointIndex(directory);
+  public LogPosition readBasePosition(Path directory) throws IOException {
+    return factory.readBasePosition(directory);
   }
 
   @Override

@@ -88,7 +88,7 @@ enum DeliberateBug {
       new Edit(
           "cluster.membership.ReplicaReconciler",
           "() -> directory.prepareGroupDirectory(groupId, isNew)",
-          "() -> { if (replica.needsReplacement) { directory.deleteGroup(groupId); } directory.prepareGroupDirectory(groupId, true); }")),
+          "() -> { if (replica.needsReplacement) { host.getDurableIndexes().removeIndex(groupId); directory.deleteGroup(groupId); } directory.prepareGroupDirectory(groupId, true); }")),
   LET_A_ROLLED_BACK_DISK_VOTE(Edit.SKIP_DISK_EPOCH_CHECK),
   LET_AN_EMPTIED_DISK_VOTE(
       Edit.SKIP_DISK_EPOCH_CHECK,

@@ -11,6 +11,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.check.Checkers;
 import com.kavra.search.simulation.cluster.DiskLoss;
@@ -36,12 +37,18 @@ final class SingleShardScenario {
   private final Checkers checkers;
 
   SingleShardScenario(long seed, int nodeCount) {
+    this(seed, nodeCount, SimulationSettings.DEFAULT.replication());
+  }
+
+  SingleShardScenario(long seed, int nodeCount, ReplicationSettings replication) {
     cluster =
         SimulatedCluster.start(
             seed,
             nodeCount,
-            SimulationSettings.DEFAULT.withController(
-                ControllerSettings.DEFAULT.withDelays(REPAIR_DELAY, Duration.ofSeconds(1))));
+            SimulationSettings.DEFAULT
+                .withReplication(replication)
+                .withController(
+                    ControllerSettings.DEFAULT.withDelays(REPAIR_DELAY, Duration.ofSeconds(1))));
     cluster.createIndex(1, 1);
     simulator = cluster.getSimulator();
     workload = new Workload(cluster);

@@ -39,6 +39,17 @@ public sealed interface ShardEntry {
    */
   EntryVersion version();
 
+  /** Returns false for deletes, and for commands that bring no documents to the shard. */
+  default boolean addsData() {
+    return switch (this) {
+      case Writes writes -> !writes.batches().stream().allMatch(WriteBatch::hasOnlyDeletes);
+      case Command(ShardCommand command, _) ->
+          command instanceof ShardCommand.Import
+              || command instanceof ShardCommand.ApplyChanges
+              || command instanceof ShardCommand.Restore;
+    };
+  }
+
   default byte[] encode() {
     BinaryWriter writer = new BinaryWriter(estimateSizeBytes());
     writer.writeByte(version().getNumber()).writeBoolean(this instanceof Writes);

@@ -1,6 +1,9 @@
 package com.kavra.search.cluster.shard.protocol;
 
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.document.WriteAction;
 
 /**
  * The writes that one coordinator sends to one shard at a time, and the unit of retries (I3). The
@@ -50,5 +53,17 @@ public record WriteBatch(
   /** Returns an upper bound on the size of the encoding. */
   public int getSizeBytes() {
     return MAX_HEADER_BYTES + encodedWrites.length;
+  }
+
+  /** Decodes the writes. */
+  boolean hasOnlyDeletes() {
+    BinaryReader reader = new BinaryReader(encodedWrites);
+    for (int i = 0; i < writeCount; i++) {
+      reader.readVarInt();
+      if (!(WriteOperation.CODEC.read(reader).action() instanceof WriteAction.Delete)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

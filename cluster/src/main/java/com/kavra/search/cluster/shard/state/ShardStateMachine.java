@@ -297,6 +297,11 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   }
 
   @Override
+  public boolean needsDiskReserve(byte[] command) {
+    return ShardEntry.decode(command).addsData();
+  }
+
+  @Override
   public long getBacklogBytes() {
     return getEngine().isBufferFull() ? getEngine().getStatistics().bufferBytes() : 0;
   }

@@ -3,6 +3,7 @@ package com.kavra.search.replication.raft.storage;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
@@ -65,7 +66,7 @@ final class LogFiles implements Closeable {
       throw new CorruptLogException("a segment is missing from " + directory);
     }
     DurableFiles.syncDirectory(directory);
-    byte[] bytes = Files.readAllBytes(voteFile);
+    byte[] bytes = UnreadableLogException.readFile(voteFile);
     BinaryReader reader = Checksums.openBlock(voteFile, VOTE_MAGIC, bytes, bytes.length);
     return new Vote(
         reader.readLong(), reader.readNullable(NodeIdCodecs.NODE::read), reader.readBoolean());

@@ -1,6 +1,8 @@
 package com.kavra.search.replication.raft.storage;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
@@ -65,7 +67,10 @@ public final class LogStore {
   private boolean isWriting;
   private long finishedBatchCount;
   private boolean isClosed;
-  private boolean isDiskAlmostFull;
+
+  /** The last measurement, less the entries that were appended since. */
+  private long freeDiskBytes = Long.MAX_VALUE;
+
   private long remainingCatchUpBytes;
   private boolean isCheckingFreeSpace;
 
@@ -92,6 +97,7 @@ public final class LogStore {
       Path directory,
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
+      long minimumIndex,
       StorageSettings settings,
       LogMemory memory,
       Executor diskExecutor)
@@ -103,6 +109,11 @@ public final class LogStore {
       if (outline.getTerm(checkpoint.index()) != checkpoint.term()) {
         files.reset(checkpoint);
         outline.reset(checkpoint);
+      }
+      if (outline.getLastIndex() < minimumIndex) {
+        throw new CorruptLogException(
+            "the log in %s ends at entry %d, but this node had stored entry %d"
+                .formatted(directory, outline.getLastIndex(), minimumIndex));
       }
       outline.recordCommittedVoters(
           checkpoint.index(), checkpoint.index() == 0 ? foundingVoters : checkpoint.voters());
@@ -117,13 +128,16 @@ public final class LogStore {
     }
   }
 
-  /** Returns the index before the first stored entry, without opening the log. Blocks. */
-  public static long readBaseIndex(Path directory) throws IOException {
-    return DurableFiles.listDirectory(directory).stream()
-        .filter(file -> file.toString().endsWith(Segment.FILE_SUFFIX))
-        .mapToLong(file -> Segment.parseFirstIndex(file) - 1)
-        .min()
-        .orElse(0);
+  /** Returns the position before the first stored entry, without opening the log. Blocks. */
+  public static LogPosition readBasePosition(Path directory) throws IOException {
+    for (Path file : DurableFiles.listDirectory(directory)) {
+      if (file.toString().endsWith(Segment.FILE_SUFFIX)) {
+        try (Segment first = Segment.open(file)) {
+          return new LogPosition(first.getPreviousTerm(), first.getFirstIndex() - 1);
+        }
+      }
+    }
+    return new LogPosition(0, 0);
   }
 
   /** Called once, before any change. */
@@ -160,8 +174,20 @@ public final class LogStore {
   }
 
   /** Returns the result of the last {@link #checkFreeSpace}. */
+  public DiskSpace getDiskSpace() {
+    if (!isDiskAlmostFull()) {
+      return DiskSpace.SUFFICIENT;
+    }
+    return freeDiskBytes < settings.minFreeDiskBytes() / 4 ? DiskSpace.EXHAUSTED : DiskSpace.LOW;
+  }
+
+  /** Returns whether an entry leaves the space that votes and preallocation need. */
+  public boolean hasSpaceFor(int entryBytes) {
+    return freeDiskBytes - entryBytes >= settings.minFreeDiskBytes() / 32;
+  }
+
   public boolean isDiskAlmostFull() {
-    return isDiskAlmostFull;
+    return freeDiskBytes < settings.minFreeDiskBytes();
   }
 
   /** Returns whether the log may keep entries for a follower. */
@@ -191,6 +217,7 @@ public final class LogStore {
       cache.addEntry(entry);
       deferredBytes += entry.getSizeBytes();
       remainingCatchUpBytes -= entry.getSizeBytes();
+      freeDiskBytes -= entry.getSizeBytes();
     }
     if (!isClosed) {
       queuedOperations.add(() -> files.append(entries, previousTerm));
@@ -278,7 +305,7 @@ public final class LogStore {
           long freeBytes = files.getFreeBytes();
           long logBytes = files.getSizeBytes();
           synchronized (this) {
-            isDiskAlmostFull = freeBytes < settings.minFreeDiskBytes();
+            freeDiskBytes = freeBytes;
             remainingCatchUpBytes = Math.min(settings.maxCatchUpBytes(), freeBytes / 2) - logBytes;
             isCheckingFreeSpace = false;
           }

@@ -4,11 +4,11 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.ByteStreams;
-import com.google.common.io.MoreFiles;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogEntry;
 import java.io.BufferedInputStream;
@@ -89,15 +89,13 @@ final class Segment implements Closeable {
     return new Segment(file, firstIndex, previousTerm);
   }
 
-  static long parseFirstIndex(Path file) {
-    return Long.parseLong(MoreFiles.getNameWithoutExtension(file));
-  }
-
   /** Reads the header of a stored segment. {@link #recoverRecords} must follow. */
   static Segment open(Path file) throws IOException {
     byte[] bytes;
     try (InputStream input = Files.newInputStream(file)) {
       bytes = input.readNBytes(HEADER_BYTES);
+    } catch (IOException e) {
+      throw new UnreadableLogException(file, e);
     }
     BinaryReader header = Checksums.openBlock(file, MAGIC, bytes, HEADER_BYTES);
     Segment segment = new Segment(file, header.readLong(), header.readLong());
@@ -241,7 +239,12 @@ final class Segment implements Closeable {
         new BufferedInputStream(Files.newInputStream(file), SCAN_BUFFER_BYTES)) {
       input.skipNBytes(HEADER_BYTES);
       while (true) {
-        byte[] bytes = readRecordBytes(input, fileLength - getLength());
+        byte[] bytes;
+        try {
+          bytes = readRecordBytes(input, fileLength - getLength());
+        } catch (IOException e) {
+          throw new UnreadableLogException(file, e);
+        }
         LogEntry entry = readRecord(new BinaryReader(bytes), getNextIndex());
         if (entry == null) {
           return;

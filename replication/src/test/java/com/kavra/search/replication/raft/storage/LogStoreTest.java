@@ -166,7 +166,13 @@ final class LogStoreTest implements LogStore.Listener {
     diskTasks.clear();
     store =
         LogStore.open(
-            directory, VOTERS, checkpoint, SETTINGS, new LogMemory(1 << 20), diskTasks::add);
+            directory,
+            VOTERS,
+            checkpoint,
+            /* minimumIndex= */ 0,
+            SETTINGS,
+            new LogMemory(1 << 20),
+            diskTasks::add);
     store.setListener(this);
   }
 

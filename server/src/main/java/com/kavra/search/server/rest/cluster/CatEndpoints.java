@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class CatEndpoints {
   private record NodeRow(NodeInfo node, boolean isMetadataVoter, boolean isController) {}
 
-  private record IndexRow(IndexMetadata index, ClusterStatus status) {
+  private record IndexRow(IndexMetadata index, ClusterStatus status, @Nullable Long documentCount) {
+    @Nullable ByteCount sumBytes(ToLongFunction<ShardStatus> value) {
+      return documentCount == null ? null : new ByteCount(sumShards(value));
+    }
+
     long sumShards(ToLongFunction<ShardStatus> value) {
       return status.getShards(index.id()).stream().mapToLong(value).sum();
     }
@@ -37,6 +41,10 @@ public final class CatEndpoints {
 
   /** One replica; {@code node} is null for one that the settings ask for but no node hosts. */
   private record ReplicaRow(IndexMetadata index, ShardStatus shard, @Nullable NodeInfo node) {
+    boolean isReported() {
+      return node != null && shard.isReported();
+    }
+
     boolean isLeader() {
       return node != null && node.id().equals(shard.leader());
     }
@@ -70,14 +78,11 @@ public final class CatEndpoints {
           new Column<>("uuid", row -> row.index().id()),
           new Column<>("pri", row -> row.sumShards(_ -> 1)),
           new Column<>("rep", row -> row.index().getCopyCount() - 1),
-          new Column<>("docs.count", row -> row.sumShards(ShardStatus::documentCount)),
+          new Column<>("docs.count", IndexRow::documentCount),
           new Column<>(
               "store.size",
-              row ->
-                  new ByteCount(
-                      row.sumShards(shard -> shard.sizeBytes() * shard.activeReplicas().size()))),
-          new Column<>(
-              "pri.store.size", row -> new ByteCount(row.sumShards(ShardStatus::sizeBytes))));
+              row -> row.sumBytes(shard -> shard.sizeBytes() * shard.activeReplicas().size())),
+          new Column<>("pri.store.size", row -> row.sumBytes(ShardStatus::sizeBytes)));
 
   private static final List<Column<ReplicaRow>> REPLICA_COLUMNS =
       List.of(
@@ -85,18 +90,20 @@ public final class CatEndpoints {
           new Column<>("shard", row -> row.shard().id().value()),
           new Column<>("prirep", row -> row.isLeader() ? "p" : "r"),
           new Column<>("state", ReplicaRow::getState),
-          new Column<>("docs", row -> row.node() == null ? null : row.shard().documentCount()),
+          new Column<>("docs", row -> row.isReported() ? row.shard().documentCount() : null),
           new Column<>(
-              "store", row -> row.node() == null ? null : new ByteCount(row.shard().sizeBytes())),
+              "store", row -> row.isReported() ? new ByteCount(row.shard().sizeBytes()) : null),
           new Column<>("ip", row -> row.node() == null ? null : row.node().host()),
           new Column<>("node", row -> row.node() == null ? null : row.node().name()));
 
   private final ClusterMapSource mapSource;
   private final ClusterAdmin admin;
+  private final DocumentCounter counter;
 
-  public CatEndpoints(ClusterMapSource mapSource, ClusterAdmin admin) {
+  public CatEndpoints(ClusterMapSource mapSource, ClusterAdmin admin, DocumentCounter counter) {
     this.mapSource = mapSource;
     this.admin = admin;
+    this.counter = counter;
   }
 
   public void register(Router router) {
@@ -125,10 +132,21 @@ public final class CatEndpoints {
 
   private CompletableFuture<RestResponse> listIndices(RestRequest request) {
     IndexSelector selector = IndexSelector.of(request);
-    return renderTable(
-        new CatTable<>(request, INDEX_COLUMNS),
-        (status, map) ->
-            selector.resolve(map).stream().map(index -> new IndexRow(index, status)).toList());
+    CatTable<IndexRow> table = new CatTable<>(request, INDEX_COLUMNS);
+    return admin
+        .fetchStatus()
+        .thenCompose(
+            status -> {
+              List<IndexMetadata> indices = selector.resolve(mapSource.getMap());
+              return counter
+                  .countDocuments(request, status, indices)
+                  .thenApply(
+                      counts ->
+                          table.render(
+                              indices.stream()
+                                  .map(index -> new IndexRow(index, status, counts.get(index.id())))
+                                  .toList()));
+            });
   }
 
   private CompletableFuture<RestResponse> listReplicas(RestRequest request) {

@@ -1,0 +1,26 @@
+# A restarted peer supplied no checkpoint
+
+Found by an independent tester (a model).
+
+## Symptom
+
+Two checkpoints were damaged, and the intact node had been killed. The shard stayed red.
+
+## Cause
+
+A damaged replica votes only after it has a new checkpoint. The restarted peer could offer none that was recent enough, because it
+applies nothing without a leader.
+
+## Fix
+
+The request names the entry before the first one of the local log, which is committed. A peer that has this entry commits up to
+it. If the local log starts at the first entry, a checkpoint of the empty state suffices. With `ratis`, only the second part
+applies, because its files do not record that term.
+
+## Cost
+
+None known.
+
+## Test
+
+`ReplicaRepairScenarioTest.damagedCheckpointsAreRestoredFromARestartedPeerWithoutACheckpoint`, for a shard and the metadata group.

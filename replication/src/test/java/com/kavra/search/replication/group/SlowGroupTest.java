@@ -1,0 +1,70 @@
+package com.kavra.search.replication.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks and links that take longer than the election timeout. */
+@ParameterizedClass(name = "seed {0}")
+@ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+final class SlowGroupTest {
+  private final SimulatedGroup group;
+  private final SimulatedGroup.Node leader;
+
+  SlowGroupTest(long seed) {
+    group = new SimulatedGroup(seed, 3, 3, ReplicationSettings.ReadBarrierMode.LEADERLESS);
+    leader = group.waitUntilSettled();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void electsALeaderAlthoughVotesAreSlowToStore(int slowDiskCount) {
+    group.nodes.stream()
+        .filter(node -> !node.equals(leader))
+        .limit(slowDiskCount)
+        .forEach(node -> node.process.setMinDiskDelay(Duration.ofMillis(1700)));
+
+    leader.process.crash();
+
+    assertThat(
+            group.simulator.runUntil(() -> group.findLeader().isPresent(), Duration.ofSeconds(30)))
+        .isTrue();
+  }
+
+  @Test
+  void keepsItsLeaderWhileALargeEntryOccupiesTheLinks() {
+    long term = leader.getGroup().getStatus().term();
+    SimulatedNetwork.Hold entries = holdEntries();
+    CompletableFuture<Integer> append =
+        leader.getGroup().append(ListStateMachine.createCommand(1, 300_000));
+
+    group.simulator.runFor(Duration.ofSeconds(4));
+    entries.release();
+
+    assertThat(leader.getGroup().getStatus().term()).isEqualTo(term);
+    assertThat(group.simulator.waitFor(append)).isZero();
+  }
+
+  @Test
+  void replacesALeaderWhoseEntriesNeverArrive() {
+    holdEntries();
+
+    group.simulator.runFor(Duration.ofSeconds(15));
+
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+  }
+
+  private SimulatedNetwork.Hold holdEntries() {
+    return group.network.holdMessages(
+        message ->
+            message.typeName().equals("raft.message")
+                && message.fromHost().equals(leader.getHost()));
+  }
+}

@@ -1,0 +1,83 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks with less free space than the reserve, which is 16 KiB in the simulation. */
+@ParameterizedClass(name = "seed {0}")
+@ValueSource(longs = {1, 2})
+final class DiskSpaceScenarioTest {
+  private final SingleShardScenario scenario;
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+
+  DiskSpaceScenarioTest(long seed) {
+    scenario = new SingleShardScenario(seed, 3);
+    cluster = scenario.cluster;
+    simulator = scenario.simulator;
+  }
+
+  @Test
+  void writesAreRefusedWhileMostVotersLackTheReserve() {
+    scenario.getVoters().subList(0, 2).forEach(node -> node.getMachine().fillDisk(12 << 10));
+    scenario.runSeconds(5);
+
+    assertThat(simulator.waitFor(scenario.workload.indexDocument(scenario.getLeader(), "id-1")))
+        .isInstanceOfSatisfying(
+            WriteOutcome.Failure.class,
+            failure -> assertThat(failure.error()).hasMessageContaining("free disk space"));
+
+    cluster.getNodes().forEach(node -> node.getMachine().freeDisk());
+    scenario.runSeconds(2);
+    scenario.checkSettledState();
+  }
+
+  @Test
+  void logDoesNotFillTheDiskOfAFollowerThatTheMajorityCanSpare() {
+    SimulatedNode follower = scenario.getVoters().getFirst();
+    ShardReplica replica = follower.findReplica(scenario.getShard().id());
+    follower.getMachine().fillDisk(3 << 10);
+    scenario.runSeconds(2);
+
+    scenario.writeDocuments(70);
+
+    assertThat(replica.getGroup().getStatus().failure()).isNull();
+    follower.getMachine().freeDisk();
+    scenario.checkSettledState();
+  }
+
+  @Test
+  void documentsAndIndicesAreDeletedAndNodesJoinWithoutTheReserve() {
+    cluster.getNodes().forEach(node -> node.getMachine().fillDisk(14 << 10));
+    scenario.runSeconds(5);
+
+    assertThat(simulator.waitFor(scenario.workload.deleteDocument(scenario.getLeader(), "id-0")))
+        .isInstanceOf(WriteOutcome.Success.class);
+    simulator.waitFor(scenario.getAdmin().deleteIndices(SimulatedCluster.INDEX_NAME));
+    SimulatedNode added = cluster.addNode();
+
+    simulator.waitUntil(() -> cluster.getNewestMap().isReachable(added.getId()));
+  }
+
+  @Test
+  void replicaIsDeletedFromADiskWithoutAFreeByte() {
+    SimulatedNode follower = scenario.getVoters().getFirst();
+    Path replicaDirectory = scenario.getReplicaDirectory(follower);
+    follower.getMachine().fillDisk(0);
+
+    scenario.drainNodes(List.of(follower));
+    scenario.runSeconds(30);
+
+    assertThat(replicaDirectory).doesNotExist();
+  }
+}

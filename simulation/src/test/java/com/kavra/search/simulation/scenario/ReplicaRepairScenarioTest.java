@@ -1,0 +1,88 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.fault.DiskImage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Repairs of replicas whose files are unreadable, or whose group has no leader without them. */
+@ParameterizedClass(name = "seed {0}")
+@ValueSource(longs = {1, 2})
+final class ReplicaRepairScenarioTest {
+  private final long seed;
+
+  ReplicaRepairScenarioTest(long seed) {
+    this.seed = seed;
+  }
+
+  /** After few writes the damaged replicas have their whole logs, and after many only the end. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 200})
+  void damagedCheckpointsAreRestoredFromARestartedPeerWithoutACheckpoint(int writeCount) {
+    ReplicationSettings defaults = SimulationSettings.DEFAULT.replication();
+    SingleShardScenario scenario =
+        new SingleShardScenario(
+            seed,
+            3,
+            new ReplicationSettings(
+                /* checkpointLogBytes= */ 1 << 30,
+                /* checkpointLogEntries= */ 1 << 30,
+                defaults.retainedLogBytes(),
+                defaults.readBarrierMode(),
+                defaults.readBarrierInterval(),
+                defaults.fileCopyBytesPerSecond()));
+    scenario.writeDocuments(writeCount);
+    List<SimulatedNode> damaged = scenario.getVoters().subList(0, 2);
+    damaged.forEach(
+        node -> node.findReplica(scenario.getShard().id()).getGroup().writeCheckpoint());
+    damaged.forEach(
+        node -> node.getClusterNode().findGroup(MetadataReplica.GROUP_ID).writeCheckpoint());
+    scenario.runSeconds(3);
+    scenario.cluster.getNodes().forEach(SimulatedNode::crash);
+
+    damaged.forEach(
+        node ->
+            DiskImage.capture(scenario.getReplicaDirectory(node).resolve("checkpoints"))
+                .damageFiles("")
+                .restore());
+    damaged.forEach(
+        node ->
+            DiskImage.capture(node.getDataDirectory())
+                .damageFiles("metadata/checkpoint")
+                .restore());
+    scenario.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+
+    scenario.checkSettledState();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".log", "/vote", "/disk-epoch-0"})
+  void nodeWithAnUnreadableFileIsRepaired(String suffix) throws IOException {
+    SingleShardScenario scenario = new SingleShardScenario(seed, 4);
+    SimulatedNode node = scenario.getVoters().getFirst();
+    node.crash();
+    try (Stream<Path> files = Files.walk(node.getDataDirectory())) {
+      for (Path file : files.filter(path -> path.toString().endsWith(suffix)).toList()) {
+        SingleShardScenario.replaceWithDirectory(file);
+      }
+    }
+
+    node.ensureRunning();
+
+    assertThat(node.isRunning()).isTrue();
+    // Unlike the directory that stands for it, an unreadable sector can be written.
+    Files.delete(node.getDataDirectory().resolve("member/disk-epoch-0"));
+    scenario.checkSettledState();
+  }
+}

@@ -1,0 +1,112 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.fault.DiskImage;
+import com.kavra.search.simulation.workload.Workload;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * One of three voters misses some writes. Another is rolled back to before them, and those two
+ * start while the intact one is down. The checkers are off, since some cases break their
+ * invariants.
+ */
+final class RollbackScenarioTest {
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
+  private final Simulator simulator = cluster.getSimulator();
+  private final SimulatedNode intact = cluster.getNodes().get(0);
+  private final SimulatedNode restored = cluster.getNodes().get(1);
+  private final SimulatedNode outdated = cluster.getNodes().get(2);
+  private Workload workload;
+
+  @BeforeEach
+  void createIndex() {
+    cluster.createIndex(1, 1);
+    workload = new Workload(cluster);
+    writeDocuments(intact, 1);
+  }
+
+  @Test
+  void rolledBackReplicaDoesNotVoteAndIsReplaced() {
+    rollBackAndStartTwoNodes(restored.getDataDirectory().resolve("member/groups/shard-0"));
+    assertThat(canServeReads(outdated)).isFalse();
+
+    intact.ensureRunning();
+    cluster.waitUntilSettled();
+
+    assertThat(cluster.getNodes())
+        .map(node -> node.getReplicas().getFirst().getReport().documentCount())
+        .containsOnly(10L);
+  }
+
+  @Test
+  @ExpectedToFail("the rollback of a whole disk is not detected while no running peer remembers it")
+  void rolledBackDiskDoesNotVote() {
+    rollBackAndStartTwoNodes(restored.getDataDirectory());
+
+    assertThat(canServeReads(outdated)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20})
+  void replicasWithDifferentEntriesInOneTermServeNoRead(int laterWriteCount) {
+    long lostTerm = rollBackAndStartTwoNodes(restored.getDataDirectory());
+    writeDocuments(outdated, laterWriteCount);
+    assertThat(getTerm(outdated)).isEqualTo(lostTerm);
+
+    intact.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.getNodes()).noneMatch(this::canServeReads);
+    assertThat(List.of(intact, outdated))
+        .allMatch(node -> Files.exists(node.getDataDirectory().resolve("member/groups/shard-0")));
+  }
+
+  /** Returns the term of the writes that the rollback removes. */
+  private long rollBackAndStartTwoNodes(Path directory) {
+    simulator.runFor(Duration.ofSeconds(2));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    DiskImage backup = DiskImage.capture(directory);
+    List.of(intact, restored).forEach(SimulatedNode::ensureRunning);
+    writeDocuments(intact, 10);
+    simulator.runFor(Duration.ofSeconds(2));
+    long term = getTerm(intact);
+    List.of(intact, restored).forEach(SimulatedNode::crash);
+    backup.restore();
+    List.of(restored, outdated).forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(10));
+    return term;
+  }
+
+  private static long getTerm(SimulatedNode node) {
+    return node.getReplicas().getFirst().getGroup().getStatus().term();
+  }
+
+  private void writeDocuments(SimulatedNode node, int count) {
+    for (int i = 0; i < count; i++) {
+      assertThat(simulator.waitFor(workload.indexDocument(node, "id-" + i)))
+          .isInstanceOf(WriteOutcome.Success.class);
+    }
+  }
+
+  private boolean canServeReads(SimulatedNode node) {
+    return node.getReplicas().stream()
+        .anyMatch(
+            replica ->
+                simulator.waitFor(
+                    replica.awaitReadBarrier().handle((_, failure) -> failure == null)));
+  }
+}
