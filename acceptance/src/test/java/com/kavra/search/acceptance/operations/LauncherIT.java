@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.cli.local.LocalCluster;
@@ -34,6 +35,24 @@ final class LauncherIT {
       launcher.remove(List.of(node));
 
       assertThat(node.directory()).doesNotExist();
+    }
+  }
+
+  @Test
+  void startReturnsIfOneOfThreeNodesIsDrained(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      LocalCluster launcher = cluster.getLocalCluster();
+      cluster.getClient(0).post("/_kavra/nodes/node-2/drain", "").requireSuccess();
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(
+              () ->
+                  launcher
+                      .fetchStatus()
+                      .filter(status -> status.get("metadata_voters").size() == 2)
+                      .isPresent());
+
+      assertTimeoutPreemptively(Duration.ofSeconds(45), () -> launcher.start(3));
     }
   }
 }

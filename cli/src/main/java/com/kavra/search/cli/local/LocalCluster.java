@@ -246,8 +246,14 @@ public final class LocalCluster {
   private static boolean isReady(JsonNode status, int nodeCount) {
     long reachableCount =
         status.path("nodes").valueStream().filter(n -> n.path("reachable").asBoolean()).count();
+    long drainingCount =
+        status
+            .path("nodes")
+            .valueStream()
+            .filter(n -> n.path("state").asString().equals("draining"))
+            .count();
     return reachableCount >= nodeCount
-        && status.path("metadata_voters").size() >= (nodeCount < 3 ? 1 : 3)
+        && status.path("metadata_voters").size() >= (nodeCount - drainingCount < 3 ? 1 : 3)
         && !status.path("health").asString().equals("red");
   }
 
