@@ -52,7 +52,8 @@ the eleven invariants together.
   newcomer has copied everything committed, and refusing would deadlock a group whose other voter is gone. The
   checker exempts that case.
 - **An unknown outcome on a healthy cluster can be right.** With a session timeout of 4 s, a leadership transfer
-  can meet an expired session. The check of I1 repeats its requests once in that case.
+  can meet an expired session. The check of I1 once repeated its requests in that case, which an independent tester
+  (a model) judged less strict. The coordinator now renews its session by the configured timeout, and the check repeats nothing.
 
 ## Exemptions, reviewed
 

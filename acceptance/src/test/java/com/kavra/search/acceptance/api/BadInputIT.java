@@ -142,9 +142,9 @@ class BadInputIT {
         Arguments.of("POST /shop/_search", new byte[5 << 20], 413, "search body"),
         Arguments.of(
             "POST /shop/_bulk",
-            "{\"delete\":{\"_id\":\"1\"}}\n".repeat(100_001).getBytes(UTF_8),
+            "{\"delete\":{\"_id\":\"1\"}}\n".repeat(200_001).getBytes(UTF_8),
             413,
-            "100000"));
+            "200000"));
   }
 
   @ParameterizedTest(name = "{index}: {3}")

@@ -111,7 +111,8 @@ public final class ClusterNode {
             admin,
             resources.executors().createExecutor("write-coordinator"),
             createRandom.get(),
-            settings.write());
+            settings.write(),
+            settings.shard().sessionIdleTimeout());
     searchService =
         new SearchService(
             new SearchEnvironment(

@@ -3,7 +3,6 @@ package com.kavra.search.cluster.write;
 import com.kavra.search.cluster.shard.LeaderDirectory;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.LeaderRoute;
-import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
@@ -42,13 +41,6 @@ final class ShardChannel {
 
   /** A paused leader never answers, so after this long the replicas are asked for a new one. */
   private static final long STALL_THRESHOLD_NANOS = Duration.ofMillis(500).toNanos();
-
-  /**
-   * Half of the default time after which a shard ends an idle session. A batch that meets both an
-   * expired session and a leader change would have an unknown outcome.
-   */
-  private static final long MAX_SESSION_IDLE_NANOS =
-      ShardSettings.DEFAULT.sessionIdleTimeout().dividedBy(2).toNanos();
 
   private static final long NO_SESSION = -1;
 
@@ -117,8 +109,7 @@ final class ShardChannel {
     Leader leader = leaderDirectory.findCachedLeader(shardId);
     if (leader == null) {
       probeLeader();
-    } else if (sessionId == NO_SESSION
-        || executor.getMonotonicNanos() - lastSessionUseNanos > MAX_SESSION_IDLE_NANOS) {
+    } else if (sessionId == NO_SESSION || isSessionNearExpiry()) {
       openSession(leader.route());
     } else {
       while (!queue.isEmpty()) {
@@ -364,5 +355,11 @@ final class ShardChannel {
     group.fail(
         ErrorType.WRITE_OUTCOME_UNKNOWN.createException(
             "shard %s did not confirm the write; it may or may not apply, at most once", shardId));
+  }
+
+  /** A batch that meets both an expired session and a leader change has an unknown outcome. */
+  private boolean isSessionNearExpiry() {
+    return executor.getMonotonicNanos() - lastSessionUseNanos
+        > context.sessionIdleTimeout().toNanos() / 2;
   }
 }

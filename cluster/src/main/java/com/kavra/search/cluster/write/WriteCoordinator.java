@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -44,6 +46,7 @@ public final class WriteCoordinator {
   private final PendingBulk.Context bulkContext;
   private final BulkInbox inbox;
   private final WriteAdmission admission;
+  private final AdmissionQueue admissionQueue;
   private final LongAdder rejectedWriteCount = new LongAdder();
 
   /**
@@ -55,16 +58,18 @@ public final class WriteCoordinator {
       ClusterAdmin admin,
       SerialExecutor executor,
       RandomGenerator random,
-      WriteSettings settings) {
+      WriteSettings settings,
+      Duration sessionIdleTimeout) {
     this.mapSource = mapSource;
     this.executor = executor;
 
     admission = new WriteAdmission(settings.maxPendingBytes(), executor.getMonotonicNanos());
+    admissionQueue = new AdmissionQueue(admission, executor);
     inbox = new BulkInbox(executor, settings.batchDelay());
     validator = new WriteValidator(new DocumentIdGenerator(random));
     WriteRouter router =
         new WriteRouter(
-            new ChannelContext(shardClient, mapSource, executor),
+            new ChannelContext(shardClient, mapSource, executor, sessionIdleTimeout),
             new SchemaResolver(validator, mapSource, admin, executor));
     bulkContext =
         new PendingBulk.Context(
@@ -88,39 +93,51 @@ public final class WriteCoordinator {
       maxWriteBytes = Math.max(maxWriteBytes, writeBytes);
     }
     long startNanos = executor.getMonotonicNanos();
-    KavraException error = admission.tryAdmit(sizeBytes, startNanos);
-    if (error != null) {
-      return rejectWrites(requests.size(), error);
+    CompletableFuture<Void> admitted =
+        admissionQueue.requestAdmission(sizeBytes, timeout.dividedBy(2));
+    if (admitted.isCompletedExceptionally()) {
+      return rejectWrites(requests.size(), KavraException.from(admitted.exceptionNow()));
     }
+    long admittedBytes = sizeBytes;
+    LongConsumer releaseAdmission =
+        latencyNanos ->
+            admitted.thenRun(() -> admission.releaseRequest(admittedBytes, latencyNanos));
     HeapReservation reservation;
     try {
       reservation =
           HeapReservation.reserveBytes(
               PENDING_COPY_COUNT * sizeBytes + IN_FLIGHT_COPY_COUNT * maxWriteBytes);
     } catch (KavraException e) {
-      admission.releaseRequest(sizeBytes, 0);
+      releaseAdmission.accept(0);
       return rejectWrites(requests.size(), e);
     }
-    long admittedBytes = sizeBytes;
     List<PendingWrite> writes;
     try {
       writes = requests.stream().map(PendingWrite::new).toList();
       validator.validateUntilSchemaChange(writes, mapSource.getMap());
     } catch (RuntimeException | Error e) {
       reservation.close();
-      admission.releaseRequest(admittedBytes, 0);
+      releaseAdmission.accept(0);
       throw e;
     }
     PendingBulk bulk = new PendingBulk(writes, startNanos + timeout.toNanos(), bulkContext);
-    CompletableFuture<List<WriteOutcome>> outcomes =
-        bulk.getResult()
-            .whenComplete((_, _) -> reservation.close())
-            .whenComplete(
-                (_, _) ->
-                    admission.releaseRequest(
-                        admittedBytes, executor.getMonotonicNanos() - startNanos));
+    return admitted
+        .handle(
+            (_, refusal) ->
+                refusal == null
+                    ? startBulk(bulk)
+                    : rejectWrites(requests.size(), KavraException.from(refusal)))
+        .thenCompose(Function.identity())
+        .whenComplete(
+            (_, _) -> {
+              reservation.close();
+              releaseAdmission.accept(executor.getMonotonicNanos() - startNanos);
+            });
+  }
+
+  private CompletableFuture<List<WriteOutcome>> startBulk(PendingBulk bulk) {
     inbox.addBulk(bulk);
-    return outcomes;
+    return bulk.getResult();
   }
 
   /**
@@ -128,7 +145,8 @@ public final class WriteCoordinator {
    * parsing a bulk request and rendering a failure for each item.
    */
   public void checkAdmission() {
-    KavraException error = admission.findRefusal(executor.getMonotonicNanos());
+    KavraException error =
+        admissionQueue.isFull() ? admission.findRefusal(executor.getMonotonicNanos()) : null;
     if (error != null) {
       rejectedWriteCount.increment();
       throw error;

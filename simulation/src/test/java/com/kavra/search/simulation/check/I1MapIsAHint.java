@@ -1,7 +1,6 @@
 package com.kavra.search.simulation.check;
 
 import com.kavra.search.cluster.shard.ShardReplica;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -18,8 +17,6 @@ final class I1MapIsAHint extends Checker {
   private static final List<String> CONTROL_PREFIXES =
       List.of("controller.", "map.", "membership.");
 
-  private static final String UNKNOWN_OUTCOME = ErrorType.WRITE_OUTCOME_UNKNOWN.name();
-
   private final Workload workload;
 
   I1MapIsAHint(SimulatedCluster cluster, Workload workload) {
@@ -34,10 +31,7 @@ final class I1MapIsAHint extends Checker {
     workload.setDynamicFieldProbability(0);
     workload.setWriteTimeout(Duration.ofSeconds(30));
     List<String> failures = sendRequests();
-    if (!failures.isEmpty() && failures.stream().allMatch(it -> it.contains(UNKNOWN_OUTCOME))) {
-      // A leadership transfer that meets an expired session is correctly reported as unknown.
-      failures = sendRequests();
-    }
+
     check(failures.isEmpty(), "requests failed without the controller: %s", failures);
     cluster.getNetwork().dropMessageTypes(_ -> false);
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.cluster.write.WriteCoordinator;
@@ -189,7 +190,8 @@ final class BulkOrderScenarioTest {
         NodeClient.connectToController(cluster).getAdmin(),
         executor,
         random,
-        WriteSettings.DEFAULT);
+        WriteSettings.DEFAULT,
+        ShardSettings.DEFAULT.sessionIdleTimeout());
   }
 
   private static List<Long> getVersions(List<WriteOutcome> outcomes) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.state.ShardMetadata;
+import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -119,12 +121,59 @@ final class WriteCoordinatorScenarioTest {
     CompletableFuture<List<WriteOutcome>> admitted = write(createRequests(40));
 
     assertThat(getStatuses(write(createRequests(2)))).containsExactly(429, 429);
-    assertThatThrownBy(coordinator.getClusterNode().getWriteCoordinator()::checkAdmission)
-        .hasMessageContaining("limit of 10000 bytes");
+
     batches.release();
     assertThat(getStatuses(admitted)).containsOnly(200);
     assertThat(getStatuses(write(createRequests(2)))).containsExactly(200, 200);
     assertThat(coordinator.getClusterNode().getWriteCoordinator().getPendingBytes()).isZero();
+  }
+
+  @Test
+  void fewRequestsWaitForAdmission() {
+    Hold batches =
+        cluster.getNetwork().holdMessages(message -> message.typeName().equals("shard.write"));
+    List<CompletableFuture<List<WriteOutcome>>> loads =
+        Stream.generate(() -> write(createRequests(40))).limit(9).toList();
+
+    assertThat(getStatuses(write(createRequests(40)))).containsOnly(429);
+    assertThatThrownBy(coordinator.getClusterNode().getWriteCoordinator()::checkAdmission)
+        .hasMessageContaining("limit of 10000 bytes");
+    simulator.runFor(Duration.ofMillis(100));
+    batches.release();
+    loads.forEach(load -> assertThat(getStatuses(load)).containsOnly(200));
+    assertThat(coordinator.getClusterNode().getWriteCoordinator().getPendingBytes()).isZero();
+  }
+
+  @Test
+  void requestThatIsNeverAdmittedGets429() {
+    cluster.getNetwork().holdMessages(message -> message.typeName().equals("shard.write"));
+    write(createRequests(40));
+
+    assertThat(getStatuses(write(createRequests(40)))).containsOnly(429);
+  }
+
+  /** Once the replicas are gone, nobody can refuse the batch. */
+  @Test
+  void writeThatArrivesAfterTheDeletionOfItsIndexIsAnsweredBeforeItsTimeout() {
+    Hold batches =
+        cluster.getNetwork().holdMessages(message -> message.typeName().equals("shard.write"));
+    CompletableFuture<List<WriteOutcome>> outcomes =
+        coordinator
+            .getClusterNode()
+            .getWriteCoordinator()
+            .write(createRequests(1), WriteCoordinator.DEFAULT_TIMEOUT);
+    simulator.waitUntil(() -> batches.getHeldCount() > 0);
+    simulator.waitFor(coordinator.getClusterNode().getAdmin().deleteIndices(INDEX));
+
+    batches.release();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(outcomes).isDone();
+    boolean isIndexCreatedAgain = !cluster.getNewestMap().getIndices().isEmpty();
+    assertThat(getStatuses(outcomes)).containsExactly(isIndexCreatedAgain ? 200 : 500);
+    assertThat(simulator.waitFor(write(createRequests(1))))
+        .extracting(outcome -> ((WriteOutcome.Success) outcome).version())
+        .containsExactly(isIndexCreatedAgain ? 2L : 1L);
   }
 
   @Test

@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * after it cannot be paired with certainty. Any other fault fails only its item.
  */
 final class BulkParser {
-  /** Bounds the objects that a body of tiny actions expands to. */
-  static final int MAX_ITEM_COUNT = 100_000;
+  /**
+   * Bounds the objects that a body of tiny actions expands to, and exceeds what fits the 5 MB that
+   * the official JavaScript client sends at once.
+   */
+  static final int MAX_ITEM_COUNT = 200_000;
 
   private final byte[] body;
   private final LineReader lines;
