@@ -69,6 +69,25 @@ public final class CurrentTask {
     }
   }
 
+  /**
+   * Calls {@code step}, for whose result other tasks wait. Its polls neither pause nor end it, and
+   * it reserves from a separate budget, until it returns.
+   */
+  public static <T> T callAsSharedWork(Supplier<T> step) {
+    MemoryAccount outerAccount = findMemoryAccount();
+    if (outerAccount == null
+        || !(Thread.currentThread() instanceof WorkerThread thread)
+        || thread.isInSharedWork()) {
+      return step.get();
+    }
+    try (MemoryAccount account = outerAccount.getBudget().openSharedWorkAccount()) {
+      thread.setSharedWorkAccount(account);
+      return step.get();
+    } finally {
+      thread.setSharedWorkAccount(null);
+    }
+  }
+
   /** Returns whether the calling thread runs a task that reserves from {@code account}. */
   public static boolean isChargedTo(MemoryAccount account) {
     return account.equals(findMemoryAccount());
@@ -94,8 +113,8 @@ public final class CurrentTask {
   }
 
   private static @Nullable MemoryAccount findMemoryAccount() {
-    SearchTask task =
-        Thread.currentThread() instanceof WorkerThread thread ? thread.getRunningTask() : null;
-    return task == null ? null : task.getMemoryAccount();
+    return Thread.currentThread() instanceof WorkerThread thread
+        ? thread.findMemoryAccount()
+        : null;
   }
 }

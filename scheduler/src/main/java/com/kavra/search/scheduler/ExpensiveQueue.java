@@ -102,7 +102,7 @@ final class ExpensiveQueue {
 
   /**
    * Takes back a task that needs another slice, even if the queue has filled. Returns false if the
-   * task has ended instead.
+   * task has ended or is suspended instead.
    */
   synchronized boolean finishTurn(Turn turn, long nowNanos) {
     runningCount--;
@@ -110,7 +110,8 @@ final class ExpensiveQueue {
       completionIntervalNanos.addSample(nowNanos - intervalStartNanos);
       intervalStartNanos = nowNanos;
     }
-    if (turn.entry().hasEnded()) {
+    if (turn.entry().hasEnded() || turn.entry().isSuspended()) {
+      turn.entry().markExpensive();
       return false;
     }
     if (turn.admitted()) {

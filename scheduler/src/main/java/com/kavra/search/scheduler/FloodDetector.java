@@ -6,9 +6,9 @@ import java.util.Arrays;
 import java.util.function.IntSupplier;
 
 /**
- * Finds the {@linkplain SearchTask#computeShape shapes} whose long first slices take over a quarter
- * of the workers' time. Every new task gets such a slice before any policy can judge it, so a
- * hundred of them at once would delay all others by a hundred slices. Thread-safe.
+ * Finds the {@linkplain SearchTask#computeShape shapes} whose long slices take over a quarter of
+ * the workers' time. Their tasks may each be too short to be demoted, yet fill the queue by whose
+ * length all shapes are shed. Thread-safe.
  */
 public final class FloodDetector {
   private static final double TOLERATED_SHARE = 0.25;
@@ -35,9 +35,7 @@ public final class FloodDetector {
     floodEndNanos = nowNanos;
   }
 
-  /**
-   * Records that a task of {@code shape} used up its first slice, which took {@code sliceNanos}.
-   */
+  /** Records that a task of {@code shape} used up a slice, which took {@code sliceNanos}. */
   public synchronized void recordLongSlice(int shape, long sliceNanos, long nowNanos) {
     int slot = Math.floorMod(shape, SHAPE_SLOT_COUNT);
     long addedNanos =

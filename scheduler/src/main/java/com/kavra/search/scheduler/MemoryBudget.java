@@ -1,10 +1,12 @@
 package com.kavra.search.scheduler;
 
+import com.google.common.base.Suppliers;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * The memory that all requests on a node may hold (I12). Each request reserves what it expands to
@@ -15,8 +17,14 @@ public final class MemoryBudget {
   private static final long MAX_SMALL_REQUEST_BYTES = 64 << 10;
   private static final long MAX_MEDIUM_REQUEST_BYTES = 1 << 20;
 
+  /**
+   * Building a value reserves up to four times its size, and the cache holds a ninth of the heap.
+   */
+  private static final double SHARED_WORK_MULTIPLE = 1.5;
+
   private final long limitBytes;
   private final BooleanSupplier isHeapFull;
+  private final Supplier<MemoryBudget> sharedWorkBudget;
   private final AtomicLong usedBytes = new AtomicLong();
   private final LongAdder refusalCount = new LongAdder();
 
@@ -27,6 +35,10 @@ public final class MemoryBudget {
   MemoryBudget(long limitBytes, BooleanSupplier isHeapFull) {
     this.isHeapFull = isHeapFull;
     this.limitBytes = limitBytes;
+    sharedWorkBudget =
+        Suppliers.memoize(
+            () ->
+                new MemoryBudget((long) (SHARED_WORK_MULTIPLE * (double) limitBytes), isHeapFull));
   }
 
   /** Returns the budget of a node whose heap has at most {@code heapBytes}. */
@@ -42,6 +54,11 @@ public final class MemoryBudget {
   /** Returns an empty account, which the caller closes when its request has ended. */
   public MemoryAccount openAccount() {
     return new MemoryAccount(this);
+  }
+
+  /** Returns an account of the separate budget of {@link CurrentTask#callAsSharedWork}. */
+  MemoryAccount openSharedWorkAccount() {
+    return sharedWorkBudget.get().openAccount();
   }
 
   public long getLimitBytes() {

@@ -49,6 +49,7 @@ final class SearchWorkers implements AutoCloseable {
   private final Consumer<TaskEntry> demotedTaskConsumer;
   private final DemotionPolicy demotionPolicy = new DemotionPolicy();
   private final FloodDetector floodDetector;
+  private final ColdStartAllowance coldStart;
   private final SecondaryQueue continuedTasks;
   private final SecondaryQueue deferredTasks;
   private final LoadShedder loadShedder;
@@ -70,6 +71,7 @@ final class SearchWorkers implements AutoCloseable {
     this.workerCount = workerCount;
     this.demotedTaskConsumer = demotedTaskConsumer;
     floodDetector = new FloodDetector(workerCount, nowNanos);
+    coldStart = new ColdStartAllowance(workerCount);
     continuedTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.5, nowNanos);
     deferredTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.2, nowNanos);
     loadShedder = new LoadShedder(TARGET_QUEUE_DELAY, nowNanos);
@@ -125,7 +127,10 @@ final class SearchWorkers implements AutoCloseable {
   }
 
   private long estimateSheddableDelayNanos(int taskCount, long taskNanos) {
-    return taskCount < MIN_SHEDDING_QUEUE_LENGTH ? 0 : taskCount / workerCount * taskNanos;
+    return taskCount < MIN_SHEDDING_QUEUE_LENGTH
+            || coldStart.toleratesQueue(taskCount, System.nanoTime())
+        ? 0
+        : taskCount / workerCount * taskNanos;
   }
 
   private int countUndeferredTasks() {
@@ -157,6 +162,10 @@ final class SearchWorkers implements AutoCloseable {
       boolean isDeferred = queue == deferredTasks;
       if (entry.hasEnded()) {
         entry.deliverOutcome();
+      } else if (entry.isSuspended()) {
+        entry.resumeAfterEvent(SearchWorkers.this::enqueueTask);
+      } else if (entry.isExpensive()) {
+        demotedTaskConsumer.accept(entry);
       } else if (!isDeferred && floodDetector.isFlooding(entry::getShape, startNanos)) {
         deferTask(entry, workerIndex, startNanos);
       } else {
@@ -206,9 +215,15 @@ final class SearchWorkers implements AutoCloseable {
           floodDetector.recordLongSlice(entry.getShape(), sliceCpuNanos, System.nanoTime());
         }
       }
+      if (!isFirstSlice && sliceCpuNanos >= LONG_SLICE_NANOS) {
+        floodDetector.recordLongSlice(entry.getShape(), sliceCpuNanos, System.nanoTime());
+      }
       if (entry.hasEnded()) {
+        coldStart.recordEndedTask();
         demotionPolicy.recordEndedTask(entry.getCpuNanos());
         entry.deliverOutcome();
+      } else if (entry.isSuspended()) {
+        entry.resumeAfterEvent(SearchWorkers.this::enqueueTask);
       } else if (demotionPolicy.shouldDemote(entry.getCpuNanos(), sliceCpuNanos, entry::getShape)) {
         demotedTaskConsumer.accept(entry);
       } else {

@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import java.lang.management.ManagementFactory;
@@ -7,7 +9,9 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +44,8 @@ final class TaskEntry implements TimeSlice {
   private boolean isMeasurementRequested;
   private boolean started;
   private boolean ended;
+  private @Nullable CompletableFuture<?> awaitedEvent;
+  private boolean isExpensive;
   private @Nullable Throwable failure;
 
   TaskEntry(SearchTask task, int affinityKey, ClassMetrics metrics, long submitNanos) {
@@ -143,7 +149,33 @@ final class TaskEntry implements TimeSlice {
 
   @Override
   public boolean isExpired() {
-    return System.nanoTime() - sliceEndNanos >= 0;
+    return awaitedEvent != null || System.nanoTime() - sliceEndNanos >= 0;
+  }
+
+  @Override
+  public void suspendUntil(CompletableFuture<?> event) {
+    awaitedEvent = event;
+  }
+
+  /** Returns whether the last slice has called {@link #suspendUntil}, and another is needed. */
+  boolean isSuspended() {
+    return awaitedEvent != null && !ended;
+  }
+
+  /** Passes this suspended task to {@code queue} once its event has completed. */
+  void resumeAfterEvent(Consumer<TaskEntry> queue) {
+    CompletableFuture<?> event = requireNonNull(awaitedEvent);
+    awaitedEvent = null;
+    var _ = event.whenComplete((_, _) -> queue.accept(this));
+  }
+
+  /** Records that the task returns to the expensive class after a suspension. */
+  void markExpensive() {
+    isExpensive = true;
+  }
+
+  boolean isExpensive() {
+    return isExpensive;
   }
 
   /** Returns whether only {@link #deliverOutcome} remains to be called. */

@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import java.util.concurrent.CompletableFuture;
+
 /** Tells a running {@link SearchTask} when to return control to the scheduler. */
 @FunctionalInterface
 public interface TimeSlice {
@@ -20,4 +22,10 @@ public interface TimeSlice {
    * every 50 to 100 microseconds of work, not for every document.
    */
   boolean isExpired();
+
+  /**
+   * Ends this slice, and delays the task's next one until {@code event} has completed. A slice that
+   * no scheduler owns ignores it, so the task must check the event again.
+   */
+  default void suspendUntil(CompletableFuture<?> event) {}
 }

@@ -39,6 +39,9 @@ final class WorkerThread extends Thread {
   /** Confined to this thread. */
   private BooleanSupplier stepCancellation = () -> false;
 
+  /** Set during {@link CurrentTask#callAsSharedWork}. Confined to this thread. */
+  private @Nullable MemoryAccount sharedWorkAccount;
+
   WorkerThread(String name, KernelPriority priority, Consumer<WorkerThread> body) {
     super(name);
     this.priority = priority;
@@ -124,6 +127,10 @@ final class WorkerThread extends Thread {
     if (runningTask == null) {
       return;
     }
+    if (sharedWorkAccount != null) {
+      isCheckRequested = false;
+      return;
+    }
     KavraException error = evictionError;
     if (error != null) {
       // A resource that polls while it closes must not throw the same instance again.
@@ -142,8 +149,19 @@ final class WorkerThread extends Thread {
     pacer.run();
   }
 
-  @Nullable SearchTask getRunningTask() {
-    return runningTask;
+  /** Returns the account that {@link CurrentTask} charges. */
+  @Nullable MemoryAccount findMemoryAccount() {
+    return sharedWorkAccount != null || runningTask == null
+        ? sharedWorkAccount
+        : runningTask.getMemoryAccount();
+  }
+
+  boolean isInSharedWork() {
+    return sharedWorkAccount != null;
+  }
+
+  void setSharedWorkAccount(@Nullable MemoryAccount account) {
+    sharedWorkAccount = account;
   }
 
   /** Makes {@code task} the {@link CurrentTask} of the calling thread, if that is a worker. */

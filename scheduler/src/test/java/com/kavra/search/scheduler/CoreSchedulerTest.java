@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -148,6 +149,36 @@ class CoreSchedulerTest {
       submitTogether(scheduler, Stream.concat(Stream.of(first), later.stream()).toList());
 
       assertThat(wasLastDone.join()).isFalse();
+    }
+  }
+
+  @Test
+  void floodOfLongLaterSlicesIsDeferred() {
+    try (CoreScheduler scheduler = startScheduler(1, ExpensiveWorkMode.COOPERATIVE)) {
+      AtomicInteger longSliceCount = new AtomicInteger();
+      FakeTask longSlice = FakeTask.createSingleStep(Duration.ofMillis(2));
+      Supplier<FakeTask> taskFactory =
+          () -> {
+            AtomicInteger sliceCount = new AtomicInteger();
+            return new FakeTask(
+                slice -> {
+                  if (sliceCount.incrementAndGet() > 1) {
+                    longSlice.runSlice(slice);
+                    longSliceCount.incrementAndGet();
+                  }
+                  return sliceCount.get() == 3;
+                });
+          };
+      List<FakeTask> flood = Stream.generate(taskFactory).limit(200).toList();
+      // Continued tasks take turns, so each would otherwise have a long slice before this one ends.
+      AtomicInteger otherSliceCount = new AtomicInteger();
+      FakeTask other = new FakeTask(_ -> otherSliceCount.incrementAndGet() == 3);
+      other.shape = 1;
+      CompletableFuture<Integer> earlierCount = other.outcome.thenApply(_ -> longSliceCount.get());
+
+      submitTogether(scheduler, Stream.concat(flood.stream(), Stream.of(other)).toList());
+
+      assertThat(earlierCount.join()).isLessThan(200);
     }
   }
 

@@ -28,8 +28,10 @@ final class LeafSearch {
       if (!context.resumeLoading(slice, scratch)) {
         return false;
       }
-      LeafPlan planned = isFillingCache ? planner.planCachedRanking() : planner.planSearch(scratch);
-      if (context.isSuspended()) {
+      LeafPlan planned =
+          context.callRestartably(
+              () -> isFillingCache ? planner.planCachedRanking() : planner.planSearch(scratch));
+      if (planned == null || context.isSuspended()) {
         return false;
       }
       plan = planned;

@@ -24,6 +24,7 @@ final class CachePool {
   private static final CacheEntry[] NO_ENTRIES = {};
 
   private final long capacityBytes;
+  private final long maxEntryBytes;
 
   /** Each array is immutable. Written under this pool's lock. */
   private final ConcurrentHashMap<CacheKey<?>, CacheEntry[]> entriesByKey =
@@ -35,7 +36,8 @@ final class CachePool {
   private long usedBytes;
   private long evictionCount;
 
-  CachePool(long capacityBytes) {
+  CachePool(long capacityBytes, long maxEntryBytes) {
+    this.maxEntryBytes = maxEntryBytes;
     this.capacityBytes = capacityBytes;
   }
 
@@ -59,8 +61,7 @@ final class CachePool {
   /** Adds a value. The caller retains a snapshot that has the leaf of {@code scope}. */
   <V extends LeafValue> void put(CacheScope scope, CacheKey<V> key, V value) {
     long memoryBytes = ENTRY_OVERHEAD_BYTES + key.getMemoryBytes() + value.getMemoryBytes();
-    if (memoryBytes <= capacityBytes / 2
-        && insert(new CacheEntry(scope, key, value, memoryBytes))) {
+    if (memoryBytes <= maxEntryBytes && insert(new CacheEntry(scope, key, value, memoryBytes))) {
       scope.addCloseListener(() -> removeScope(scope));
     }
   }

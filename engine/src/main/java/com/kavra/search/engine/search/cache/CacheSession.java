@@ -43,9 +43,21 @@ public final class CacheSession {
     return null;
   }
 
+  /** Returns the value that is cached now, without counting a lookup. */
+  @SuppressWarnings("unchecked") // The cache stores only values of the key's type.
+  <V extends LeafValue> @Nullable V peekValue(CacheScope scope, CacheKey<V> key) {
+    for (CacheEntry entry : cache.getPool(key).findEntries(key)) {
+      if (entry.scope == scope) {
+        return (V) entry.value;
+      }
+    }
+    return null;
+  }
+
   /** Adds a value to the cache. */
   <V extends LeafValue> void putValue(CacheScope scope, CacheKey<V> key, V value) {
     cache.getPool(key).put(scope, key, value);
+
     for (int i = 0; i < keyCount; i++) {
       if (keys[i] == key) {
         entriesByKey[i] = cache.getPool(key).findEntries(key);

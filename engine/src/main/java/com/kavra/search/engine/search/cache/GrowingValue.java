@@ -25,7 +25,7 @@ final class GrowingValue<V extends LeafValue> implements LeafValue {
   private record Version<V>(int documentCount, V value) {}
 
   GrowingValue(int documentCount, V value) {
-    // The cache needs a constant size; the chunk's own limit bounds the error.
+    // The cache needs a constant size, so the entry is replaced when its value has doubled.
     this.memoryBytes = 2 * value.getMemoryBytes();
     this.latest = new Version<>(documentCount, value);
   }
@@ -36,8 +36,13 @@ final class GrowingValue<V extends LeafValue> implements LeafValue {
     return version.documentCount() == documentCount ? version.value() : null;
   }
 
-  void setValue(int documentCount, V value) {
+  /** Replaces the value, unless {@code value} is larger than the size that the cache knows. */
+  boolean trySetValue(int documentCount, V value) {
+    if (value.getMemoryBytes() > memoryBytes) {
+      return false;
+    }
     latest = new Version<>(documentCount, value);
+    return true;
   }
 
   @Override

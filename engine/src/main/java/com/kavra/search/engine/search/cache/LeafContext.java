@@ -7,10 +7,12 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,11 @@ public final class LeafContext {
   /** The values that this task has used, which the cache may not keep. */
   private final Map<LeafKey<?>, LeafValue> loadedValues = new HashMap<>();
 
+  /** That of the documents of the same leaf. */
+  private LeafContext root = this;
+
+  private String level = NestedLevels.ROOT;
+  private final SharedBuilds sharedBuilds;
   private TimeSlice slice = TimeSlice.UNLIMITED;
   private @Nullable Scratch scratch;
   private @Nullable Load<?> unfinishedLoad;
@@ -48,6 +55,7 @@ public final class LeafContext {
     this.leafIndex = leafIndex;
     this.leaf = leaf;
     this.scope = leaf.getCacheScope();
+    this.sharedBuilds = new SharedBuilds(session.getCache());
   }
 
   /** Returns a value that searches can do without, if it is cached. */
@@ -82,16 +90,42 @@ public final class LeafContext {
     if (contextsByLevel == null) {
       contextsByLevel = new HashMap<>(Map.of(NestedLevels.ROOT, this));
     }
-    LeafContext root = requireNonNull(contextsByLevel.get(NestedLevels.ROOT));
+
     LeafContext context = contextsByLevel.get(level);
     if (context == null) {
       context = new LeafContext(session, snapshot, leafIndex, leafFactory.apply(root));
       context.contextsByLevel = contextsByLevel;
+      context.root = root;
+      context.level = level;
       context.slice = TimeSlice.PREEMPTIBLE;
       contextsByLevel.put(level, context);
     }
     context.scratch = root.scratch;
     return context;
+  }
+
+  /**
+   * Returns the result of {@code step}, or null if it needs field data, in any level, that another
+   * task is building. The time slice has then ended, and the next one starts after that build.
+   */
+  public <T> @Nullable T callRestartably(Supplier<T> step) {
+    return root.sharedBuilds.callRestartably(slice, step);
+  }
+
+  /**
+   * Returns field data that was not cached, in a leaf that does not grow. See {@link SharedBuilds}.
+   */
+  public <V extends LeafValue> V buildSharedValue(CacheKey<V> key, Supplier<V> builder) {
+    return root.sharedBuilds.obtainValue(
+        new SharedBuilds.Key(root.scope, level, key),
+        () -> {
+          V value = session.peekValue(scope, key);
+          if (value == null) {
+            value = builder.get();
+            session.putValue(scope, key, value);
+          }
+          return value;
+        });
   }
 
   public EngineSnapshot getSnapshot() {
@@ -140,6 +174,9 @@ public final class LeafContext {
       return key.getValueType().cast(known);
     }
     V value = findCachedValue(key);
+    if (value == null && key.isSharedIn(level) && !leaf.isGrowing()) {
+      value = buildSharedValue(key, () -> runLoader(key.createLoader(this)));
+    }
     if (value != null) {
       loadedValues.put(key, value);
     } else if (!hasLoaded || !slice.isExpired()) {
@@ -147,6 +184,15 @@ public final class LeafContext {
     }
     isSuspended = value == null;
     return value == null ? key.getEmptyValue() : value;
+  }
+
+  private <V> V runLoader(LeafKey.Loader<V> loader) {
+    V value;
+    do {
+      CurrentTask.pollPreemption();
+      value = loader.advance(requireNonNull(scratch));
+    } while (value == null);
+    return value;
   }
 
   private <V extends LeafValue> @Nullable V continueLoad(Load<V> load) {
@@ -178,10 +224,8 @@ public final class LeafContext {
     } else if (key.isCostly()) {
       GrowingValue.Key<V> growingKey = new GrowingValue.Key<>(key);
       GrowingValue<V> growing = session.findValue(scope, growingKey);
-      if (growing == null) {
+      if (growing == null || !growing.trySetValue(leaf.getMaxDocument(), value)) {
         session.putValue(scope, growingKey, new GrowingValue<>(leaf.getMaxDocument(), value));
-      } else {
-        growing.setValue(leaf.getMaxDocument(), value);
       }
     }
   }

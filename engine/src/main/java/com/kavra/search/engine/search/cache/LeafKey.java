@@ -19,6 +19,14 @@ public interface LeafKey<V extends LeafValue> extends CacheKey<V> {
     return true;
   }
 
+  /**
+   * Returns whether the value is field data in {@code level}: its cost depends on the leaf and not
+   * on a request, and all tasks share {@linkplain LeafContext#buildSharedValue one build} of it.
+   */
+  default boolean isSharedIn(String level) {
+    return false;
+  }
+
   Class<V> getValueType();
 
   /** Returns the value in a leaf that has no documents. */

@@ -3,6 +3,9 @@ package com.kavra.search.engine.search.cache;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.engine.CacheScope;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -26,6 +29,8 @@ public final class SearchCache {
   private final CachePool textPool;
   private final CachePool fieldPool;
   private final RepeatDetector repeats;
+  private final ConcurrentMap<SharedBuilds.Key, CompletableFuture<LeafValue>> runningBuilds =
+      new ConcurrentHashMap<>();
   private final LookupCounter postingsLookups = new LookupCounter();
   private final LookupCounter rankingLookups = new LookupCounter();
 
@@ -55,8 +60,10 @@ public final class SearchCache {
     checkArgument(capacityBytes >= 0, "capacityBytes must not be negative, got %s", capacityBytes);
     long textBytes = capacityBytes / INVERSE_TEXT_SHARE;
     this.capacityBytes = capacityBytes;
-    this.textPool = new CachePool(textBytes);
-    this.fieldPool = new CachePool(capacityBytes - textBytes);
+    this.textPool = new CachePool(textBytes, /* maxEntryBytes= */ textBytes / 2);
+    // Every search would build a refused value again.
+    this.fieldPool =
+        new CachePool(capacityBytes - textBytes, /* maxEntryBytes= */ capacityBytes - textBytes);
     this.repeats = new RepeatDetector(Math.clamp(textBytes / 512, 64, 1 << 22));
   }
 
@@ -79,6 +86,10 @@ public final class SearchCache {
   /** Returns the pool that holds the values of {@code key}. */
   CachePool getPool(CacheKey<?> key) {
     return key.getKind() == CacheKey.Kind.FIELD_DATA ? fieldPool : textPool;
+  }
+
+  ConcurrentMap<SharedBuilds.Key, CompletableFuture<LeafValue>> getRunningBuilds() {
+    return runningBuilds;
   }
 
   void recordLookup(CacheKey<?> key, boolean isHit) {

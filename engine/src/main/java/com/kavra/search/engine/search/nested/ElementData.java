@@ -41,13 +41,22 @@ abstract class ElementData implements LeafValue {
       int neededRowCount,
       ObjIntConsumer<V> appender) {
     Key<V> key = new Key<>(type, field.ordinal());
-    V value = Objects.requireNonNullElseGet(context.findOptionalValue(key), factory);
-    ElementData data = value;
-    if (data.rowCount < neededRowCount) {
-      while (data.appendRows(neededRowCount, row -> appender.accept(value, row))) {
-        CurrentTask.pollPreemption();
-      }
-      context.putOptionalValue(key, value);
+    V cached = context.findOptionalValue(key);
+    if (cached == null && !context.getLeaf().isGrowing()) {
+      return context.buildSharedValue(
+          key, () -> extendData(factory.get(), neededRowCount, appender));
+    }
+    V value = Objects.requireNonNullElseGet(cached, factory);
+    if (((ElementData) value).rowCount < neededRowCount) {
+      context.putOptionalValue(key, extendData(value, neededRowCount, appender));
+    }
+    return value;
+  }
+
+  private static <V extends ElementData> V extendData(
+      V value, int neededRowCount, ObjIntConsumer<V> appender) {
+    while (((ElementData) value).appendRows(neededRowCount, row -> appender.accept(value, row))) {
+      CurrentTask.pollPreemption();
     }
     return value;
   }

@@ -48,6 +48,11 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
     }
 
     @Override
+    public boolean isSharedIn(String level) {
+      return true;
+    }
+
+    @Override
     public Class<KeywordOrdinals> getValueType() {
       return KeywordOrdinals.class;
     }

@@ -5,6 +5,7 @@ import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.plan.StatisticsKey.Kind;
+import com.kavra.search.model.mapping.NestedLevels;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,6 +30,11 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     @Override
     public Loader<Postings> createLoader(LeafContext context) {
       return new BufferedTermLoader(this, context);
+    }
+
+    @Override
+    public boolean isSharedIn(String level) {
+      return !level.equals(NestedLevels.ROOT);
     }
 
     @Override
@@ -122,7 +128,10 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
 
     @Override
     public long getMemoryBytes() {
-      return slots.size() * 128L;
+      return slots.stream()
+          .flatMap(slot -> slot.terms().stream())
+          .mapToLong(term -> 128L + term.length())
+          .sum();
     }
 
     @Override

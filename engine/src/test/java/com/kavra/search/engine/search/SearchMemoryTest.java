@@ -1,0 +1,87 @@
+package com.kavra.search.engine.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What searches allocate or leave in caches is bounded and accounted for. */
+final class SearchMemoryTest {
+  private SearchFixture fixture;
+
+  @BeforeEach
+  void createFixture(@TempDir Path directory) throws IOException {
+    fixture =
+        new SearchFixture(
+            directory,
+            """
+            {"title": {"type": "text"}, "price": {"type": "long"}, "sold": {"type": "date"},
+             "tags": {"type": "keyword"}, "variants": {"type": "nested", "properties": {
+               "color": {"type": "keyword"}, "stock": {"type": "integer"}}}}""",
+            "{}");
+  }
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  @Test
+  void cacheIsChargedForAValueThatGrowsWithItsChunk() {
+    for (int documentCount : new int[] {1, 10_000}) {
+      fixture.addDocuments(
+          Collections.nCopies(documentCount, "{\"title\": \"lamp\"}").toArray(String[]::new));
+      fixture.search("{\"query\": {\"fuzzy\": {\"title\": \"lamb\"}}}");
+    }
+
+    assertThat(fixture.getCache().getStatistics().usedBytes()).isGreaterThan(10_000 * Float.BYTES);
+  }
+
+  @Test
+  void docValueFieldsNeedOnlyTheMemoryOfTheRequestedFields() {
+    fixture.addDocuments("{\"price\": 1, \"tags\": %s}".formatted(Collections.nCopies(100_000, 7)));
+    String body = "{\"_source\": false, \"docvalue_fields\": [\"%s\"]}";
+
+    try (SearchRunner runner = new SearchRunner(8 << 20)) {
+      assertThat(runner.startStep(() -> fixture.search(body.formatted("price"))).join().listIds())
+          .containsExactly("0");
+      assertThatThrownBy(runner.startStep(() -> fixture.search(body.formatted("tags")))::join)
+          .hasMessageContaining("memory");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"query\": {\"range\": {\"sold\": {\"gte\": \"2020\", \"format\": \"%s\"}}}}",
+        "{\"docvalue_fields\": [{\"field\": \"sold\", \"format\": \"%s\"}]}"
+      })
+  void longDateFormatIsRefused(String body) {
+    assertThatThrownBy(() -> fixture.search(body.formatted("yyyy||".repeat(200) + "yyyy")))
+        .hasMessageContaining("at most 1000 characters, got 1204");
+  }
+
+  @Test
+  void requestPaysForTheSizeOfFieldDataAndNotForItsBuild() {
+    String source =
+        "{\"variants\": %s}"
+            .formatted(Collections.nCopies(12, "{\"color\": \"red\", \"stock\": 1}"));
+    fixture.addDocuments(Collections.nCopies(16_384, source).toArray(String[]::new));
+    String body =
+        """
+        {"query": {"nested": {"path": "variants", "query": {"bool": {"filter": [
+          {"term": {"variants.color": "red"}}, {"range": {"variants.stock": {"gt": 0}}}]}}}}}""";
+
+    try (SearchRunner runner = new SearchRunner(4 << 20)) {
+      assertThat(runner.startStep(() -> fixture.search(body)).join().hits()).hasSize(10);
+    }
+  }
+}
