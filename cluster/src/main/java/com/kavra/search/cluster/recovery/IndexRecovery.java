@@ -185,16 +185,20 @@ final class IndexRecovery {
   }
 
   private CompletableFuture<Void> resumeShard(ShardId shardId) {
-    ClusterMap map = groups.mapSource().getMap();
-    ShardInfo shard = map.findShard(shardId);
-    return shard == null
-        ? completedFuture(null)
-        : ShardRepair.settleIncomingMoves(map, shard, lostGroups.keySet(), shardClient)
-            .thenCompose(
-                settled ->
-                    groups.continueGroup(
-                        requireNonNull(survivors.get(shardId)),
-                        ShardRepair.createCommands(settled, shard)));
+    return groups
+        .retryWhileUnavailable(
+            () ->
+                ShardRepair.settleIncomingMoves(
+                    groups.mapSource().getMap(), shardId, lostGroups.keySet(), shardClient))
+        .thenCompose(
+            map -> {
+              ShardInfo shard = map.findShard(shardId);
+              return shard == null
+                  ? completedFuture(null)
+                  : groups.continueGroup(
+                      requireNonNull(survivors.get(shardId)),
+                      ShardRepair.createCommands(map, shard));
+            });
   }
 
   /** A survivor may be a search replica, which the map's location omits. */

@@ -34,8 +34,13 @@ final class RecoveryMessages {
   static final MessageType<Boolean, Boolean> BOOTSTRAP_METADATA_GROUP =
       MessageType.ofRecords("recovery.found_metadata_group", Boolean.class, Boolean.class);
 
-  /** {@code unusableReplicas} are the groups whose log is damaged on the node. */
-  record Survey(long mapVersion, List<GroupId> unusableReplicas) {}
+  /**
+   * One node's state.
+   *
+   * @param unusableReplicas the groups whose log is damaged on the node
+   * @param ledGroups the groups of several voters that it leads
+   */
+  record Survey(long mapVersion, List<GroupId> unusableReplicas, List<GroupId> ledGroups) {}
 
   record ReplicaPosition(NodeId nodeId, LogPosition lastEntry, long appliedIndex) {}
 

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,10 @@ public record RecoveryParticipant(
         RecoveryMessages.SURVEY,
         (_, _) ->
             completedFuture(
-                new Survey(localMap.getMap().getVersion(), membership.getUnusableReplicas())));
+                new Survey(
+                    localMap.getMap().getVersion(),
+                    membership.getUnusableReplicas(),
+                    listLedGroups())));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(
         RecoveryMessages.GET_POSITION,
@@ -102,6 +106,22 @@ public record RecoveryParticipant(
             membership.discardIdentity("the metadata group was recovered without it");
           }
         });
+  }
+
+  /** Omits groups with one voter, which an interrupted recovery may have left suspended. */
+  private List<GroupId> listLedGroups() {
+    return Stream.concat(
+            Stream.of(MetadataReplica.GROUP_ID),
+            shardService.getReplicas().stream()
+                .map(replica -> ShardService.toGroupId(replica.getShardId())))
+        .filter(
+            groupId -> {
+              ReplicatedGroup<?> group = findGroup.apply(groupId);
+              return group != null
+                  && group.getStatus().isLeader()
+                  && group.getStatus().voters().size() > 1;
+            })
+        .toList();
   }
 
   private CompletableFuture<Boolean> expelNodes(NodeId sender, MapChange.ExpelNodes expulsion) {

@@ -66,9 +66,11 @@ public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<Lost
               && (survey == null || !survey.unusableReplicas().contains(groupId));
         };
     List<LostGroup> groups = new ArrayList<>();
-    checkGroup(null, map.getMetadataGroup(), isUsable).ifPresent(groups::add);
+    checkGroup(null, map.getMetadataGroup(), isUsable, surveys).ifPresent(groups::add);
     map.getShards()
-        .forEach(shard -> checkGroup(shard, shard.membership(), isUsable).ifPresent(groups::add));
+        .forEach(
+            shard ->
+                checkGroup(shard, shard.membership(), isUsable, surveys).ifPresent(groups::add));
     return groups;
   }
 
@@ -87,14 +89,27 @@ public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<Lost
   private static Optional<LostGroup> checkGroup(
       @Nullable ShardInfo shard,
       GroupMembership membership,
-      BiPredicate<NodeId, GroupId> isUsable) {
+      BiPredicate<NodeId, GroupId> isUsable,
+      Map<NodeId, Survey> surveys) {
     List<NodeId> candidates =
         membership.getHosts().stream()
             .filter(host -> isUsable.test(host, getGroupId(shard)))
             .toList();
+    // During a change, the log may count the joiners beside the old voters, or the reverse.
+    boolean mayBeBetweenVoterSets =
+        membership.isChanging()
+            && surveys.values().stream()
+                .noneMatch(survey -> survey.ledGroups().contains(getGroupId(shard)));
+    long lostMemberCount =
+        membership.getVotersAndJoiners().stream()
+            .filter(node -> !candidates.contains(node))
+            .count();
     if (Stream.of(membership.voters(), membership.nextVoters())
         .allMatch(
-            voters -> voters.stream().filter(candidates::contains).count() > voters.size() / 2)) {
+            voters -> {
+              long remainingCount = voters.stream().filter(candidates::contains).count();
+              return remainingCount > (mayBeBetweenVoterSets ? lostMemberCount : voters.size() / 2);
+            })) {
       return Optional.empty();
     }
     List<NodeId> completeCopies = shard == null ? membership.voters() : shard.getServingReplicas();

@@ -62,25 +62,25 @@ final class ShardRepair {
   }
 
   /**
-   * Aborts the moves into {@code shard} from shards with a majority, and returns {@code map} with
+   * Aborts the moves into {@code shardId} from shards with a majority, and returns {@code map} with
    * those recorded that their source has completed. The shard may have lost their activation.
    */
   static CompletableFuture<ClusterMap> settleIncomingMoves(
-      ClusterMap map, ShardInfo shard, Set<ShardId> lostShards, ShardClient shardClient) {
+      ClusterMap map, ShardId shardId, Set<ShardId> lostShards, ShardClient shardClient) {
     return Futures.collectAll(
             map.getMoves().stream()
                 .filter(
-                    move -> move.target().equals(shard.id()) && !lostShards.contains(move.source()))
+                    move -> move.target().equals(shardId) && !lostShards.contains(move.source()))
                 .map(
                     move ->
                         shardClient
                             .abortMove(map.getShard(move.source()), getMoveId(move))
-                            .handle(
-                                (status, failure) ->
-                                    failure == null && status.phase() == MovePhase.COMPLETED
+                            .thenApply(
+                                status ->
+                                    status.phase() == MovePhase.COMPLETED
                                         ? List.<MapChange>of(
                                             new MapChange.AssignPartition(
-                                                move.indexId(), move.partition(), shard.id()),
+                                                move.indexId(), move.partition(), shardId),
                                             new MapChange.RemoveMove(move.id()))
                                         : List.<MapChange>of()))
                 .toList())

@@ -6,9 +6,11 @@ import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -226,6 +228,39 @@ final class RecoveryScenarioTest {
   }
 
   @Test
+  void shardsThatExchangePartitionsOwnEachOfThemOnce() {
+    startCluster(6);
+    List<SimulatedNode> targetHosts = getHosts(target);
+    SimulatedNode controller = cluster.findController().orElseThrow();
+    SimulatedNode targetSurvivor =
+        targetHosts.stream().filter(host -> !host.equals(controller)).findFirst().orElseThrow();
+    SimulatedNode sourceSurvivor = cluster.findLeader(source).orElseThrow();
+    targetSurvivor.crash();
+    simulator.runFor(Duration.ofSeconds(5));
+    PartitionId otherPartition = new PartitionId(0, 1);
+    var firstMove = holdTargetCommands(PARTITION);
+    var secondMove = holdTargetCommands(otherPartition);
+    getAdmin(controller).startMove(INDEX_NAME, PARTITION, target);
+    getAdmin(controller).startMove(INDEX_NAME, otherPartition, source);
+    simulator.runFor(Duration.ofSeconds(35));
+    firstMove.release();
+    ShardStateMachine sourceMachine = sourceSurvivor.findReplica(source).getStateMachine();
+    simulator.waitUntil(
+        () ->
+            sourceMachine.getMetadata().getPartitions().getState(PARTITION).phase()
+                == PartitionPhase.MOVED);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    secondMove.stopHolding();
+    List.of(sourceSurvivor, targetSurvivor).forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(5));
+
+    runRecovery(sourceSurvivor);
+
+    writeIds(sourceSurvivor, listIds(0), INDEX_ACTION);
+    assertThat(countDocuments(sourceSurvivor)).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
   void sequenceNumbersAndSessionIdsOfLostEntriesAreNotUsedAgain() {
     startCluster(3);
     SimulatedNode node = cluster.findController().orElseThrow();
@@ -360,6 +395,16 @@ final class RecoveryScenarioTest {
 
   private SimulatedNetwork.Hold holdMessages(String typeName) {
     return cluster.getNetwork().holdMessages(message -> message.typeName().equals(typeName));
+  }
+
+  private SimulatedNetwork.Hold holdTargetCommands(PartitionId partition) {
+    return cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.body() instanceof ShardMessages.CommandRequest request
+                    && request.command() instanceof ShardCommand.TargetCommand command
+                    && command.move().partition().equals(partition));
   }
 
   private static ClusterAdmin getAdmin(SimulatedNode node) {
