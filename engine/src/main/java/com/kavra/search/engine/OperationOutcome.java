@@ -7,11 +7,17 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.codec.ErrorCodec;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.Mapping;
 
 /**
  * What applying a {@link WriteOperation} did. It omits the index and id, which the sender knows.
  */
 public sealed interface OperationOutcome {
+  // The tags are part of the stored format.
+  int FAILURE_TAG = 0;
+  int SUCCESS_TAG = 1;
+  int MAPPING_REQUIRED_TAG = 2;
+
   Codec<OperationOutcome> CODEC = Codec.of(OperationOutcome::write, OperationOutcome::read);
 
   /** The operation's condition held. */
@@ -23,12 +29,23 @@ public sealed interface OperationOutcome {
   /** The operation changed nothing. */
   record Failure(KavraException error) implements OperationOutcome {}
 
+  /**
+   * An update changed nothing, because the stored document has fields that must be mapped first.
+   *
+   * @param extended the shard's mapping with those fields
+   */
+  record MappingRequired(Mapping extended) implements OperationOutcome {
+    private static final Codec<MappingRequired> RECORD_CODEC =
+        Codec.ofRecord(MappingRequired.class);
+  }
+
   /** Returns the answer for the client that wrote {@code id} to {@code index}. */
   default WriteOutcome toWriteOutcome(String index, String id) {
     return switch (this) {
       case Success(WriteResult result, long version, long sequenceNumber) ->
           new WriteOutcome.Success(index, id, result, version, sequenceNumber);
       case Failure(KavraException error) -> new WriteOutcome.Failure(error);
+      case MappingRequired _ -> throw new IllegalStateException("the write must be sent again");
     };
   }
 
@@ -36,18 +53,25 @@ public sealed interface OperationOutcome {
     switch (outcome) {
       case Success(WriteResult result, long version, long sequenceNumber) ->
           writer
-              .writeBoolean(true)
+              .writeByte(SUCCESS_TAG)
               .writeEnum(result)
               .writeVarLong(version)
               .writeVarLong(sequenceNumber);
       case Failure(KavraException error) ->
-          ErrorCodec.INSTANCE.write(writer.writeBoolean(false), error);
+          ErrorCodec.INSTANCE.write(writer.writeByte(FAILURE_TAG), error);
+      case MappingRequired required ->
+          MappingRequired.RECORD_CODEC.write(writer.writeByte(MAPPING_REQUIRED_TAG), required);
     }
   }
 
   private static OperationOutcome read(BinaryReader reader) {
-    return reader.readBoolean()
-        ? new Success(reader.readEnum(Success.RESULTS), reader.readVarLong(), reader.readVarLong())
-        : new Failure(ErrorCodec.INSTANCE.read(reader));
+    int tag = reader.readByte();
+    return switch (tag) {
+      case SUCCESS_TAG ->
+          new Success(reader.readEnum(Success.RESULTS), reader.readVarLong(), reader.readVarLong());
+      case FAILURE_TAG -> new Failure(ErrorCodec.INSTANCE.read(reader));
+      case MAPPING_REQUIRED_TAG -> MappingRequired.RECORD_CODEC.read(reader);
+      default -> throw new IllegalArgumentException("unknown operation outcome tag " + tag);
+    };
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -83,17 +84,24 @@ public final class LocalClusterMap {
    * map.
    */
   public List<MapUpdate> getUpdatesSince(long version) {
+    return findRecentUpdates(version, Long.MAX_VALUE).orElseGet(() -> List.of(map.toUpdate()));
+  }
+
+  /** Returns the updates after {@code version}, if all are retained and fit {@code maxBytes}. */
+  Optional<List<MapUpdate>> findRecentUpdates(long version, long maxBytes) {
     if (version >= map.getVersion()) {
-      return List.of();
+      return Optional.of(List.of());
     }
     List<MapUpdate> missingUpdates = new ArrayList<>();
+    long missingBytes = 0;
     for (RetainedUpdate retained : recentUpdates.reversed()) {
       missingUpdates.add(retained.update());
-      if (retained.update().baseVersion() == version) {
-        return missingUpdates.reversed();
+      missingBytes += retained.encodedBytes();
+      if (retained.update().baseVersion() == version && missingBytes <= maxBytes) {
+        return Optional.of(missingUpdates.reversed());
       }
     }
-    return List.of(map.toUpdate());
+    return Optional.empty();
   }
 
   /**

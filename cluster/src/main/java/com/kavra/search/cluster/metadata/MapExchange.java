@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.metadata;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.ClusterMapSource;
@@ -10,8 +11,10 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.HashSet;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves this node's map to others and fetches theirs, so that maps spread without the controller
@@ -27,7 +31,16 @@ import java.util.function.Consumer;
 public final class MapExchange implements ClusterMapSource {
   private static final MessageType<FetchRequest, FetchResponse> FETCH_MAP =
       MessageType.ofRecords("map.fetch", FetchRequest.class, FetchResponse.class);
+  private static final MessageType<Long, Download> DOWNLOAD_MAP =
+      new MessageType<>(
+          "map.download", Lane.BULK, Codec.ofRecord(Long.class), Codec.ofRecord(Download.class));
+
+  /** A fetch goes to several nodes and has a short timeout, so it leaves more to a download. */
+  private static final int MAX_FETCH_BYTES = 64 << 10;
+
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MIN_DOWNLOAD_TIMEOUT_SECONDS = 2;
+  private static final int MAX_DOWNLOAD_TIMEOUT_SECONDS = 64;
   private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
   private static final Duration SPACING_PER_NODE = Duration.ofMillis(1);
   private static final int MAX_NODES_WITHOUT_SPACING = 12;
@@ -39,11 +52,21 @@ public final class MapExchange implements ClusterMapSource {
   private final MetadataReplica metadataReplica;
   private final SeedCheck seedCheck;
   private final CoalescedOperation<Boolean> refresh;
+  private final CoalescedOperation<Void> download;
+
+  /** The peer that last reported updates past {@link #MAX_FETCH_BYTES}. */
+  private @Nullable NodeId downloadSource;
+
+  /** Doubles after each failure, since the size and the bandwidth are unknown. */
+  private int downloadTimeoutSeconds = MIN_DOWNLOAD_TIMEOUT_SECONDS;
 
   /** {@code confirm} asks a metadata replica to pass a read barrier before it answers. */
   record FetchRequest(long knownVersion, boolean confirm) {}
 
-  record FetchResponse(List<MapUpdate> updates, boolean confirmed) {}
+  /** {@code updates} is empty if those up to {@code version} must be downloaded. */
+  record FetchResponse(List<MapUpdate> updates, long version, boolean confirmed) {}
+
+  record Download(List<MapUpdate> updates) {}
 
   public MapExchange(
       NodeEnvironment environment,
@@ -61,6 +84,14 @@ public final class MapExchange implements ClusterMapSource {
     environment
         .transport()
         .register(FETCH_MAP, (_, request) -> executor.submit(() -> handleFetch(request)));
+    download = new CoalescedOperation<>(executor, this::downloadUpdates);
+    environment
+        .transport()
+        .register(
+            DOWNLOAD_MAP,
+            (_, version) ->
+                CompletableFuture.supplyAsync(
+                    () -> new Download(localMap.getUpdatesSince(version)), executor));
   }
 
   @Override
@@ -135,12 +166,41 @@ public final class MapExchange implements ClusterMapSource {
         .transport()
         .send(node, FETCH_MAP, new FetchRequest(getMap().getVersion(), confirm), FETCH_TIMEOUT)
         .handleAsync(
+            (response, failure) ->
+                failure == null ? applyResponse(node, response) : completedFuture(false),
+            executor)
+        .thenCompose(confirmed -> confirmed);
+  }
+
+  private CompletableFuture<Boolean> applyResponse(NodeId node, FetchResponse response) {
+    localMap.applyUpdates(response.updates());
+    if (getMap().getVersion() < response.version()) {
+      downloadSource = node;
+      download.requestRun();
+    }
+    return localMap
+        .awaitMap(map -> map.getVersion() >= response.version(), FETCH_TIMEOUT)
+        .thenApply(map -> response.confirmed() && map.getVersion() >= response.version());
+  }
+
+  private CompletableFuture<Void> downloadUpdates() {
+    return environment
+        .transport()
+        .send(
+            requireNonNull(downloadSource),
+            DOWNLOAD_MAP,
+            getMap().getVersion(),
+            Duration.ofSeconds(downloadTimeoutSeconds))
+        .handleAsync(
             (response, failure) -> {
-              if (failure != null) {
-                return false;
+              if (failure == null) {
+                downloadTimeoutSeconds = MIN_DOWNLOAD_TIMEOUT_SECONDS;
+                localMap.applyUpdates(response.updates());
+              } else {
+                downloadTimeoutSeconds =
+                    Math.min(2 * downloadTimeoutSeconds, MAX_DOWNLOAD_TIMEOUT_SECONDS);
               }
-              localMap.applyUpdates(response.updates());
-              return response.confirmed();
+              return null;
             },
             executor);
   }
@@ -152,7 +212,13 @@ public final class MapExchange implements ClusterMapSource {
             ? group.awaitReadBarrier().handle((_, failure) -> failure == null)
             : completedFuture(false);
     return confirmation.thenApplyAsync(
-        confirmed -> new FetchResponse(localMap.getUpdatesSince(request.knownVersion()), confirmed),
+        confirmed ->
+            new FetchResponse(
+                localMap
+                    .findRecentUpdates(request.knownVersion(), MAX_FETCH_BYTES)
+                    .orElse(List.of()),
+                getMap().getVersion(),
+                confirmed),
         executor);
   }
 

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.write;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteAction;
@@ -40,6 +42,9 @@ record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
       Mapping extended;
       try {
         extended = write.needsSchemaChange() ? extendMapping(mapping, write, inference) : mapping;
+        checkState(
+            !write.needsSchemaChange() || !extended.equals(base),
+            "the document has an unmapped field, but none was inferred");
       } catch (RuntimeException e) {
         // An error that depends on fields which are not yet final is left to the next change.
         if (extendingWrites.isEmpty()) {
@@ -68,6 +73,20 @@ record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
     return new MappingExtension(mapping, extendingWrites);
   }
 
+  /**
+   * Records the refusal of {@code write} if an index with the default definition would refuse it.
+   */
+  static void validateForNewIndex(PendingWrite write) {
+    InferenceContext inference =
+        new InferenceContext(IndexSettings.DEFAULTS.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+    scanWrite(Mapping.EMPTY, write, inference);
+    try {
+      extendMapping(Mapping.EMPTY, write, inference);
+    } catch (RuntimeException e) {
+      write.setRefusal(KavraException.from(e));
+    }
+  }
+
   private static void scanWrite(Mapping mapping, PendingWrite write, InferenceContext inference) {
     try {
       listDocuments(write.request).forEach(json -> inference.scanDocument(mapping, json));
@@ -78,6 +97,9 @@ record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
 
   private static Mapping extendMapping(
       Mapping mapping, PendingWrite write, InferenceContext inference) {
+    if (write.requiredMapping != null) {
+      return mapping.mergeDynamic(write.requiredMapping.extended(), inference.getFieldLimit());
+    }
     Mapping extended = mapping;
     for (byte[] json : listDocuments(write.request)) {
       extended = inference.extendMapping(extended, json);

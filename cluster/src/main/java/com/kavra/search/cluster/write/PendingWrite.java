@@ -8,6 +8,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ final class PendingWrite {
   /** Whether {@link UpdateProbes} has found the document and checked the condition. */
   boolean isProbed;
 
+  /** Set by a shard, and cleared when the definition of the index changes. */
+  @Nullable RequiredMapping requiredMapping;
+
   /** Every older partition of the slot is known to be sealed and to lack the id (I9). */
   int generation;
 
@@ -53,6 +57,11 @@ final class PendingWrite {
   record Validated(
       IndexMetadata index, String id, int slot, boolean isColumnUpdate, byte[] encodedOperation) {}
 
+  /**
+   * The mapping of {@code index} with the unmapped fields of the document that an update changes.
+   */
+  record RequiredMapping(IndexMetadata index, Mapping extended) {}
+
   PendingWrite(WriteRequest request) {
     this.request = request;
   }
@@ -63,6 +72,13 @@ final class PendingWrite {
 
   void setFailure(KavraException error) {
     outcome = new WriteOutcome.Failure(error.toCompactForm());
+  }
+
+  /** Makes this update wait until the index has the fields of {@code extended}. */
+  void requireMapping(Mapping extended) {
+    requiredMapping = new RequiredMapping(getValidated().index(), extended);
+    validated = null;
+    isProbed = true;
   }
 
   void setRefusal(KavraException error) {

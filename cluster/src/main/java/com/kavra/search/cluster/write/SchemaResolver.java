@@ -12,8 +12,6 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
-import com.kavra.search.model.mapping.IndexSettings;
-import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -182,7 +180,7 @@ final class SchemaResolver {
      */
     private CompletableFuture<Void> createIndex() {
       for (PendingWrite write : waiting) {
-        MappingExtension.infer(Mapping.EMPTY, IndexSettings.DEFAULTS, List.of(write), 1);
+        MappingExtension.validateForNewIndex(write);
         if (write.request.action() instanceof WriteAction.Delete
             && !(write.request.condition() instanceof WriteCondition.ExternalVersion)) {
           write.setRefusal(IndexNameResolver.createNotFoundException(indexName));

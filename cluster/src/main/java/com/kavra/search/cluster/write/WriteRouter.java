@@ -13,6 +13,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.mapping.Mapping;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -65,16 +66,21 @@ final class WriteRouter implements ShardChannel.Listener {
   public void onGroupApplied(ShardId shardId, WriteGroup group, BinaryReader results) {
     // One map for the whole group, or writes to one id could take different routes.
     ClusterMap map = context.mapSource().getMap();
+    boolean needsFields = false;
     for (PendingWrite write : group.writes()) {
       PendingWrite.Validated validated = write.getValidated();
       switch (ItemResult.CODEC.read(results)) {
+        case ItemResult.Finished(OperationOutcome.MappingRequired(Mapping extended)) -> {
+          write.requireMapping(extended);
+          needsFields = true;
+        }
         case ItemResult.Finished(OperationOutcome outcome) ->
             write.outcome = outcome.toWriteOutcome(validated.index().name(), validated.id());
         case ItemResult.Redirected redirect -> recordRedirect(write, shardId, redirect, map);
         case ItemResult.Deferred _ -> refuseNearDeadline(write, group.bulk());
       }
     }
-    group.continueUnfinished(this::routeAfterRedirect);
+    group.continueUnfinished(needsFields ? this::submitGroup : this::routeAfterRedirect);
   }
 
   @Override

@@ -71,7 +71,10 @@ final class WriteValidator {
     }
     try {
       IndexMetadata index = findWritableIndex(write, map);
-      if (index != null) {
+      if (write.requiredMapping != null && !write.requiredMapping.index().equals(index)) {
+        write.requiredMapping = null;
+      }
+      if (index != null && write.requiredMapping == null) {
         encodeWrite(write, id, index, buffer);
       }
     } catch (KavraException e) {

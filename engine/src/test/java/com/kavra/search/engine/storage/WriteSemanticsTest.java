@@ -13,6 +13,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Versions, conditions, partial updates, and which updates avoid the write buffer. */
 final class WriteSemanticsTest {
@@ -182,6 +184,35 @@ final class WriteSemanticsTest {
     int document = snapshot.find("old", _ -> true).document();
     assertThat(snapshot.getLeaves().getLast().getColumn("weight").get(document)).isEqualTo(5);
     snapshot.release();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"title\":\"sofa bed\"}", "{\"stock\":2}"})
+  void updateAsksForTheStoredFieldsThatBecameDynamic(String patch) throws IOException {
+    harness.index("a", "{\"title\":\"sofa\",\"stock\":1,\"color\":\"red\",\"weights\":[1,2.5]}");
+    harness.extendMapping("{\"dynamic\":true}");
+    harness.reopen(harness.writeCheckpoint());
+
+    OperationOutcome outcome =
+        OperationOutcome.CODEC.decode(OperationOutcome.CODEC.encode(harness.update("a", patch)));
+    Mapping extended = ((OperationOutcome.MappingRequired) outcome).extended();
+    assertThat(extended.findField("weights").type()).isEqualTo(FieldType.DOUBLE);
+
+    harness.setSchema(new IndexSchema(3, extended, EngineHarness.SCHEMA.analysis()));
+    assertThat(harness.update("a", patch)).isEqualTo(new Success(WriteResult.UPDATED, 2, 1));
+    assertThat(harness.countDocumentsWith("color")).isOne();
+  }
+
+  @Test
+  void updateOfVersion2IgnoresTheStoredFieldsThatBecameDynamic() {
+    harness.apply(EngineHarness.createIndex("a", "{\"color\":\"red\"}"), EntryVersion.V2);
+    harness.extendMapping("{\"dynamic\":true}");
+
+    assertThat(
+            harness.apply(
+                EngineHarness.createUpdate(harness.getSchema(), "a", "{\"title\":\"sofa\"}"),
+                EntryVersion.V2))
+        .isEqualTo(new Success(WriteResult.UPDATED, 2, 1));
   }
 
   private OperationOutcome apply(WriteAction action, WriteCondition condition) {

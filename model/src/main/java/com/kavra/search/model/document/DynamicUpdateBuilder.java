@@ -6,6 +6,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.DynamicMode;
 import com.kavra.search.model.mapping.DynamicTemplate;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingBuilder;
 import com.kavra.search.model.mapping.MappingOptions;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +86,18 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
       boolean hasFractions = inference != null && inference.hasFractions(path);
       List<FieldMapping> fields =
           DynamicMapper.inferFields(options, path, token, text, hasFractions);
-      DynamicTemplate template = options.findTemplate(path, fields.getFirst().type());
+      // The value's own type comes first, so that a parse without inference finds the same
+      // template.
+      FieldType ownType =
+          (hasFractions
+                  ? DynamicMapper.inferFields(options, path, token, text, /* hasFractions= */ false)
+                  : fields)
+              .getFirst()
+              .type();
+      DynamicTemplate template =
+          Optional.ofNullable(options.findTemplate(path, ownType))
+              .or(() -> Optional.ofNullable(options.findTemplate(path, fields.getFirst().type())))
+              .orElse(null);
       if (template != null) {
         changeUpdate(builder -> builder.addAll(template.createMapping(path, fields.getFirst())));
       } else if (allowsMemberWithoutTemplate(path)) {

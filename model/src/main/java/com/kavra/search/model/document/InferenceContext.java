@@ -16,6 +16,9 @@ public final class InferenceContext {
   /** More than the depth of a mapping, each level of which may need a round. */
   private static final int MAX_ROUND_COUNT = 24;
 
+  /** Bounds the work of a replica, which does not know the index's own limit. */
+  private static final int MAX_ADDED_STORED_FIELD_COUNT = 10_000;
+
   private final int fieldLimit;
   private final Set<String> fractionalPaths = new HashSet<>();
 
@@ -41,6 +44,22 @@ public final class InferenceContext {
     return extendMapping(mapping, json, 0);
   }
 
+  /**
+   * Returns {@code mapping} with the fields that the stored document {@code json} adds. Throws only
+   * {@link KavraException}, because replicas call it.
+   */
+  public static Mapping extendForStoredDocument(Mapping mapping, byte[] json) {
+    Mapping.Size size = mapping.getSize();
+    InferenceContext inference =
+        new InferenceContext(size.fieldCount() + size.objectCount() + MAX_ADDED_STORED_FIELD_COUNT);
+    try {
+      inference.scanDocument(mapping, json);
+      return inference.extendMapping(mapping, json);
+    } catch (RuntimeException e) {
+      throw KavraException.from(e);
+    }
+  }
+
   private Mapping extendMapping(Mapping mapping, byte[] json, int roundCount) {
     Mapping update = DocumentParser.parse(mapping, json, this).dynamicUpdate();
     if (update == null) {
@@ -56,7 +75,7 @@ public final class InferenceContext {
     return extendMapping(extended, json, roundCount + 1);
   }
 
-  int getFieldLimit() {
+  public int getFieldLimit() {
     return fieldLimit;
   }
 

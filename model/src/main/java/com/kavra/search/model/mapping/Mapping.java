@@ -3,11 +3,14 @@ package com.kavra.search.model.mapping;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields and objects of an index. Immutable. Fields are only ever appended. */
@@ -20,6 +23,8 @@ public final class Mapping {
   private final List<ObjectMapping> objects;
   private final NestedLevels levels;
   private final MappingOptions options;
+  private final Supplier<Integer> dynamicRulesHash =
+      Suppliers.memoize(this::computeDynamicRulesHash);
   private final Map<String, FieldMapping> fieldsByName = new HashMap<>();
   private final Map<String, List<FieldMapping>> fieldsBySourcePath = new HashMap<>();
   private final Map<String, ObjectMapping> objectsByPath = new HashMap<>();
@@ -96,6 +101,22 @@ public final class Mapping {
   /** Returns the field at {@code sourcePath} followed by its multi-fields, or an empty list. */
   public List<FieldMapping> findFieldsAt(String sourcePath) {
     return fieldsBySourcePath.getOrDefault(sourcePath, List.of());
+  }
+
+  /** Returns a hash of the modes and options that decide which values add a field. It is stored. */
+  @JsonIgnore
+  public int getDynamicRulesHash() {
+    return dynamicRulesHash.get();
+  }
+
+  private int computeDynamicRulesHash() {
+    return Stream.concat(
+            Stream.of(options.renderDynamicRules()),
+            objects.stream()
+                .filter(object -> object.dynamic() != null)
+                .map(object -> object.path() + ":" + object.dynamic()))
+        .toList()
+        .hashCode();
   }
 
   /** Returns the mode that applies to an unmapped member at {@code path}. */

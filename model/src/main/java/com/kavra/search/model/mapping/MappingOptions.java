@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The parameters that only the root of a mapping has. Immutable. */
@@ -100,6 +101,15 @@ public final class MappingOptions {
     return update.parameters.isEmpty()
         ? this
         : new MappingOptions(toJson().setAll(update.parameters));
+  }
+
+  /** Returns the templates and detection options, as the same text for all equal instances. */
+  String renderDynamicRules() {
+    return Json.MAPPER
+        .writer()
+        .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+        .writeValueAsString(
+            toJson().retain("dynamic_templates", "date_detection", "numeric_detection"));
   }
 
   @JsonValue

@@ -111,6 +111,24 @@ final class ControllerRequestScenarioTest {
   }
 
   @Test
+  void largeUpdateIsDownloadedOnceAndAppliedAfterTheFetchTimeout() {
+    client.createIndex(INDEX, ONE_PARTITION, "{}");
+    client.holdPolls();
+    Hold downloads =
+        cluster.getNetwork().holdMessages(message -> message.typeName().equals("map.download"));
+    simulator.waitFor(
+        controller
+            .getAdmin()
+            .putMapping(INDEX, parseJson("{'_meta': {'notes': '" + "x".repeat(40_000) + "'}}")));
+    CompletableFuture<?> search = client.startSearch(INDEX);
+    simulator.runFor(Duration.ofMillis(1500));
+
+    assertThat(downloads.getHeldCount()).isOne();
+    downloads.release();
+    assertThat(client.awaitStatus(search)).isEqualTo(200);
+  }
+
+  @Test
   void creationOnALostNodeIsAbandonedSoThatTheNameCanBeUsed() {
     client.node().crash();
     CompletableFuture<Void> creation =

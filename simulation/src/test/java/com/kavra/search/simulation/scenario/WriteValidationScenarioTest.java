@@ -200,6 +200,15 @@ final class WriteValidationScenarioTest {
     assertThat(client.getIndex("plain")).isNull();
   }
 
+  @Test
+  void templateForIntegersAppliesBesideAFraction() {
+    putMapping(
+        "{'dynamic': 'false_allow_templates', 'dynamic_templates': [{'integers': {'match_mapping_type': 'long', 'mapping': {'type': 'float'}}}]}");
+
+    assertThat(indexDocument("{'sizes':[42,42.5],'value':1}")).isEqualTo(200);
+    assertThat(findField("sizes").type()).isEqualTo(FieldType.FLOAT);
+  }
+
   private int indexDocument(String json) {
     return client.executeBulk(createIndexRequest(INDEX, "a", json)).getFirst();
   }

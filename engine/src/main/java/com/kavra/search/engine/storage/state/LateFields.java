@@ -17,17 +17,20 @@ import org.apache.lucene.store.DataOutput;
  * @param sequenceNumberLimit the documents with a {@code _seq_no} from this on are not affected
  * @param hasVersion3Rules whether unmapped nulls and {@code false_allow_templates} are considered.
  *     A partition adopts them at a log index that all replicas share.
+ * @param dynamicRulesHash {@link Mapping#getDynamicRulesHash} of the last mapping, under those
+ *     rules
  */
 public record LateFields(
     int fieldCount,
     boolean mayHaveUnmappedValues,
     long sequenceNumberLimit,
-    boolean hasVersion3Rules) {
+    boolean hasVersion3Rules,
+    int dynamicRulesHash) {
   /** The state of a partition without documents. */
-  static final LateFields NONE = new LateFields(0, false, 0, false);
+  static final LateFields NONE = new LateFields(0, false, 0, false, 0);
 
   /** The state of a partition that was last written by release 0.1.0, which did not record it. */
-  static final LateFields UNKNOWN = new LateFields(0, true, Long.MAX_VALUE, false);
+  static final LateFields UNKNOWN = new LateFields(0, true, Long.MAX_VALUE, false, 0);
 
   public boolean mayAffect(long sequenceNumber) {
     return sequenceNumber < sequenceNumberLimit;
@@ -48,6 +51,7 @@ public record LateFields(
                         || (hasVersion3Rules && mayIndexNull(field))
                         || mapping.findFieldsAt(field.getSourcePath()).getFirst().ordinal()
                             < fieldCount);
+    int rulesHash = hasVersion3Rules ? mapping.getDynamicRulesHash() : 0;
     boolean ignoresUnmappedValues =
         mapping.getObjects().stream()
             .map(object -> mapping.getDynamicMode(object.path()))
@@ -58,8 +62,11 @@ public record LateFields(
     return new LateFields(
         mapping.getFields().size(),
         mayHaveUnmappedValues || ignoresUnmappedValues,
-        hasLateField ? nextSequenceNumber : sequenceNumberLimit,
-        hasVersion3Rules);
+        hasLateField || (mayHaveUnmappedValues && rulesHash != dynamicRulesHash)
+            ? nextSequenceNumber
+            : sequenceNumberLimit,
+        hasVersion3Rules,
+        rulesHash);
   }
 
   /**
@@ -71,7 +78,7 @@ public record LateFields(
       return NONE.withMapping(mapping, 0);
     }
     return isUnknown()
-        ? new LateFields(mapping.getFields().size(), true, nextSequenceNumber, false)
+        ? new LateFields(mapping.getFields().size(), true, nextSequenceNumber, false, 0)
         : this;
   }
 
@@ -81,7 +88,7 @@ public record LateFields(
   LateFields adoptVersion3Rules(Mapping mapping, long nextSequenceNumber, boolean hasDocuments) {
     return hasVersion3Rules
         ? this
-        : new LateFields(mapping.getFields().size(), hasDocuments, nextSequenceNumber, true)
+        : new LateFields(mapping.getFields().size(), hasDocuments, nextSequenceNumber, true, 0)
             .withMapping(mapping, nextSequenceNumber);
   }
 
@@ -99,6 +106,7 @@ public record LateFields(
     output.writeByte((byte) (mayHaveUnmappedValues ? 1 : 0));
     output.writeVLong(sequenceNumberLimit);
     output.writeByte((byte) (hasVersion3Rules ? 1 : 0));
+    output.writeInt(dynamicRulesHash);
   }
 
   static LateFields readFrom(DataInput input, int manifestVersion) throws IOException {
@@ -106,6 +114,7 @@ public record LateFields(
         input.readVInt(),
         input.readByte() != 0,
         input.readVLong(),
-        manifestVersion >= 4 && input.readByte() != 0);
+        manifestVersion >= 4 && input.readByte() != 0,
+        manifestVersion >= 4 ? input.readInt() : 0);
   }
 }

@@ -30,6 +30,12 @@ public final class BudgetMeter {
     usedBytes += byteCount;
   }
 
+  /** Defers the later writes of this entry that are to {@code id}, or that read any source. */
+  void deferRemainingWrites(String id) {
+    deferredIds.add(id);
+    usedBytes += budget.indexingBytes();
+  }
+
   /** Returns false while {@link #tryAdmit} would admit any write. */
   boolean isRestricting() {
     return usedBytes >= budget.indexingBytes() / LARGE_DOCUMENT_BUDGET_DIVISOR;

@@ -186,7 +186,10 @@ public final class DocumentStore {
     return hasEqualFormats ? ColumnComparison.EQUAL_LITERALS : ColumnComparison.EQUAL_VALUES;
   }
 
-  /** Returns whether a live document has a value in a field that was mapped after its analysis. */
+  /**
+   * Returns whether a live document has a value in a field that was mapped after its analysis, or
+   * is yet to be.
+   */
   boolean hasUnindexedField(CurrentDocument current, EntryVersion entryVersion) {
     if (!mayHaveUnindexedField(current)) {
       return false;
@@ -196,8 +199,9 @@ public final class DocumentStore {
     }
     ParsedDocument parsed =
         DocumentParser.parseStored(getMapping(), current.readSource(getMapping()), entryVersion);
-    return !DocumentPreparer.groupByField(parsed).stream()
-        .allMatch(values -> current.hasField(values.getFirst().field()));
+    return (parsed.dynamicUpdate() != null && entryVersion.isAtLeast(EntryVersion.V3))
+        || !DocumentPreparer.groupByField(parsed).stream()
+            .allMatch(values -> current.hasField(values.getFirst().field()));
   }
 
   boolean mayHaveUnindexedField(CurrentDocument current) {

@@ -7,9 +7,12 @@ import com.kavra.search.engine.source.SourceMerger;
 import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.write.DocumentStore.ColumnComparison;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.InferenceContext;
+import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
@@ -200,13 +203,21 @@ final class OperationApplier {
 
     long seqNo = partition.getNextSequenceNumber();
     try {
+      ParsedDocument parsed =
+          DocumentParser.parseLogged(store.getMapping(), json, budget.entryVersion());
+      if (isLive
+          && operation.action() instanceof WriteAction.Update
+          && parsed.dynamicUpdate() != null
+          && budget.entryVersion().isAtLeast(EntryVersion.V3)) {
+        // Also bounds the results of an entry to one mapping.
+        meter.deferRemainingWrites(operation.id());
+        return new OperationOutcome.MappingRequired(
+            InferenceContext.extendForStoredDocument(store.getMapping(), json));
+      }
       store
           .getIndexer()
           .indexDocument(
-              operation.id(),
-              DocumentParser.parseLogged(store.getMapping(), json, budget.entryVersion()),
-              budget,
-              prepared -> storeDocument(prepared, version));
+              operation.id(), parsed, budget, prepared -> storeDocument(prepared, version));
     } catch (KavraException e) {
       // A document that is too large was expanded up to its limit.
       meter.addUsedBytes(e.getType() == ErrorType.TOO_LARGE ? budget.indexingBytes() : json.length);

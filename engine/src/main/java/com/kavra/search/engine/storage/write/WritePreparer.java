@@ -14,6 +14,7 @@ import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import java.util.Arrays;
 import java.util.List;
@@ -170,12 +171,7 @@ public record WritePreparer(
       PreparedDocument document =
           documentPreparer
               .getMemory()
-              .<@Nullable PreparedDocument>callWithMemory(
-                  json.length,
-                  () ->
-                      documentPreparer.prepareOrdinary(
-                          DocumentParser.parseLogged(
-                              documentPreparer.getMapping(), json, entryVersion)));
+              .<@Nullable PreparedDocument>callWithMemory(json.length, () -> prepareIfMapped(json));
       long addedBytes = document == null ? MAX_PREPARED_BYTES : document.getIndexingBytes();
       preparedBytes.addAndGet(addedBytes);
       memory.addPreparedBytes(addedBytes);
@@ -183,6 +179,12 @@ public record WritePreparer(
     } catch (KavraException _) {
       return null;
     }
+  }
+
+  private @Nullable PreparedDocument prepareIfMapped(byte[] json) {
+    ParsedDocument parsed =
+        DocumentParser.parseLogged(documentPreparer.getMapping(), json, entryVersion);
+    return parsed.dynamicUpdate() == null ? documentPreparer.prepareOrdinary(parsed) : null;
   }
 
   /** Returns null if the patch changes nothing, or an earlier write has changed the document. */
