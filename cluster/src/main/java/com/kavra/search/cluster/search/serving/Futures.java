@@ -1,7 +1,10 @@
 package com.kavra.search.cluster.search.serving;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Combines futures. */
 public final class Futures {
@@ -33,5 +36,21 @@ public final class Futures {
       }
     }
     return result;
+  }
+
+  /**
+   * Like {@link #collectAll} of {@code starter} for each input, with at most {@code concurrency}
+   * running.
+   */
+  public static <I, T> CompletableFuture<List<T>> collectWithConcurrency(
+      Collection<I> inputs, int concurrency, Function<I, CompletableFuture<T>> starter) {
+    List<CompletableFuture<T>> futures = new ArrayList<>(inputs.size());
+    for (I input : inputs) {
+      futures.add(
+          futures.size() < concurrency
+              ? starter.apply(input)
+              : futures.get(futures.size() - concurrency).thenCompose(_ -> starter.apply(input)));
+    }
+    return collectAll(futures);
   }
 }

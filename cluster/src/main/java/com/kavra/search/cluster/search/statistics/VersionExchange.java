@@ -2,10 +2,12 @@ package com.kavra.search.cluster.search.statistics;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Lane;
@@ -18,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +31,9 @@ import org.slf4j.event.Level;
  *
  * <p>The builder of an index is the first responsive replica of its first shard. That is a
  * convention to save work, not an election: two builders produce two versions, and the higher
- * number wins everywhere. The builder sends a new version to all nodes. A node that missed it, or
- * has just started, gets it by comparing numbers with one of those replicas every few seconds.
+ * number wins everywhere. The builder sends a new version to all nodes. If an older one still
+ * serves, they use the new one only once all have it. A node that missed it, or has just started,
+ * gets it by comparing numbers with one of those replicas every few seconds.
  *
  * <p>Confined to the executor, except for {@link #requestBuild}.
  */
@@ -40,11 +44,9 @@ final class VersionExchange {
       new OneWayMessageType<>("statistics.announce", Codec.ofRecord(Announcement.class));
 
   private static final MessageType<StatisticsVersion, Boolean> INSTALL =
-      new MessageType<>(
-          "statistics.install",
-          Lane.BULK,
-          StatisticsVersion.CODEC,
-          Codec.of((writer, known) -> writer.writeBoolean(known), reader -> reader.readBoolean()));
+      createTransferType("statistics.install");
+  private static final MessageType<StatisticsVersion, Boolean> STAGE =
+      createTransferType("statistics.stage");
 
   private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(3);
   private static final Duration BUILD_REQUEST_INTERVAL = Duration.ofMillis(250);
@@ -70,6 +72,7 @@ final class VersionExchange {
   /** The indices for which a build is running, or the pause after one. */
   private final Set<IndexId> busyIndices = new HashSet<>();
 
+  private final Set<IndexId> stagingIndices = new HashSet<>();
   private final Set<Installation> queuedInstallations = new LinkedHashSet<>();
   private final Set<Installation> runningInstallations = new HashSet<>();
   private boolean comparisonsStarted;
@@ -97,7 +100,8 @@ final class VersionExchange {
     random = environment.random();
     transport.registerOneWay(
         ANNOUNCE, (sender, message) -> executor.execute(() -> handleAnnouncement(sender, message)));
-    transport.register(INSTALL, (_, version) -> handleInstall(version));
+    transport.register(INSTALL, (_, version) -> receiveVersion(version, store::installVersion));
+    transport.register(STAGE, (_, version) -> receiveVersion(version, store::stageVersion));
     environment.mapSource().addListener(_ -> executor.execute(this::startComparisons));
   }
 
@@ -152,6 +156,7 @@ final class VersionExchange {
     if (getMap().findIndex(indexId) == null) {
       return;
     }
+    store.activateStagedVersion(indexId, announcement.versionNumber());
     long localNumber = store.getVersionNumber(indexId);
     if (announcement.versionNumber() < localNumber) {
       queueInstallation(new Installation(indexId, sender));
@@ -162,10 +167,11 @@ final class VersionExchange {
     }
   }
 
-  private CompletableFuture<Boolean> handleInstall(StatisticsVersion version) {
+  private CompletableFuture<Boolean> receiveVersion(
+      StatisticsVersion version, Consumer<StatisticsVersion> consumer) {
     boolean indexKnown = getMap().findIndex(version.getIndexId()) != null;
     if (indexKnown) {
-      store.installVersion(version);
+      consumer.accept(version);
     }
     return CompletableFuture.completedFuture(indexKnown);
   }
@@ -173,7 +179,10 @@ final class VersionExchange {
   private void buildVersion(IndexId indexId, long supersededNumber) {
     ClusterMap map = getMap();
     IndexMetadata index = map.findIndex(indexId);
-    if (index == null || !index.open() || !busyIndices.add(indexId)) {
+    if (index == null
+        || !index.open()
+        || stagingIndices.contains(indexId)
+        || !busyIndices.add(indexId)) {
       return;
     }
     long startNanos = executor.getMonotonicNanos();
@@ -191,7 +200,7 @@ final class VersionExchange {
         .whenCompleteAsync(
             (summary, failure) -> {
               if (failure == null) {
-                publishVersion(new StatisticsVersion(indexId, number + tieBreaker, summary));
+                distributeVersion(new StatisticsVersion(indexId, number + tieBreaker, summary));
                 Duration duration = Duration.ofNanos(executor.getMonotonicNanos() - startNanos);
                 LOGGER
                     .atLevel(duration.toSeconds() > 0 ? Level.INFO : Level.DEBUG)
@@ -214,11 +223,44 @@ final class VersionExchange {
             executor);
   }
 
-  private void publishVersion(StatisticsVersion version) {
-    store.installVersion(version);
-    getMap().getNodes().stream()
-        .filter(node -> node.reachable() && !node.id().equals(transport.getLocalNodeId()))
-        .forEach(node -> queueInstallation(new Installation(version.getIndexId(), node.id())));
+  private void distributeVersion(StatisticsVersion version) {
+    IndexId indexId = version.getIndexId();
+    List<NodeId> peers =
+        getMap().getNodes().stream()
+            .filter(node -> node.reachable() && !node.id().equals(transport.getLocalNodeId()))
+            .map(NodeInfo::id)
+            .toList();
+    if (store.findUsableVersion(indexId) == null
+        || version.getSummary().documentCount() < CorpusSummary.SMALL_INDEX_DOCUMENT_COUNT) {
+      // A node without the version counts the same values itself.
+      store.installVersion(version);
+      peers.forEach(peer -> queueInstallation(new Installation(indexId, peer)));
+      return;
+    }
+    stagingIndices.add(indexId);
+    var _ =
+        Futures.collectWithConcurrency(
+                peers,
+                MAX_CONCURRENT_INSTALL_COUNT,
+                peer ->
+                    transport
+                        .send(peer, STAGE, version, INSTALL_TIMEOUT)
+                        .handleAsync((_, _) -> peer, executor))
+            .thenRunAsync(
+                () -> {
+                  stagingIndices.remove(indexId);
+                  store.installVersion(version);
+                  peers.forEach(peer -> announceVersion(indexId, peer));
+                },
+                executor);
+  }
+
+  private static MessageType<StatisticsVersion, Boolean> createTransferType(String name) {
+    return new MessageType<>(
+        name,
+        Lane.BULK,
+        StatisticsVersion.CODEC,
+        Codec.of((writer, known) -> writer.writeBoolean(known), reader -> reader.readBoolean()));
   }
 
   private void queueInstallation(Installation installation) {

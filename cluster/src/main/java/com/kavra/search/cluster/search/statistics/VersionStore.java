@@ -19,6 +19,7 @@ final class VersionStore {
   private static final class Entry {
     final AtomicBoolean buildRequested = new AtomicBoolean();
     volatile @Nullable StatisticsVersion version;
+    volatile @Nullable StatisticsVersion stagedVersion;
     volatile long highestUnusableNumber;
     volatile long documentCount;
   }
@@ -47,6 +48,23 @@ final class VersionStore {
       entry.version = version;
       entry.documentCount = version.getSummary().documentCount();
       installedCount.increment();
+    }
+  }
+
+  /** Holds {@code version} without using it, in place of any other such version. */
+  synchronized void stageVersion(StatisticsVersion version) {
+    getEntry(version.getIndexId()).stagedVersion = version;
+  }
+
+  /** Installs the staged version if it has {@code numberInUse}, and drops it if it is older. */
+  synchronized void activateStagedVersion(IndexId indexId, long numberInUse) {
+    Entry entry = getEntry(indexId);
+    StatisticsVersion staged = entry.stagedVersion;
+    if (staged != null && staged.getNumber() <= numberInUse) {
+      entry.stagedVersion = null;
+      if (staged.getNumber() == numberInUse) {
+        installVersion(staged);
+      }
     }
   }
 

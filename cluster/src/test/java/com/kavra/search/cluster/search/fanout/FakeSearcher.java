@@ -35,6 +35,13 @@ final class FakeSearcher implements SnapshotSearcher {
   static final int DOCUMENTS_PER_PARTITION = 50;
 
   IntToDoubleFunction scoreFunction = number -> new SplittableRandom(number).nextDouble();
+
+  /** The only statistic, and its value on each shard. */
+  static final StatisticsKey TOKEN_COUNT_KEY =
+      new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, "title", "");
+
+  long tokenCount;
+
   final List<SearchScope> searchedScopes = new ArrayList<>();
 
   static IntStream streamDocumentNumbers(PartitionId partition) {
@@ -109,7 +116,7 @@ final class FakeSearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<CountTable> startStatistics(
       List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
-    throw new UnsupportedOperationException();
+    return ResumableTask.fromStep(() -> CountTable.EMPTY);
   }
 
   @Override
@@ -118,7 +125,8 @@ final class FakeSearcher implements SnapshotSearcher {
       EngineSnapshot snapshot,
       Predicate<PartitionId> partitions,
       ObjLongConsumer<StatisticsKey> visitor) {
-    throw new UnsupportedOperationException();
+    visitor.accept(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, "title", ""), 1);
+    visitor.accept(TOKEN_COUNT_KEY, tokenCount);
   }
 
   @Override
