@@ -34,6 +34,13 @@ public interface EngineSnapshot {
   /** Returns exact statistics of the live documents, which are 0 for an unknown field. */
   FieldStatistics getFieldStatistics(String fieldName);
 
+  /**
+   * Returns the heap of the overwritten values that the engine keeps because this snapshot is open.
+   */
+  default long getUndoBytes() {
+    return 0;
+  }
+
   /** Adds a reference and returns true, unless the last one was already released. */
   boolean tryRetain();
 

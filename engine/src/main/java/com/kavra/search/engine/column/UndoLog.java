@@ -43,6 +43,14 @@ public final class UndoLog {
     return (long) window.chunks.length * CHUNK_RECORD_COUNT * WORDS_PER_RECORD * Long.BYTES;
   }
 
+  /** Returns about the heap bytes of the records from {@code version} on. Thread-safe. */
+  public long getBytesSince(long version) {
+    Window current = window;
+    long chunkCount =
+        current.firstChunkNumber + current.chunks.length - 1 - (version >>> CHUNK_SHIFT);
+    return chunkCount * CHUNK_RECORD_COUNT * WORDS_PER_RECORD * Long.BYTES;
+  }
+
   /** Appends a record that links to the block's previous record, and returns its position. */
   long append(long previousPosition, int offsetInBlock, long oldValue) {
     long recordPosition = position++;

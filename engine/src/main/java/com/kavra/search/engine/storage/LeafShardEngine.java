@@ -179,7 +179,7 @@ final class LeafShardEngine implements ShardEngine {
         new LeafSnapshot(
             views,
             store.getMapping(),
-            version,
+            context.undoLog(),
             totals.publishShardTotals(),
             store.getTextChangeCount());
     keepVersion(version, snapshot.getReferences());

@@ -3,9 +3,11 @@ package com.kavra.search.engine.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.engine.EngineSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,5 +85,19 @@ final class SearchMemoryTest {
     try (SearchRunner runner = new SearchRunner(4 << 20)) {
       assertThat(runner.startStep(() -> fixture.search(body)).join().hits()).hasSize(10);
     }
+  }
+
+  @Test
+  void snapshotReportsTheOverwrittenValuesThatItHolds() {
+    fixture.addDocuments("{\"price\": 0}");
+    EngineSnapshot oldSnapshot = fixture.createSnapshot();
+    IntStream.rangeClosed(1, 10_000)
+        .forEach(price -> fixture.updateDocument(0, "{\"price\": %d}".formatted(price)));
+    EngineSnapshot newSnapshot = fixture.createSnapshot();
+
+    assertThat(oldSnapshot.getUndoBytes()).isBetween(10_000 * 16L, 10_000 * 64L);
+    assertThat(newSnapshot.getUndoBytes()).isZero();
+    oldSnapshot.release();
+    newSnapshot.release();
   }
 }

@@ -12,6 +12,7 @@ import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -128,6 +129,14 @@ public final class ReadDispatcher {
     executor.schedule(delay, task);
   }
 
+  /** Returns a map that has every index or alias of {@code names} that exists. */
+  public CompletableFuture<ClusterMap> fetchMapWithNames(Collection<String> names) {
+    ClusterMap map = getMap();
+    return names.stream().anyMatch(name -> map.getNameResolver().findIndices(name).isEmpty())
+        ? mapSource.confirmLatestMap()
+        : CompletableFuture.completedFuture(map);
+  }
+
   /** Returns an id that no other sub-request of this node has. */
   public long createRequestId() {
     return nextRequestId.getAndIncrement();
@@ -137,7 +146,7 @@ public final class ReadDispatcher {
     return executor.getMonotonicNanos();
   }
 
-  ClusterMap getMap() {
+  public ClusterMap getMap() {
     return mapSource.getMap();
   }
 
@@ -217,6 +226,7 @@ public final class ReadDispatcher {
     private void retryIfMapChanges(
         CompletableFuture<ClusterMap> refresh, ClusterMap usedMap, KavraException failure) {
       mapRefreshed = true;
+      scope.discardAttempt();
       refresh.whenComplete(
           (_, refreshFailure) -> {
             if (getMap().getVersion() > usedMap.getVersion()) {
@@ -230,7 +240,7 @@ public final class ReadDispatcher {
     }
 
     private void retryAfterSchemaChange(KavraException failure) {
-      scope.releaseAllRequests();
+      scope.discardAttempt();
       if (backoff == null) {
         backoff = new Backoff(getNowNanos());
       }

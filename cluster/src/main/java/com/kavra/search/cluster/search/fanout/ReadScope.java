@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,8 @@ public final class ReadScope implements Executor {
   private final CompletableFuture<?> result;
   private final Duration timeout;
   private final long deadlineNanos;
+  private final AtomicLong replyBytes = new AtomicLong();
+  private final AtomicLong temporaryBytes = new AtomicLong();
   private volatile boolean expensive;
   private volatile boolean needsPromptRelease;
   private @Nullable Thread ownerThread;
@@ -140,6 +143,21 @@ public final class ReadScope implements Executor {
       requirePromptRelease();
     }
     memoryAccount.reserve(byteCount);
+    replyBytes.addAndGet(byteCount);
+  }
+
+  /** Charges memory to the read until it ends or starts again, or throws a 413 or 429. */
+  public void reserveTemporarily(long byteCount) {
+    memoryAccount.reserve(byteCount);
+    if (temporaryBytes.getAndAdd(byteCount) == 0) {
+      runOnClose(() -> memoryAccount.release(temporaryBytes.getAndSet(0)));
+    }
+  }
+
+  /** Releases the sub-requests and the memory of an attempt whose results will not be used. */
+  public void discardAttempt() {
+    releaseAllRequests();
+    memoryAccount.release(replyBytes.getAndSet(0) + temporaryBytes.getAndSet(0));
   }
 
   public MemoryAccount getMemoryAccount() {

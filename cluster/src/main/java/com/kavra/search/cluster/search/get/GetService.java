@@ -26,7 +26,6 @@ import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -53,6 +52,9 @@ public final class GetService {
                   (writer, documents) -> writer.writeList(documents, DocumentState.CODEC::write),
                   reader -> reader.readList(DocumentState.CODEC::read)));
 
+  /** A request may name thousands of indices, and a node coordinates a limited number of reads. */
+  private static final int MAX_CONCURRENT_READ_COUNT = 64;
+
   private final ReadDispatcher dispatcher;
   private final RetentionCheck retentionCheck;
 
@@ -69,10 +71,12 @@ public final class GetService {
     for (GetRequest request : requests) {
       idsByIndex.computeIfAbsent(request.index(), _ -> new LinkedHashSet<>()).add(request.id());
     }
-    List<CompletableFuture<Map<GetRequest, GetResult>>> reads = new ArrayList<>();
-    idsByIndex.forEach(
-        (index, ids) -> reads.add(readIndex(index, List.copyOf(ids), memoryAccount)));
-    return Futures.collectAll(reads)
+    CompletableFuture<ClusterMap> latestMap = dispatcher.fetchMapWithNames(idsByIndex.keySet());
+    return Futures.collectWithConcurrency(
+            idsByIndex.entrySet(),
+            MAX_CONCURRENT_READ_COUNT,
+            entry ->
+                readIndex(entry.getKey(), List.copyOf(entry.getValue()), latestMap, memoryAccount))
         .thenApply(
             indexResults -> {
               Map<GetRequest, GetResult> results = new HashMap<>();
@@ -82,12 +86,17 @@ public final class GetService {
   }
 
   private CompletableFuture<Map<GetRequest, GetResult>> readIndex(
-      String name, List<String> ids, MemoryAccount memoryAccount) {
-    return dispatcher
-        .<Map<GetRequest, GetResult>>runRead(
-            ReadMessages.DEFAULT_TIMEOUT,
-            memoryAccount,
-            (scope, map) -> readSlots(scope, map, name, ids))
+      String name,
+      List<String> ids,
+      CompletableFuture<ClusterMap> latestMap,
+      MemoryAccount memoryAccount) {
+    return checkName(name, latestMap)
+        .thenCompose(
+            _ ->
+                dispatcher.<Map<GetRequest, GetResult>>runRead(
+                    ReadMessages.DEFAULT_TIMEOUT,
+                    memoryAccount,
+                    (scope, map) -> readSlots(scope, map, name, ids)))
         .exceptionally(
             failure -> {
               Map<GetRequest, GetResult> results = new HashMap<>();
@@ -97,6 +106,19 @@ public final class GetService {
                       results.put(new GetRequest(name, id), new GetResult.Failed(name, id, error)));
               return results;
             });
+  }
+
+  /** Only an unknown name waits for {@code latestMap}, which needs the controller. */
+  private CompletableFuture<Void> checkName(String name, CompletableFuture<ClusterMap> latestMap) {
+    if (!dispatcher.getMap().getNameResolver().findIndices(name).isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return latestMap.thenAccept(
+        map -> {
+          if (map.getNameResolver().findIndices(name).isEmpty()) {
+            throw IndexNameResolver.createNotFoundException(name);
+          }
+        });
   }
 
   private CompletableFuture<Map<GetRequest, GetResult>> readSlots(

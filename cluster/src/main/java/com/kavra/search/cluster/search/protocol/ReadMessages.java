@@ -15,7 +15,7 @@ public final class ReadMessages {
   /** The deadline of a read that does not set its own. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** No read lives longer. Tombstones must outlive this by a wide margin (I9). */
+  /** No read lives longer. */
   public static final Duration MAX_TIMEOUT = Duration.ofMinutes(2);
 
   /** A wide read is rejected only by a node whose queue of simple searches is longer than this. */

@@ -146,6 +146,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                                 .addSuggestions(search.suggestions(), page));
               }
               context.recordRepeatedRequest();
+              scope.discardAttempt();
               return runPhases(scope, map, /* mayUseVersion= */ false);
             });
   }

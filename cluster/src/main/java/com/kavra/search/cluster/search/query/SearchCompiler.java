@@ -14,7 +14,6 @@ import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.FloodDetector;
 import com.kavra.search.scheduler.InlineStep;
-import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,9 +117,7 @@ final class SearchCompiler {
           compiled.estimateMemoryBytes()
               + (searches.isEmpty() ? 0 : Json.estimateParsedBytes(search.json()));
       if (byteCount > MAX_UNRESERVED_BYTES || !searches.isEmpty()) {
-        MemoryAccount account = scope.getMemoryAccount();
-        account.reserve(byteCount);
-        scope.runOnClose(() -> account.release(byteCount));
+        scope.reserveTemporarily(byteCount);
       }
       searches.add(compiled);
     }

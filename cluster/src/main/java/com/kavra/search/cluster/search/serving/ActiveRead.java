@@ -50,7 +50,9 @@ public final class ActiveRead {
   private volatile long barrierNanos;
   private volatile int lastFinishedViewIndex;
   private volatile IntSupplier shapeFunction = () -> 0;
+  private final long deadlineNanos;
   private volatile long expiryNanos;
+  private volatile boolean hasAllViews;
   private volatile @Nullable Pin pin;
 
   /** Keeps the snapshots for {@code lease} after the reply, for a follow-up that needs them. */
@@ -68,7 +70,8 @@ public final class ActiveRead {
     this.workerProgress = workerProgress;
     this.indexId = indexId;
     this.memoryAccount = scheduler.getMemoryBudget().openAccount();
-    this.expiryNanos = arrivalNanos + timeoutNanos;
+    this.deadlineNanos = arrivalNanos + timeoutNanos;
+    this.expiryNanos = deadlineNanos;
   }
 
   public IndexId getIndexId() {
@@ -92,6 +95,13 @@ public final class ActiveRead {
   /** Returns whether the coordinator no longer waits, or another task of the read has failed. */
   public boolean isCancelled() {
     return closed.get() || firstFailure.get() != null;
+  }
+
+  /** Throws a 503 if the read was closed. For work that is no task of the scheduler. */
+  public void checkOpen() {
+    if (closed.get()) {
+      throw createClosedException();
+    }
   }
 
   /** Asks that the snapshots outlive the reply by {@code lease}. Follow-ups get {@code context}. */
@@ -140,7 +150,13 @@ public final class ActiveRead {
   /** Records that the barriers have passed and all views have been added. */
   void finishViews(boolean isCoverComplete) {
     coverComplete = isCoverComplete;
+    hasAllViews = true;
     barrierNanos = clock.getMonotonicNanos() - arrivalNanos;
+  }
+
+  /** Returns the views, or none until all have been added. For any thread. */
+  List<ShardView> getFinishedViews() {
+    return hasAllViews ? views : List.of();
   }
 
   ReadTiming computeTiming(long nowNanos) {
@@ -162,8 +178,9 @@ public final class ActiveRead {
     return pin;
   }
 
+  /** No lease outlasts the deadline of the read. */
   void setExpiryNanos(long newExpiryNanos) {
-    expiryNanos = newExpiryNanos;
+    expiryNanos = newExpiryNanos - deadlineNanos < 0 ? newExpiryNanos : deadlineNanos;
   }
 
   boolean isExpired(long nowNanos) {

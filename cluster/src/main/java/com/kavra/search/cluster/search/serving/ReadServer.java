@@ -13,6 +13,7 @@ import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -20,6 +21,8 @@ import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -351,8 +354,38 @@ public final class ReadServer {
             closeRead(key);
           }
         });
+    closeReadsOverUndoLimit();
     if (!reads.isEmpty()) {
       scheduleSweep();
+    }
+  }
+
+  /**
+   * A shard keeps every value that was overwritten since its oldest open snapshot. The reads of a
+   * node may hold as much of those as one request may reserve. Coordinators repeat the reads that
+   * end here.
+   */
+  private void closeReadsOverUndoLimit() {
+    record Holder(ReadKey key, ShardId shardId, long undoBytes) {}
+    List<Holder> holders = new ArrayList<>();
+    reads.forEach(
+        (key, read) -> {
+          for (ShardView view : read.getFinishedViews()) {
+            long undoBytes = view.snapshot().engine().getUndoBytes();
+            if (undoBytes > 0) {
+              holders.add(new Holder(key, view.shardId(), undoBytes));
+            }
+          }
+        });
+    holders.sort(Comparator.comparingLong(Holder::undoBytes));
+    Map<ShardId, Long> bytesByShard = new HashMap<>();
+    long totalBytes = 0;
+    for (Holder holder : holders) {
+      totalBytes += holder.undoBytes - bytesByShard.getOrDefault(holder.shardId, 0L);
+      bytesByShard.put(holder.shardId, holder.undoBytes);
+      if (totalBytes > scheduler.getMemoryBudget().getMaxRequestBytes()) {
+        closeRead(holder.key);
+      }
     }
   }
 }

@@ -171,8 +171,7 @@ final class StatisticsReads {
     @Override
     public CompletableFuture<CorpusSummary> executeRead(ActiveRead read, Summarize request) {
       // The reply leaves from the serial executor, since a background thread may not send.
-      return CompletableFuture.supplyAsync(
-              () -> summarizeViews(read.getViews(), request), backgroundExecutor)
+      return CompletableFuture.supplyAsync(() -> summarizeViews(read, request), backgroundExecutor)
           .whenCompleteAsync((_, _) -> {}, executor);
     }
 
@@ -182,16 +181,17 @@ final class StatisticsReads {
       return false;
     }
 
-    private CorpusSummary summarizeViews(List<ShardView> views, Summarize request) {
+    private CorpusSummary summarizeViews(ActiveRead read, Summarize request) {
       Runnable pacer = scheduler.createBackgroundPacer();
       long startNanos = executor.getMonotonicNanos();
       Runnable stepAction =
           () -> {
+            read.checkOpen();
             if (request.isPaced() && executor.getMonotonicNanos() - startNanos < MAX_PACED_NANOS) {
               pacer.run();
             }
           };
-      return views.stream()
+      return read.getViews().stream()
           .map(view -> summarizeView(view, request.maxBytes(), stepAction))
           .reduce(CorpusSummary.EMPTY, CorpusSummary::add);
     }

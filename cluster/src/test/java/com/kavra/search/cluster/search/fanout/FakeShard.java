@@ -34,6 +34,9 @@ final class FakeShard {
   /** The size that snapshots report, whatever they hold. */
   long documentCount;
 
+  /** The size of all values that have been overwritten. */
+  long overwrittenBytes;
+
   FakeShard(ShardLocation location, IndexSchema schema) {
     this.location = location;
     this.schema = schema;
@@ -53,7 +56,13 @@ final class FakeShard {
    */
   final class Content implements EngineSnapshot {
     private final Map<PartitionId, Long> frozenWriteCounts = new TreeMap<>(writeCounts);
+    private final long startOverwrittenBytes = overwrittenBytes;
     private boolean released;
+
+    @Override
+    public long getUndoBytes() {
+      return overwrittenBytes - startOverwrittenBytes;
+    }
 
     Set<PartitionId> getPartitions() {
       return frozenWriteCounts.keySet();

@@ -16,6 +16,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.simulated.SimulatedProcess;
+import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
@@ -59,6 +60,9 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   boolean coordinatesExpensiveReads;
   boolean requiresPromptRelease;
   int sliceCount;
+  int mapConfirmationCount;
+  long reservedBytesPerAttempt;
+  MemoryBudget memoryBudget = MemoryBudget.createUnlimited();
 
   private final ReadCluster cluster;
   private final SerialExecutor executor;
@@ -83,6 +87,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
     return dispatcher.runRead(
         timeout,
         (scope, currentMap) -> {
+          scope.reserveReply(reservedBytesPerAttempt);
           if (coordinatesExpensiveReads) {
             scope.markExpensive();
           }
@@ -144,6 +149,11 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   }
 
   @Override
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
+  }
+
+  @Override
   public boolean shouldShedLoad() {
     return overloaded;
   }
@@ -183,6 +193,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
 
   @Override
   public CompletableFuture<ClusterMap> confirmLatestMap() {
+    mapConfirmationCount++;
     return refreshMap();
   }
 

@@ -5,6 +5,7 @@ import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
@@ -22,6 +23,7 @@ public final class LeafSnapshot implements EngineSnapshot {
   private final List<LeafView> views;
   private final List<Leaf> leaves;
   private final Mapping mapping;
+  private final UndoLog undoLog;
   private final long version;
   private final FieldTotals fieldTotals;
   private final long textChangeCount;
@@ -31,13 +33,14 @@ public final class LeafSnapshot implements EngineSnapshot {
   public LeafSnapshot(
       List<LeafView> views,
       Mapping mapping,
-      long version,
+      UndoLog undoLog,
       FieldTotals fieldTotals,
       long textChangeCount) {
     this.views = views;
     this.leaves = Collections.unmodifiableList(views);
     this.mapping = mapping;
-    this.version = version;
+    this.undoLog = undoLog;
+    this.version = undoLog.getPosition();
     this.fieldTotals = fieldTotals;
     this.textChangeCount = textChangeCount;
     long liveCount = 0;
@@ -118,6 +121,11 @@ public final class LeafSnapshot implements EngineSnapshot {
   public FieldStatistics getFieldStatistics(String fieldName) {
     FieldMapping field = mapping.findField(fieldName);
     return field == null ? new FieldStatistics(0, 0) : fieldTotals.get(field.ordinal());
+  }
+
+  @Override
+  public long getUndoBytes() {
+    return undoLog.getBytesSince(version);
   }
 
   @Override
