@@ -12,7 +12,6 @@ import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -129,12 +128,9 @@ public final class ReadDispatcher {
     executor.schedule(delay, task);
   }
 
-  /** Returns a map that has every index or alias of {@code names} that exists. */
-  public CompletableFuture<ClusterMap> fetchMapWithNames(Collection<String> names) {
-    ClusterMap map = getMap();
-    return names.stream().anyMatch(name -> map.getNameResolver().findIndices(name).isEmpty())
-        ? mapSource.confirmLatestMap()
-        : CompletableFuture.completedFuture(map);
+  /** See {@link ClusterMapSource#confirmLatestMap}. */
+  public CompletableFuture<ClusterMap> confirmLatestMap() {
+    return mapSource.confirmLatestMap();
   }
 
   /** Returns an id that no other sub-request of this node has. */

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.get;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -71,32 +73,65 @@ public final class GetService {
     for (GetRequest request : requests) {
       idsByIndex.computeIfAbsent(request.index(), _ -> new LinkedHashSet<>()).add(request.id());
     }
-    CompletableFuture<ClusterMap> latestMap = dispatcher.fetchMapWithNames(idsByIndex.keySet());
+    IndexNameResolver names = dispatcher.getMap().getNameResolver();
+    Map<String, Set<String>> unknown =
+        Maps.filterKeys(idsByIndex, name -> names.findIndices(name).isEmpty());
+    // Only unknown names need the controller, and they share one request to it.
+    CompletableFuture<Map<GetRequest, GetResult>> lateReads =
+        unknown.isEmpty()
+            ? CompletableFuture.completedFuture(Map.of())
+            : dispatcher
+                .confirmLatestMap()
+                .thenCompose(
+                    map -> readKnownIndices(unknown, map.getNameResolver(), memoryAccount));
+    return readKnownIndices(idsByIndex, names, memoryAccount)
+        .thenCompose(
+            results ->
+                lateReads.handle(
+                    (lateResults, failure) -> {
+                      if (failure == null) {
+                        results.putAll(lateResults);
+                      }
+                      return requests.stream()
+                          .map(
+                              request ->
+                                  Objects.requireNonNullElseGet(
+                                      results.get(request),
+                                      () -> failUnknownIndex(request, failure)))
+                          .toList();
+                    }));
+  }
+
+  private static GetResult failUnknownIndex(GetRequest request, @Nullable Throwable mapFailure) {
+    return new GetResult.Failed(
+        request.index(),
+        request.id(),
+        mapFailure == null
+            ? IndexNameResolver.createNotFoundException(request.index())
+            : KavraException.from(mapFailure));
+  }
+
+  private CompletableFuture<Map<GetRequest, GetResult>> readKnownIndices(
+      Map<String, Set<String>> idsByIndex, IndexNameResolver names, MemoryAccount memoryAccount) {
     return Futures.collectWithConcurrency(
-            idsByIndex.entrySet(),
+            Maps.filterKeys(idsByIndex, name -> !names.findIndices(name).isEmpty()).entrySet(),
             MAX_CONCURRENT_READ_COUNT,
-            entry ->
-                readIndex(entry.getKey(), List.copyOf(entry.getValue()), latestMap, memoryAccount))
+            entry -> readIndex(entry.getKey(), List.copyOf(entry.getValue()), memoryAccount))
         .thenApply(
             indexResults -> {
               Map<GetRequest, GetResult> results = new HashMap<>();
               indexResults.forEach(results::putAll);
-              return requests.stream().map(results::get).toList();
+              return results;
             });
   }
 
   private CompletableFuture<Map<GetRequest, GetResult>> readIndex(
-      String name,
-      List<String> ids,
-      CompletableFuture<ClusterMap> latestMap,
-      MemoryAccount memoryAccount) {
-    return checkName(name, latestMap)
-        .thenCompose(
-            _ ->
-                dispatcher.<Map<GetRequest, GetResult>>runRead(
-                    ReadMessages.DEFAULT_TIMEOUT,
-                    memoryAccount,
-                    (scope, map) -> readSlots(scope, map, name, ids)))
+      String name, List<String> ids, MemoryAccount memoryAccount) {
+    return dispatcher
+        .<Map<GetRequest, GetResult>>runRead(
+            ReadMessages.DEFAULT_TIMEOUT,
+            memoryAccount,
+            (scope, map) -> readSlots(scope, map, name, ids))
         .exceptionally(
             failure -> {
               Map<GetRequest, GetResult> results = new HashMap<>();
@@ -106,19 +141,6 @@ public final class GetService {
                       results.put(new GetRequest(name, id), new GetResult.Failed(name, id, error)));
               return results;
             });
-  }
-
-  /** Only an unknown name waits for {@code latestMap}, which needs the controller. */
-  private CompletableFuture<Void> checkName(String name, CompletableFuture<ClusterMap> latestMap) {
-    if (!dispatcher.getMap().getNameResolver().findIndices(name).isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return latestMap.thenAccept(
-        map -> {
-          if (map.getNameResolver().findIndices(name).isEmpty()) {
-            throw IndexNameResolver.createNotFoundException(name);
-          }
-        });
   }
 
   private CompletableFuture<Map<GetRequest, GetResult>> readSlots(
