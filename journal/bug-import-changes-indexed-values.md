@@ -9,6 +9,9 @@ every row of a boolean column.
 
 **Fix.** `NewFields` maps such a field as `double` or `text`, over all inputs. Fractions keep their text, and the cells of a boolean field are converted singly.
 
+**Follow-up.** A second tester showed that the first file still sent `8.0` to the text field, because it had been scanned before the field
+was mapped. The mapping is now applied before any input is read.
+
 **Cost.** As for [rows that were rejected because of other rows](bug-import-loses-valid-rows.md).
 
 **Test.** `ImportMappingTest`.

@@ -100,7 +100,7 @@ final class ImportMappingTest extends ImportTestCase {
         .first()
         .asString()
         .contains("\"code\":{\"type\":\"text\"");
-    assertThat(server.getDocuments().get("1")).contains("\"price\":5.0");
+    assertThat(server.getDocuments().get("1")).contains("\"code\":\"952\"", "\"price\":5.0");
   }
 
   @Test

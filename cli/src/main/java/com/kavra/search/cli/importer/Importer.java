@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +38,9 @@ public final class Importer {
   private final AtomicLong unknownCount = new AtomicLong();
   private final List<BulkSender> senders;
   private final NewFields newFields;
+
+  /** The mapped fields in which the current input has fractions. */
+  private final Set<String> fractionalPaths = new TreeSet<>();
 
   /** {@code messages} receives notes and the reasons for rejected rows. */
   public Importer(RestClient client, ImportOptions options, Consumer<String> messages) {
@@ -95,13 +100,20 @@ public final class Importer {
     } catch (CommandException | IOException _) {
       // The import stores the inputs before this error, and then reports it.
     }
+    newFields.applyMapping(mapping, files.getFirst().toString(), sink);
   }
 
   private RowReader scanInput(Input input, IndexMapping mapping) throws IOException {
     Format format = options.format() != null ? options.format() : input.inferFormat();
     input.verifyChecksums();
+    fractionalPaths.clear();
     BiConsumer<String, JsonNode> observer =
-        (path, value) -> newFields.observeValue(mapping, path, value);
+        (path, value) -> {
+          newFields.observeValue(mapping, path, value);
+          if (Scalar.isFraction(value) && mapping.mapping().findField(path) != null) {
+            fractionalPaths.add(path);
+          }
+        };
     return switch (format) {
       case JSON -> JsonRowReader.scanInput(input, observer, sink);
       case CSV -> CsvRowReader.scanInput(input, options, mapping, observer, sink);
@@ -119,6 +131,7 @@ public final class Importer {
     IndexMapping mapping = IndexMapping.fetchMapping(client, options.index());
     try {
       RowReader reader = scanInput(input, mapping);
+      fractionalPaths.forEach(path -> mapping.checkAcceptsFractions(input.name(), path, sink));
       newFields.applyMapping(mapping, input.name(), sink);
       reader.readRows(progress);
     } catch (CharacterCodingException e) {

@@ -49,9 +49,6 @@ final class NewFields {
     undecidedPaths.clear();
     fieldsByPath.forEach(
         (path, field) -> {
-          if (field.hasFractions()) {
-            mapping.checkAcceptsFractions(inputName, path, sink);
-          }
           if (mapping.mapping().findField(path) != null) {
             return;
           }

@@ -13,6 +13,10 @@ record Scalar(JsonToken token, String text) {
     return Json.MAPPER.getNodeFactory().rawValueNode(new RawValue(text));
   }
 
+  static boolean isFraction(JsonNode node) {
+    return node.isPojo();
+  }
+
   static Scalar fromNode(JsonNode node) {
     return node instanceof POJONode holder && holder.getPojo() instanceof RawValue fraction
         ? new Scalar(JsonToken.VALUE_NUMBER_FLOAT, fraction.rawValue().toString())

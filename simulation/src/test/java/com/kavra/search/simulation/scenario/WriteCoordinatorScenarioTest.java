@@ -120,7 +120,12 @@ final class WriteCoordinatorScenarioTest {
         cluster.getNetwork().holdMessages(message -> message.typeName().equals("shard.write"));
     CompletableFuture<List<WriteOutcome>> admitted = write(createRequests(40));
 
-    assertThat(getStatuses(write(createRequests(2)))).containsExactly(429, 429);
+    CompletableFuture<List<WriteOutcome>> refused =
+        coordinator
+            .getClusterNode()
+            .getWriteCoordinator()
+            .write(createRequests(2), Duration.ofMillis(100));
+    assertThat(getStatuses(refused)).containsExactly(429, 429);
 
     batches.release();
     assertThat(getStatuses(admitted)).containsOnly(200);
