@@ -11,6 +11,9 @@
 of the controller's heap, or if one schema would not fit a shard's log entry. Deletions and small changes of settings
 or aliases always pass.
 
+**Failed attempt.** An estimate from bytes and fields alone: indices with 200,000 short stop words, or with many small
+objects in `_meta`, still exhausted a heap of 256 MB. The estimate now counts every token.
+
 **Cost.** A small heap now limits the number of large definitions. A node with a much smaller heap than the
 controller's is not protected.
 

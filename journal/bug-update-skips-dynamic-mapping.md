@@ -15,4 +15,4 @@ update reads the source after they change.
 **Cost.** Such an update needs the controller, and gets 400 if the fields pass the limit. After a change of modes or
 templates, the first numeric update of each document reads its source.
 
-**Test.** `WriteSemanticsTest.updateAsksForTheStoredFieldsThatBecameDynamic`.
+**Test.** `WriteSemanticsTest.updateAsksForTheStoredFieldsThatBecameDynamic` and `DynamicUpdateIT`.

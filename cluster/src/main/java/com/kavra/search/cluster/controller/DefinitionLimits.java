@@ -7,9 +7,8 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.codec.EncodedSize;
 import com.kavra.search.model.mapping.IndexSchema;
-import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.replication.ReplicatedGroup;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -29,7 +28,7 @@ final class DefinitionLimits {
   /** The decoded objects, and the encoded copies while a map is stored or sent. */
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
 
-  private static final int HEAP_BYTES_PER_FIELD = 256;
+  private static final int HEAP_BYTES_PER_TOKEN = 48;
 
   /** So that a cluster at the limit can still block writes, add copies or swap an alias. */
   private static final int MAX_EXEMPT_GROWTH_BYTES = 2048;
@@ -99,9 +98,8 @@ final class DefinitionLimits {
   }
 
   private static long estimateMemoryBytes(IndexMetadata index) {
-    Mapping.Size size = index.schema().mapping().getSize();
-    return (long) HEAP_BYTES_PER_ENCODED_BYTE
-            * Codec.ofRecord(IndexMetadata.class).encode(index).length
-        + (long) HEAP_BYTES_PER_FIELD * (size.fieldCount() + size.objectCount());
+    EncodedSize size = EncodedSize.measureRecord(index);
+    return (long) HEAP_BYTES_PER_ENCODED_BYTE * size.byteCount()
+        + (long) HEAP_BYTES_PER_TOKEN * size.tokenCount();
   }
 }

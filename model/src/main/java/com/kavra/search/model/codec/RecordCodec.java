@@ -23,7 +23,7 @@ record RecordCodec<T>(Class<T> type) implements Codec<T> {
           .disable(TokenStreamFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
           .build();
 
-  private static final ObjectMapper MAPPER =
+  static final ObjectMapper MAPPER =
       SmileMapper.builder(FACTORY)
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           // The default makes a byte array a seventh longer, which no size limit allows for.

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
@@ -19,10 +20,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Stalls each kind of change of an index at each of its steps, while clients run (I1). */
@@ -105,6 +108,19 @@ final class SchemaStallScenarioTest {
     simulator.waitUntil(() -> cluster.getNewestMap().getIndices().isEmpty());
 
     assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(404);
+  }
+
+  @Test
+  @ExpectedToFail("shards refuse the previous epoch after any change but an ordinary dynamic field")
+  void searchSucceedsWhileAFieldWithANullValueIsStalled() {
+    Mapping extended =
+        MappingParser.parse(
+            parseJson("{'properties': {'color': {'type': 'keyword', 'null_value': 'none'}}}"));
+    stallChange(
+        () -> controller.getAdmin().addDynamicFields(cluster.getIndex().id(), 1, extended),
+        Step.APPLYING_ON_THE_LAST_SHARD);
+
+    assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
   }
 
   /** Starts {@code change}, and returns the hold that keeps it from finishing {@code step}. */

@@ -1,0 +1,77 @@
+package com.kavra.search.acceptance.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.client.RestClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Updates that add fields, which need both the write coordinator and the real engine. */
+final class DynamicUpdateIT {
+  private static TestCluster cluster;
+  private static RestClient client;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.start(directory, 1);
+    client = cluster.getClient(0);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void updateWithANewFieldTakesOneVersionAndAFailedOneMapsNothing() {
+    client.put("/shirts/_doc/1", "{}").requireSuccess();
+
+    assertThat(client.post("/shirts/_update/2", "{\"doc\": {\"size\": 42}}").status())
+        .isEqualTo(404);
+    JsonNode result =
+        client
+            .post(
+                "/shirts/_update/1?if_seq_no=0&if_primary_term=1", "{\"doc\": {\"size\": \"XL\"}}")
+            .requireSuccess();
+
+    assertThat(result.get("_version").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void updatesMapTheStoredFieldsThatBecameDynamicAndKeepTheirOrder() {
+    client
+        .put(
+            "/sofas",
+            "{\"mappings\": {\"dynamic\": false, \"properties\": {\"price\": {\"type\": \"long\"}}}}")
+        .requireSuccess();
+    StringBuilder updates = new StringBuilder();
+    for (int id = 0; id < 20; id++) {
+      client
+          .put("/sofas/_doc/" + id, "{\"price\": 1, \"color%d\": \"red\"}".formatted(id % 4))
+          .requireSuccess();
+      for (int price = 2; price <= 3; price++) {
+        updates.append(
+            "{\"update\": {\"_id\": \"%d\"}}\n{\"doc\": {\"price\": %d}}\n".formatted(id, price));
+      }
+    }
+    client.put("/sofas/_mapping", "{\"dynamic\": true}").requireSuccess();
+
+    client.post("/sofas/_bulk", updates.toString()).requireSuccess();
+
+    JsonNode result =
+        client
+            .post(
+                "/sofas/_count",
+                """
+        {"query": {"bool": {"must": [
+          {"term": {"price": 3}}, {"multi_match": {"query": "red", "fields": ["color*"]}}]}}}""")
+            .requireSuccess();
+    assertThat(result.get("count").asInt()).isEqualTo(20);
+  }
+}
