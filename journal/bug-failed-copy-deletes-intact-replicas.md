@@ -22,7 +22,8 @@ The same mistake was in three more steps:
 
 - An unplanned search replica was deleted before its successor served. It now stays until then.
 - A voter that was to become a search replica was deleted and copied again. It now keeps its files.
-- Partitions were moved to a shard with fewer usable voters than their source. Such a move now waits.
+- Partitions were moved to a shard with fewer usable voters than their source. Such a move now waits. So does one whose files
+  do not fit on a replica of the target.
 
 ## Cost
 
@@ -30,4 +31,5 @@ A drain waits while any planned node is down or cannot take its copy. Draining t
 
 ## Test
 
-`VoterChangeScenarioTest.drainWaitsWhileTheCheckpointFitsOnNoJoiner`, and `PlannedCopyCountTest`.
+`VoterChangeScenarioTest.drainWaitsWhileTheCheckpointFitsOnNoJoiner`,
+`PlannedCopyCountTest` and `FullTargetScenarioTest`.

@@ -11,6 +11,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.FileDownload;
 import com.kavra.search.replication.files.FileTransfer;
+import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -35,6 +36,7 @@ final class ImportDownloader {
     boolean isRunning;
     boolean isCancelled;
     boolean hasUnreportedDamage;
+    boolean isOutOfSpace;
 
     /** The bytes that were copied when the last attempt failed, or -1. */
     long bytesAtFailure = -1;
@@ -66,10 +68,12 @@ final class ImportDownloader {
       if (!staging.isRunning) {
         startAttempt(source, request, staging);
       }
+      StageMessage.State failedState =
+          staging.isOutOfSpace ? StageMessage.State.OUT_OF_SPACE : StageMessage.State.FAILING;
       state =
           staging.getCopiedBytes() > staging.bytesAtFailure
               ? StageMessage.State.RUNNING
-              : StageMessage.State.FAILING;
+              : failedState;
     }
     return new Progress(
         state,
@@ -116,6 +120,8 @@ final class ImportDownloader {
                         KavraException.unwrap(failure).toString());
                     staging.hasUnreportedDamage =
                         KavraException.unwrap(failure) instanceof DamagedExportException;
+                    staging.isOutOfSpace =
+                        KavraException.unwrap(failure) instanceof InsufficientSpaceException;
                     staging.bytesAtFailure =
                         Math.max(staging.bytesAtFailure, staging.getCopiedBytes());
                   }

@@ -241,7 +241,9 @@ final class PartitionExport {
         damageReporters.add(replica);
         isDamaged |= damageReporters.size() * 2 >= voters.size();
       }
-      if (state == StageMessage.State.FAILING || state == StageMessage.State.DAMAGED) {
+      if (state != StageMessage.State.RUNNING && state != StageMessage.State.READY) {
+        // Without this replica, the partition would have permanently fewer copies.
+        isWaiting |= state == StageMessage.State.OUT_OF_SPACE;
         isWaiting |=
             nowNanos - failingSinceNanos.computeIfAbsent(replica, _ -> nowNanos)
                 < FAILING_VOTER_TIMEOUT_NANOS;

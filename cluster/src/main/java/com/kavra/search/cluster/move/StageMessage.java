@@ -38,7 +38,8 @@ final class StageMessage {
     READY,
     /** The replica is absent, or has made no progress since its last failure. */
     FAILING,
-
+    /** The files do not fit on the disk. The replica could copy no checkpoint later either. */
+    OUT_OF_SPACE,
     /** The files arrived and failed their checksums. The next request downloads them again. */
     DAMAGED
   }
