@@ -71,6 +71,9 @@ to a few shards and wrong at scale: with 107 shards each reported only its 19,60
 benchmark's model found a median score error of 11.5%. The builder now reads up to 16 shards at a time, each in full,
 and adds them to a running sum. Exact cover is by partition, so it holds across the batches.
 
+The limit was first for each index alone, so many indices could fill a small heap. A builder now trims a version to what the
+others leave of a sixteenth of its heap. Receivers do not trim, or nodes would disagree.
+
 ## Fuzzy terms
 
 A fuzzy word had the frequency of the text as typed, so `blak` in `blak rolex` was the rarest possible term and socks
@@ -104,7 +107,5 @@ with the new exact count, so errors do not accumulate.
 
 ## Left open
 
-- The builder sends the table to each node itself, four at a time. While that runs, nodes differ by one
-  version. A second message that activates it everywhere at once would shorten the window.
 - After a restart of the whole cluster there is no table until one is built, which took over 16 s for 2M
   listings on a busy machine. Searches were answered meanwhile, with the extra round.

@@ -66,9 +66,10 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
    * Returns the summary to publish, without the terms that occur once, which is the default.
    *
    * @param previous the published summary, whose values stay wherever they are still accurate
+   * @param maxBytes the memory that is left for this summary's terms
    */
-  CorpusSummary prepareVersion(CorpusSummary previous) {
-    CountTable table = counts.dropRareTerms(2, MAX_TABLE_BYTES);
+  CorpusSummary prepareVersion(CorpusSummary previous, long maxBytes) {
+    CountTable table = counts.dropRareTerms(2, Math.min(maxBytes, MAX_TABLE_BYTES));
     return new CorpusSummary(
         documentCount,
         textChangeCounts,

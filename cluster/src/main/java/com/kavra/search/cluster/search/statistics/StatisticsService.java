@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
  */
 public final class StatisticsService {
   private final StatisticsReads reads;
-  private final VersionStore store = new VersionStore();
+  private final VersionStore store = new VersionStore(Runtime.getRuntime().maxMemory() / 16);
   private final VersionExchange exchange;
   private final AtomicReference<ClusterMap> lastMap = new AtomicReference<>(ClusterMap.EMPTY);
   private final LongAdder exactRoundCount = new LongAdder();

@@ -195,7 +195,8 @@ final class VersionExchange {
         .summarize(
             dispatcher.getPlan(map, index), /* isPaced= */ store.findUsableVersion(indexId) != null)
         .thenApplyAsync(
-            summary -> summary.prepareVersion(previousSummary),
+            summary ->
+                summary.prepareVersion(previousSummary, store.computeAvailableBytes(indexId)),
             environment.scheduler().getBackgroundExecutor())
         .whenCompleteAsync(
             (summary, failure) -> {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * in memory only. Thread-safe.
  */
 final class VersionStore {
+  private final long capacityBytes;
   private final Map<IndexId, Entry> entries = new ConcurrentHashMap<>();
   private final LongAdder installedCount = new LongAdder();
 
@@ -22,6 +23,25 @@ final class VersionStore {
     volatile @Nullable StatisticsVersion stagedVersion;
     volatile long highestUnusableNumber;
     volatile long documentCount;
+  }
+
+  VersionStore(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /**
+   * Returns the capacity that the other indices leave for a new version, and at least a small
+   * share.
+   */
+  long computeAvailableBytes(IndexId indexId) {
+    long freeBytes = capacityBytes;
+    for (Entry entry : entries.values()) {
+      StatisticsVersion version = entry.version;
+      if (version != null && !version.getIndexId().equals(indexId)) {
+        freeBytes -= version.getSummary().counts().getMemoryBytes();
+      }
+    }
+    return Math.max(freeBytes, capacityBytes / 16 / Math.max(1, entries.size()));
   }
 
   @Nullable StatisticsVersion findVersion(IndexId indexId) {

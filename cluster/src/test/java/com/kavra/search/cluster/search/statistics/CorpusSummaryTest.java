@@ -3,7 +3,9 @@ package com.kavra.search.cluster.search.statistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.search.statistics.CorpusSummary.Freshness;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountTable;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.ShardId;
 import java.util.List;
 import java.util.Map;
@@ -91,5 +93,29 @@ class CorpusSummaryTest {
     assertThat(summary.assessFreshness(List.of(progress), hasHiddenChanges))
         .as(description)
         .isEqualTo(expected);
+  }
+
+  @Test
+  void versionsOfAllIndicesShareOneCapacity() {
+    CountTable.Builder terms = new CountTable.Builder(CorpusSummary.MAX_TABLE_BYTES);
+    for (int number = 100_000; number < 120_000; number++) {
+      terms.addCount(
+          new StatisticsKey(StatisticsKey.Kind.DOCUMENT_FREQUENCY, "title", "term" + number),
+          2 + number % 1000);
+    }
+    CorpusSummary summary = new CorpusSummary(2000, Map.of(), terms.build());
+    long capacityBytes = 3 * summary.counts().getMemoryBytes();
+    VersionStore store = new VersionStore(capacityBytes);
+    long usedBytes = 0;
+
+    for (int number = 1; number <= 40; number++) {
+      IndexId indexId = new IndexId(number);
+      CorpusSummary prepared =
+          summary.prepareVersion(CorpusSummary.EMPTY, store.computeAvailableBytes(indexId));
+      store.installVersion(new StatisticsVersion(indexId, 1, prepared));
+      usedBytes += prepared.counts().getMemoryBytes();
+    }
+
+    assertThat(usedBytes).isBetween(capacityBytes / 2, capacityBytes * 5 / 4);
   }
 }
