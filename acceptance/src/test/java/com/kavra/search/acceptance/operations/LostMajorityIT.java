@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +92,23 @@ final class LostMajorityIT {
       survivor.kill();
       assertThat(Documents.countBelow(cluster.getClient(0), "listings", Integer.MAX_VALUE))
           .isEqualTo(1000);
+    }
+  }
+
+  @Test
+  void ratisIndexWithoutAMajorityBecomesDeletable(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(directory, 3, Map.of("replication.log", "ratis"))) {
+      RestClient client = cluster.getClient(0);
+      client.put("/listings", "{\"settings\":{\"number_of_replicas\":0}}").requireSuccess();
+      waitUntilRecovered(cluster);
+      cluster.getNode(2).kill();
+
+      String code =
+          client.get("/_kavra/recovery").requireSuccess().get("confirmation_code").asString();
+      assertThat(runRecoverCommand(cluster.getNode(0), code)).isZero();
+
+      client.delete("/listings").requireSuccess();
     }
   }
 

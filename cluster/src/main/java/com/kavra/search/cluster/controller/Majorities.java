@@ -2,7 +2,6 @@ package com.kavra.search.cluster.controller;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
@@ -20,9 +19,11 @@ import java.util.Optional;
 final class Majorities {
   private Majorities() {}
 
-  /** Returns whether {@code group} can never again acknowledge a write or pass a read barrier. */
-  static boolean isPermanentlyLost(ClusterMap map, GroupMembership group) {
-    return !canFormMajority(map, group.voters()) && !canFormMajority(map, group.nextVoters());
+  /** Returns whether {@code shard} can never again acknowledge a write or pass a read barrier. */
+  static boolean isPermanentlyLost(ClusterMap map, ShardInfo shard) {
+    return map.isShardAbandoned(shard.id())
+        || (!canFormMajority(map, shard.getVoters())
+            && !canFormMajority(map, shard.membership().nextVoters()));
   }
 
   /**

@@ -161,7 +161,7 @@ final class SchemaCoordinator {
   private static Stream<ShardInfo> getInitializedShards(ClusterMap map, IndexId indexId) {
     return map.getShards(indexId).stream()
         .filter(shard -> shard.state() != ShardState.CREATING)
-        .filter(shard -> !Majorities.isPermanentlyLost(map, shard.membership()));
+        .filter(shard -> !Majorities.isPermanentlyLost(map, shard));
   }
 
   private static void logChange(ClusterMap previousMap, SchemaChange change) {

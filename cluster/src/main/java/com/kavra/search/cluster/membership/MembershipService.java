@@ -121,6 +121,21 @@ public final class MembershipService {
     return reconciler.getUnusableReplicas();
   }
 
+  /** Returns the groups whose replica is closed until a peer supplies a checkpoint. */
+  public List<GroupId> getDamagedCheckpoints() {
+    return reconciler.getDamagedCheckpoints();
+  }
+
+  /** Completes when the current map would survive a crash. */
+  public CompletableFuture<Void> storeNewestMap() {
+    return reconciler.storeNewestMap();
+  }
+
+  /** Deletes a replica that the local map does not list, while no metadata group exists. */
+  public CompletableFuture<Void> deleteRemovedReplica(GroupId groupId) {
+    return reconciler.deleteRemovedReplica(groupId);
+  }
+
   /** Completes, with the reason, when the node has stopped because it needs a new identity. */
   public CompletableFuture<String> getIdentityLoss() {
     return identityLoss;

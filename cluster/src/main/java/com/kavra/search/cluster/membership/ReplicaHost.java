@@ -29,6 +29,9 @@ public interface ReplicaHost {
   /** Returns whether the replica of a new group should wait for other new groups to open first. */
   boolean isOpeningDeferred(GroupId groupId, ClusterMap map);
 
+  /** Returns whether a recovery has given up the group, whose replica must stay closed. */
+  boolean isAbandoned(GroupId groupId, ClusterMap map);
+
   /** Returns how many open replicas the memory of this node holds. */
   int getMaxReplicaCount();
 

@@ -12,6 +12,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.UnreadableLogException;
@@ -67,6 +68,7 @@ final class ReplicaReconciler {
   private static final class Replica {
     boolean open;
     boolean needsReplacement;
+    boolean hasDamagedCheckpoint;
     int readFailureCount;
     CompletableFuture<Void> transition = completedFuture(null);
     long notBeforeNanos;
@@ -108,6 +110,29 @@ final class ReplicaReconciler {
     return List.copyOf(Maps.filterValues(replicas, replica -> replica.needsReplacement).keySet());
   }
 
+  List<GroupId> getDamagedCheckpoints() {
+    return List.copyOf(
+        Maps.filterValues(replicas, replica -> replica.hasDamagedCheckpoint).keySet());
+  }
+
+  CompletableFuture<Void> storeNewestMap() {
+    return store.storeNewestMap();
+  }
+
+  /** Deletes a replica that the local map does not list, without asking the metadata group. */
+  CompletableFuture<Void> deleteRemovedReplica(GroupId groupId) {
+    Replica replica = replicas.get(groupId);
+    if (replica == null) {
+      return completedFuture(null);
+    }
+    replica.transition =
+        replica
+            .transition
+            .thenCompose(_ -> closeReplica(groupId, replica))
+            .thenCompose(_ -> deleteFiles(groupId));
+    return replica.transition;
+  }
+
   /** Closes every replica and opens no more. */
   CompletableFuture<Void> stop() {
     stopped = true;
@@ -141,6 +166,10 @@ final class ReplicaReconciler {
     Throwable failure = replica.open ? host.findFailure(groupId) : null;
     if (membership == null) {
       startTransition(groupId, replica, () -> deleteReplica(groupId, replica));
+    } else if (host.isAbandoned(groupId, localMap.getMap())) {
+      if (replica.open) {
+        startTransition(groupId, replica, () -> closeReplica(groupId, replica));
+      }
     } else if (failure != null) {
       startTransition(
           groupId,
@@ -184,6 +213,7 @@ final class ReplicaReconciler {
               LOGGER.info("Opened the replica of {}", groupId);
               replica.open = true;
               replica.needsReplacement = false;
+              replica.hasDamagedCheckpoint = false;
               replica.readFailureCount = 0;
               store.addCreatedGroup(groupId);
             },
@@ -234,6 +264,8 @@ final class ReplicaReconciler {
         lacksSpace
             || replica.readFailureCount >= MAX_READ_FAILURE_COUNT
             || causes.stream().anyMatch(CorruptLogException.class::isInstance);
+    replica.hasDamagedCheckpoint =
+        causes.stream().anyMatch(CorruptCheckpointException.class::isInstance);
     Duration delay = lacksSpace ? REMOVAL_TIMEOUT : RETRY_DELAY;
     replica.notBeforeNanos = getNanos() + delay.toNanos();
     LOGGER.error("The replica of {} failed; retrying in {} s", groupId, delay.toSeconds(), failure);

@@ -167,7 +167,9 @@ public final class ClusterNode {
             replicas,
             settings.node().toNodeInfo(directory.getNodeId()),
             settings.seeds());
-    recoveryAdmin = new RecoveryAdmin(environment, mapSource, admin, shardClient);
+    recoveryAdmin =
+        new RecoveryAdmin(
+            environment, mapSource, admin, shardClient, resources.logFactory().canForceVoters());
     recoveryParticipant =
         new RecoveryParticipant(
             environment,

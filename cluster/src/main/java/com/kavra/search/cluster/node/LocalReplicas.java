@@ -80,6 +80,12 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   @Override
+  public boolean isAbandoned(GroupId groupId, ClusterMap map) {
+    return !groupId.equals(MetadataReplica.GROUP_ID)
+        && map.isShardAbandoned(ShardService.toShardId(groupId));
+  }
+
+  @Override
   public boolean isOpeningDeferred(GroupId groupId, ClusterMap map) {
     ShardInfo shard =
         groupId.equals(MetadataReplica.GROUP_ID)

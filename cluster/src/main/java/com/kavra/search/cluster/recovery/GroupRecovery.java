@@ -31,10 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /** Continues lost groups from their best replicas. Its futures complete on the control executor. */
 record GroupRecovery(
-    NodeEnvironment environment,
-    MapExchange mapSource,
-    ClusterAdmin admin,
-    List<NodeId> expelledNodes) {
+    NodeEnvironment environment, MapExchange mapSource, ClusterAdmin admin, RecoveryPlan plan) {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupRecovery.class);
 
   /** Long, because a replica may first verify its files and replay its log. */
@@ -99,7 +96,7 @@ record GroupRecovery(
     RecoveredGroup recovered =
         new RecoveredGroup(shard == null ? null : shard.id(), survivor.createMembership());
     return forceCommands(survivor, commands)
-        .thenCompose(_ -> admin.recordRecovery(expelledNodes, recovered))
+        .thenCompose(_ -> admin.recordRecovery(plan.expelledNodes(), recovered))
         .thenRunAsync(() -> {}, environment.executor());
   }
 

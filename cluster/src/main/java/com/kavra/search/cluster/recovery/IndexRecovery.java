@@ -75,7 +75,7 @@ final class IndexRecovery {
 
   private CompletableFuture<?> suspendShard(ShardId shardId) {
     LostGroup group = requireNonNull(lostGroups.get(shardId));
-    if (group.survivors().isEmpty()) {
+    if (group.survivors().isEmpty() || !groups.plan().canForceVoters()) {
       return completedFuture(false);
     }
     return groups

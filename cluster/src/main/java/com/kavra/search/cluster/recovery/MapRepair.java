@@ -47,7 +47,7 @@ final class MapRepair {
   IndexRepair planRepair() {
     addMissingGenerations();
     copiesByPartition.forEach(this::repairOwner);
-    survey.lostShards().stream().filter(survey::hasNoCopy).forEach(this::removeShardIfEmpty);
+    survey.lostShards().stream().filter(survey::hasNoCopy).forEach(this::removeOrAbandonShard);
     return new IndexRepair(
         indexId,
         survey.map().getRouting(indexId).getAllGenerations(),
@@ -186,12 +186,17 @@ final class MapRepair {
   }
 
   /** The partitions of an opening generation have had no write, so other shards can take them. */
-  private void removeShardIfEmpty(ShardId shardId) {
+  private void removeOrAbandonShard(ShardId shardId) {
+    if (map.findShard(shardId) == null) {
+      return;
+    }
     IndexRouting routing = map.getRouting(indexId);
-    if (map.findShard(shardId) == null
-        || routing.getGenerations().isEmpty()
+    if (routing.getGenerations().isEmpty()
         || routing.getPartitionsByShard().containsKey(shardId)
         || map.getMoves().stream().anyMatch(move -> move.involvesShard(shardId))) {
+      if (!map.isShardAbandoned(shardId)) {
+        addChange(new MapChange.AbandonShard(shardId));
+      }
       return;
     }
     for (PartitionId partition :

@@ -27,13 +27,16 @@ public final class RecoveryAdmin {
   private final MapExchange mapSource;
   private final ClusterAdmin admin;
   private final ShardClient shardClient;
+  private final boolean canForceVoters;
   private final AtomicBoolean isRecovering = new AtomicBoolean();
 
   public RecoveryAdmin(
       NodeEnvironment environment,
       MapExchange mapSource,
       ClusterAdmin admin,
-      ShardClient shardClient) {
+      ShardClient shardClient,
+      boolean canForceVoters) {
+    this.canForceVoters = canForceVoters;
     this.environment = environment;
     this.mapSource = mapSource;
     this.admin = admin;
@@ -42,7 +45,8 @@ public final class RecoveryAdmin {
 
   /** Returns what {@link #recoverGroups} would do now. Changes nothing. */
   public CompletableFuture<RecoveryPlan> planRecovery() {
-    return surveyNodes().thenApply(surveys -> RecoveryPlan.create(mapSource.getMap(), surveys));
+    return surveyNodes()
+        .thenApply(surveys -> RecoveryPlan.create(mapSource.getMap(), surveys, canForceVoters));
   }
 
   /** Carries out the current plan, or fails with a 409 unless that has {@code confirmationCode}. */
@@ -53,7 +57,7 @@ public final class RecoveryAdmin {
     return surveyNodes()
         .thenComposeAsync(
             surveys -> {
-              RecoveryPlan plan = RecoveryPlan.create(mapSource.getMap(), surveys);
+              RecoveryPlan plan = RecoveryPlan.create(mapSource.getMap(), surveys, canForceVoters);
               if (plan.groups().isEmpty()
                   || !plan.computeConfirmationCode().equals(confirmationCode)) {
                 throw ErrorType.VERSION_CONFLICT.createException(
@@ -75,7 +79,8 @@ public final class RecoveryAdmin {
                 throw ErrorType.VERSION_CONFLICT.createException(
                     "another node stopped answering; request the plan again");
               }
-              return runPlan(RecoveryPlan.create(mapSource.getMap(), surveys), surveys);
+              return runPlan(
+                  RecoveryPlan.create(mapSource.getMap(), surveys, canForceVoters), surveys);
             },
             environment.executor());
   }

@@ -15,7 +15,7 @@ final class RecoveryMessages {
   static final MessageType<Boolean, Survey> SURVEY =
       MessageType.ofRecords("recovery.survey", Boolean.class, Survey.class);
 
-  /** Answered once the receiver has stored the ids and has the sender's map. */
+  /** Answered once the receiver has stored the ids and the sender's map. */
   static final MessageType<MapChange.ExpelNodes, Boolean> EXPEL =
       MessageType.ofRecords("recovery.expel", MapChange.ExpelNodes.class, Boolean.class);
 
@@ -38,9 +38,14 @@ final class RecoveryMessages {
    * One node's state.
    *
    * @param unusableReplicas the groups whose log is damaged on the node
+   * @param damagedCheckpoints the groups whose checkpoint is damaged there
    * @param ledGroups the groups of several voters that it leads
    */
-  record Survey(long mapVersion, List<GroupId> unusableReplicas, List<GroupId> ledGroups) {}
+  record Survey(
+      long mapVersion,
+      List<GroupId> unusableReplicas,
+      List<GroupId> damagedCheckpoints,
+      List<GroupId> ledGroups) {}
 
   record ReplicaPosition(NodeId nodeId, LogPosition lastEntry, long appliedIndex) {}
 

@@ -73,6 +73,7 @@ public record RecoveryParticipant(
                 new Survey(
                     localMap.getMap().getVersion(),
                     membership.getUnusableReplicas(),
+                    membership.getDamagedCheckpoints(),
                     listLedGroups())));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(
@@ -91,7 +92,10 @@ public record RecoveryParticipant(
     registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
     registerHandler(
         RecoveryMessages.BOOTSTRAP_METADATA_GROUP,
-        (_, _) -> completedFuture(bootstrapMetadataGroup()));
+        (_, _) ->
+            membership
+                .deleteRemovedReplica(MetadataReplica.GROUP_ID)
+                .thenApply(_ -> bootstrapMetadataGroup()));
   }
 
   /**
@@ -130,6 +134,7 @@ public record RecoveryParticipant(
             () -> directory.writeExpelledNodes(environment.transport().getExpelledNodes()),
             environment.fileExecutor())
         .thenCompose(_ -> mapSource.fetchFromPeer(sender))
+        .thenComposeAsync(_ -> membership.storeNewestMap(), environment.executor())
         .thenApply(_ -> true);
   }
 

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -25,8 +26,10 @@ import org.jspecify.annotations.Nullable;
  * What a recovery would do.
  *
  * @param expelledNodes every member that does not answer
+ * @param canForceVoters false if the log library cannot continue a group from a minority
  */
-public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<LostGroup> groups) {
+public record RecoveryPlan(
+    ClusterMap map, List<NodeId> expelledNodes, List<LostGroup> groups, boolean canForceVoters) {
 
   /**
    * A group without a majority.
@@ -45,13 +48,20 @@ public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<Lost
     }
   }
 
-  static RecoveryPlan create(ClusterMap map, Map<NodeId, Survey> surveys) {
+  static RecoveryPlan create(ClusterMap map, Map<NodeId, Survey> surveys, boolean canForceVoters) {
     List<NodeId> silentNodes =
         map.getNodes().stream()
             .map(NodeInfo::id)
             .filter(nodeId -> !surveys.containsKey(nodeId))
             .toList();
-    return new RecoveryPlan(map, silentNodes, findLostGroups(map, silentNodes, surveys));
+    RecoveryPlan plan =
+        new RecoveryPlan(
+            map, silentNodes, findLostGroups(map, silentNodes, surveys), canForceVoters);
+    if (!canForceVoters && plan.findMetadataGroup().isPresent()) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "recovery of the metadata group needs replication.log=builtin");
+    }
+    return plan;
   }
 
   /**
@@ -66,11 +76,12 @@ public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<Lost
               && (survey == null || !survey.unusableReplicas().contains(groupId));
         };
     List<LostGroup> groups = new ArrayList<>();
-    checkGroup(null, map.getMetadataGroup(), isUsable, surveys).ifPresent(groups::add);
+    checkGroup(map, null, map.getMetadataGroup(), isUsable, surveys).ifPresent(groups::add);
     map.getShards()
         .forEach(
             shard ->
-                checkGroup(shard, shard.membership(), isUsable, surveys).ifPresent(groups::add));
+                checkGroup(map, shard, shard.membership(), isUsable, surveys)
+                    .ifPresent(groups::add));
     return groups;
   }
 
@@ -87,6 +98,7 @@ public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<Lost
   }
 
   private static Optional<LostGroup> checkGroup(
+      ClusterMap map,
       @Nullable ShardInfo shard,
       GroupMembership membership,
       BiPredicate<NodeId, GroupId> isUsable,
@@ -95,6 +107,16 @@ public record RecoveryPlan(ClusterMap map, List<NodeId> expelledNodes, List<Lost
         membership.getHosts().stream()
             .filter(host -> isUsable.test(host, getGroupId(shard)))
             .toList();
+    if (shard != null
+        && (map.isShardAbandoned(shard.id())
+            || candidates.stream()
+                .map(surveys::get)
+                .allMatch(
+                    survey ->
+                        survey != null
+                            && survey.damagedCheckpoints().contains(getGroupId(shard))))) {
+      return Optional.of(new LostGroup(shard, membership, List.of(), List.of()));
+    }
     // During a change, the log may count the joiners beside the old voters, or the reverse.
     boolean mayBeBetweenVoterSets =
         membership.isChanging()

@@ -56,7 +56,7 @@ final class RecoveryRun {
     this.shardClient = shardClient;
     this.plan = plan;
     this.surveys = surveys;
-    groups = new GroupRecovery(environment, mapSource, admin, plan.expelledNodes());
+    groups = new GroupRecovery(environment, mapSource, admin, plan);
   }
 
   /**
@@ -64,15 +64,21 @@ final class RecoveryRun {
    * last.
    */
   CompletableFuture<Void> start() {
-    MapChange.ExpelNodes expulsion = new MapChange.ExpelNodes(plan.expelledNodes());
+
     Optional<LostGroup> metadataGroup = plan.findMetadataGroup();
     LOGGER.warn("Expelling the nodes {}", plan.map().getSortedNodeNames(plan.expelledNodes()));
-    return Futures.collectAll(
-            surveys.keySet().stream()
-                .map(nodeId -> groups.sendRequest(nodeId, RecoveryMessages.EXPEL, expulsion))
-                .toList())
+    return sendExpulsion()
         .thenCompose(
             _ -> metadataGroup.map(this::recoverMetadataGroup).orElseGet(this::recoverShards));
+  }
+
+  /** Makes every remaining node store the expelled ids, and this node's map. */
+  private CompletableFuture<List<Boolean>> sendExpulsion() {
+    MapChange.ExpelNodes expulsion = new MapChange.ExpelNodes(plan.expelledNodes());
+    return Futures.collectAll(
+        surveys.keySet().stream()
+            .map(nodeId -> groups.sendRequest(nodeId, RecoveryMessages.EXPEL, expulsion))
+            .toList());
   }
 
   private CompletableFuture<Void> cancelDrainsIfNoNodeIsActive() {
@@ -114,6 +120,7 @@ final class RecoveryRun {
     return admin
         .recordRecovery(plan.expelledNodes(), null)
         .thenComposeAsync(_ -> recoverIndices(mapSource.getMap()), groups.environment().executor())
+        .thenCompose(_ -> sendExpulsion())
         .thenCompose(_ -> cancelDrainsIfNoNodeIsActive());
   }
 

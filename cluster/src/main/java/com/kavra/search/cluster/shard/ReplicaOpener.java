@@ -59,7 +59,13 @@ record ReplicaOpener(
                             hosts,
                             machine,
                             writerExecutor)
-                        .thenApply(groupState -> new RecoveredState(machine, groupState))));
+                        .thenApply(groupState -> new RecoveredState(machine, groupState))))
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    KavraException.unwrap(failure) instanceof KavraException error
+                        ? new KavraException(error.getType(), error.getMessage(), damage)
+                        : failure));
   }
 
   private CompletableFuture<ShardReplica> openGroup(

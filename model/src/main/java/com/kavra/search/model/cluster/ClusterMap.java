@@ -33,6 +33,7 @@ public final class ClusterMap {
   final long nextOperationId;
   final GroupMembership metadataGroup;
   final List<NodeId> expelledNodes;
+  final List<ShardId> abandonedShards;
   final List<NodeId> departedDrainedNodes;
   final Map<NodeId, NodeInfo> nodes;
   final Map<IndexId, IndexMetadata> indices;
@@ -59,6 +60,7 @@ public final class ClusterMap {
     routings = builder.routings.freeze();
     placements = builder.placements.freeze();
     shards = builder.shards.freeze();
+    abandonedShards = builder.abandonedShards.stream().filter(shards::containsKey).toList();
     moves = builder.moves.freeze();
     schemaChanges = builder.schemaChanges.freeze();
     repositories = builder.repositories.freeze();
@@ -177,6 +179,11 @@ public final class ClusterMap {
   /** Returns a shard that must be in this map, as the owner of every partition is. */
   public ShardInfo getShard(ShardId shardId) {
     return getRequired(shards, shardId);
+  }
+
+  /** See {@link MapChange.AbandonShard}. */
+  public boolean isShardAbandoned(ShardId shardId) {
+    return abandonedShards.contains(shardId);
   }
 
   /** Returns whether a shard existed and was removed, as opposed to being newer than this map. */
@@ -363,6 +370,7 @@ public final class ClusterMap {
       }
     }
     getShards().forEach(shard -> changes.add(new MapChange.PutShard(shard)));
+    abandonedShards.forEach(shardId -> changes.add(new MapChange.AbandonShard(shardId)));
     getMoves().forEach(move -> changes.add(new MapChange.PutMove(move)));
     getSchemaChanges().forEach(change -> changes.add(new MapChange.PutSchemaChange(change)));
     getRepositories().forEach(repository -> changes.add(new MapChange.PutRepository(repository)));

@@ -17,6 +17,7 @@ final class ClusterMapBuilder {
   long nextOperationId = 1;
   GroupMembership metadataGroup = GroupMembership.create(List.of());
   List<NodeId> expelledNodes = List.of();
+  List<ShardId> abandonedShards = List.of();
   List<NodeId> departedDrainedNodes = List.of();
   CopyOnWriteTable<NodeId, NodeInfo> nodes = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexMetadata> indices = new CopyOnWriteTable<>(Map.of());
@@ -37,6 +38,7 @@ final class ClusterMapBuilder {
     nextOperationId = base.nextOperationId;
     metadataGroup = base.metadataGroup;
     expelledNodes = base.expelledNodes;
+    abandonedShards = base.abandonedShards;
     departedDrainedNodes = base.departedDrainedNodes;
     nodes = new CopyOnWriteTable<>(base.nodes);
     indices = new CopyOnWriteTable<>(base.indices);
@@ -76,6 +78,9 @@ final class ClusterMapBuilder {
         shards.edit().put(shard.id(), shard);
         nextShardId = Math.max(nextShardId, shard.id().value() + 1);
       }
+      case MapChange.AbandonShard(ShardId shardId) ->
+          abandonedShards =
+              Stream.concat(abandonedShards.stream(), Stream.of(shardId)).distinct().toList();
       case MapChange.RemoveShard(ShardId shardId) -> shards.edit().remove(shardId);
       case MapChange.PutMove(MoveInfo move) -> {
         moves.edit().put(move.id(), move);

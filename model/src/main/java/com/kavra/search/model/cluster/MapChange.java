@@ -45,6 +45,9 @@ public sealed interface MapChange {
 
   record RemoveShard(ShardId shardId) implements MapChange {}
 
+  /** Permanently closes the replicas of a shard that a recovery could not continue. */
+  record AbandonShard(ShardId shardId) implements MapChange {}
+
   record PutMove(MoveInfo move) implements MapChange {}
 
   record RemoveMove(long moveId) implements MapChange {}

@@ -38,4 +38,9 @@ public interface LogFactory {
   default int getMaxLogCount() {
     return Integer.MAX_VALUE;
   }
+
+  /** Returns whether the logs support {@link ReplicatedLog#forceSoleVoter}. */
+  default boolean canForceVoters() {
+    return true;
+  }
 }

@@ -70,6 +70,11 @@ public final class RatisLogFactory implements LogFactory {
   }
 
   @Override
+  public boolean canForceVoters() {
+    return false;
+  }
+
+  @Override
   public CompletableFuture<ReplicatedLog> openLog(
       GroupId groupId,
       Path directory,

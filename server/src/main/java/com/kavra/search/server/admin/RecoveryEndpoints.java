@@ -2,7 +2,6 @@ package com.kavra.search.server.admin;
 
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.recovery.RecoveryPlan;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
@@ -15,18 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * Shows and runs the recovery of groups that have lost their majority.
- *
- * @param isSupported false with {@code replication.log=ratis}
- */
-public record RecoveryEndpoints(RecoveryAdmin admin, boolean isSupported) {
+/** Shows and runs the recovery of groups that have lost their majority. */
+public record RecoveryEndpoints(RecoveryAdmin admin) {
   private static final String PATH = "/_kavra/recovery";
 
   public void register(Router router) {
     router.register(
         Route.of(Role.SEARCH, "GET", PATH),
-        _ -> getAdmin().planRecovery().thenApply(plan -> RestResponse.ofValue(renderPlan(plan))));
+        _ -> admin.planRecovery().thenApply(plan -> RestResponse.ofValue(renderPlan(plan))));
     router.register(
         Route.of(Role.ADMIN, "POST", PATH).withParameters("confirm"), this::recoverGroups);
   }
@@ -37,17 +32,9 @@ public record RecoveryEndpoints(RecoveryAdmin admin, boolean isSupported) {
       throw request.rejectParameter(
           "confirm", "the confirmation_code that GET " + PATH + " returns");
     }
-    return getAdmin()
+    return admin
         .recoverGroups(code)
         .thenApply(plan -> RestResponse.ofValue(renderPlan(plan).put("acknowledged", true)));
-  }
-
-  private RecoveryAdmin getAdmin() {
-    if (!isSupported) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "recovery from a lost majority needs replication.log=builtin");
-    }
-    return admin;
   }
 
   private static ObjectNode renderPlan(RecoveryPlan plan) {
@@ -71,7 +58,7 @@ public record RecoveryEndpoints(RecoveryAdmin admin, boolean isSupported) {
                           .formatted(shard.id(), map.getIndex(shard.indexId()).name()));
       map.getSortedNodeNames(group.membership().voters()).forEach(entry.putArray("voters")::add);
       map.getSortedNodeNames(group.survivors()).forEach(entry.putArray("survivors")::add);
-      entry.put("loss", describeLoss(map, group));
+      entry.put("loss", describeLoss(plan, group));
     }
     if (!plan.expelledNodes().isEmpty()) {
       json.put(
@@ -81,13 +68,17 @@ public record RecoveryEndpoints(RecoveryAdmin admin, boolean isSupported) {
     return json.put("confirmation_code", plan.computeConfirmationCode());
   }
 
-  private static String describeLoss(ClusterMap map, RecoveryPlan.LostGroup group) {
+  private static String describeLoss(RecoveryPlan plan, RecoveryPlan.LostGroup group) {
+    ClusterMap map = plan.map();
     ShardInfo shard = group.shard();
     if (shard == null) {
       return "Changes to indices, mappings, aliases and partition owners that no remaining node received are lost.";
     }
     if (map.isBeingRestored(map.getIndex(shard.indexId()))) {
       return "The restore of its index fails. Start it again afterwards.";
+    }
+    if (!plan.canForceVoters()) {
+      return "With replication.log=ratis no survivor can continue, so all its documents are lost. If it owns a partition, delete the index afterwards and restore it from a snapshot.";
     }
     if (group.survivors().isEmpty()
         && !map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())) {

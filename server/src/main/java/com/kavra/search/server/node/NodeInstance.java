@@ -188,8 +188,7 @@ final class NodeInstance implements Closeable {
     ClusterEndpoints.register(router, node.getMapSource(), node.getAdmin());
     new RepositoryEndpoints(node.getMapSource(), node.getRepositoryAdmin()).register(router);
     new SnapshotEndpoints(node.getMapSource(), node.getSnapshotAdmin()).register(router);
-    new RecoveryEndpoints(node.getRecoveryAdmin(), config.logLibrary() == LogLibrary.BUILTIN)
-        .register(router);
+    new RecoveryEndpoints(node.getRecoveryAdmin()).register(router);
     MonitoringApi.register(
         router,
         new StatisticsCollector(

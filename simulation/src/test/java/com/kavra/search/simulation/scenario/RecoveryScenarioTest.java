@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
@@ -33,6 +34,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -258,6 +260,64 @@ final class RecoveryScenarioTest {
 
     writeIds(sourceSurvivor, listIds(0), INDEX_ACTION);
     assertThat(countDocuments(sourceSurvivor)).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"vote", "content"})
+  void indexWhoseOnlyCopyIsDamagedStaysClosedAndCanBeDeleted(String damagedFileName)
+      throws IOException {
+    startCluster(3);
+    SimulatedNode client = cluster.getNodes().getFirst();
+    simulator.waitFor(
+        getAdmin(client)
+            .updateSettings(INDEX_NAME, Json.MAPPER.readTree("{\"number_of_replicas\": 0}")));
+    cluster.waitUntilSettled();
+    selectShards();
+    SimulatedNode host = cluster.findLeader(source).orElseThrow();
+    simulator.waitFor(host.findReplica(source).getGroup().writeCheckpoint());
+    host.crash();
+    Path file;
+    try (Stream<Path> paths =
+        Files.walk(host.getDataDirectory().resolve("member/groups/shard-" + source))) {
+      file =
+          paths
+              .filter(
+                  path -> path.endsWith(damagedFileName) && !path.toString().contains("imports"))
+              .max(Comparator.naturalOrder())
+              .orElseThrow();
+    }
+    byte[] content = Files.readAllBytes(file);
+    Files.write(file, "x".repeat(content.length).getBytes(UTF_8));
+    host.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    runRecovery(client);
+
+    Files.write(file, content);
+    host.restart();
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(host.findReplica(source)).isNull();
+    simulator.waitFor(getAdmin(client).deleteIndices(INDEX_NAME));
+  }
+
+  @Test
+  void formerMetadataVoterFoundsTheNewGroupWithoutItsOldLog() {
+    startCluster(4);
+    SimulatedNode controller = cluster.findController().orElseThrow();
+    SimulatedNode survivor =
+        getOtherNodes(controller).stream()
+            .filter(node -> controller.getMap().getMetadataGroup().isHostedBy(node.getId()))
+            .findFirst()
+            .orElseThrow();
+    getAdmin(controller).drainNodes(List.of(survivor.getName()));
+    simulator.waitUntil(() -> !survivor.getMap().getMetadataGroup().isHostedBy(survivor.getId()));
+    getOtherNodes(survivor).forEach(SimulatedNode::crash);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(survivor.getDataDirectory().resolve("member/groups/metadata")).exists();
+
+    runRecovery(survivor);
+
+    simulator.waitFor(getAdmin(survivor).deleteIndices(INDEX_NAME));
   }
 
   @Test
