@@ -22,12 +22,19 @@ public final class SmallHeapProcess {
   /** Runs {@code mainClass}, and throws an error with its output unless its exit status is 0. */
   public static void runMain(Class<?> mainClass, int heapMebibytes, String... arguments)
       throws IOException, InterruptedException {
+    runMainWithCollector(mainClass, heapMebibytes, "G1GC", arguments);
+  }
+
+  /** Like {@link #runMain}, with a {@code collector} such as {@code ZGC}. */
+  public static void runMainWithCollector(
+      Class<?> mainClass, int heapMebibytes, String collector, String... arguments)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + heapMebibytes + "m",
-                "-XX:+UseG1GC",
+                "-XX:+Use" + collector,
                 "-XX:ActiveProcessorCount=2",
                 "-XX:+ExitOnOutOfMemoryError",
                 "--add-modules=jdk.incubator.vector",

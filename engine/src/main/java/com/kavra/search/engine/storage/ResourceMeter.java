@@ -23,12 +23,6 @@ final class ResourceMeter {
 
   private static final long MIN_WASTED_BYTES = 16 << 20;
 
-  /** A field in the shard's mapping and in that of the cluster map. */
-  private static final long BYTES_PER_MAPPED_FIELD = 700;
-
-  /** A field in the totals of one partition. */
-  private static final long BYTES_PER_FIELD_TOTAL = 2 * Long.BYTES;
-
   private final EngineContext context;
   private final Supplier<Mapping> mappingSupplier;
 
@@ -109,10 +103,8 @@ final class ResourceMeter {
       }
     }
     if (!context.closed().get()) {
-      long bytesPerField = BYTES_PER_MAPPED_FIELD + BYTES_PER_FIELD_TOTAL * totals.getAll().size();
-      account.setColumnBytes(
-          columnBytes + bytesPerField * mappingSupplier.get().getFields().size(),
-          bufferedColumnBytes);
+      account.setMapping(mappingSupplier.get());
+      account.setColumnBytes(columnBytes + totals.getMemoryBytes(), bufferedColumnBytes);
     }
     measurement =
         new Measurement(

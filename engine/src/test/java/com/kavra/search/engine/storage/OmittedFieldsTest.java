@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that cannot index a committed document has its peers' outcomes and no wrong answer. */
 final class OmittedFieldsTest {
@@ -88,6 +89,19 @@ final class OmittedFieldsTest {
 
     assertThat(countHits(largeHeap, search)).isEqualTo(1);
     assertUnavailable(smallHeap, search, "title");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a field that a replica left unindexed in one document gives 503 for every search of it")
+  void omittedFieldIsSearchableInOtherDocuments() {
+    smallHeap.index("other", "{\"title\":\"unique\",\"stock\":77}");
+
+    assertThat(
+            countHits(
+                smallHeap,
+                "{\"query\":{\"bool\":{\"filter\":[{\"match\":{\"title\":\"unique\"}},{\"term\":{\"stock\":77}}]}}}"))
+        .isEqualTo(1);
   }
 
   @Test

@@ -28,7 +28,7 @@ final class SessionTable {
   private final SortedMap<Long, Session> sessions = new TreeMap<>();
 
   private static final class Session {
-    final SortedMap<Long, BatchResult> resultsBySequenceNumber = new TreeMap<>();
+    final SortedMap<Long, RetainedResult> resultsBySequenceNumber = new TreeMap<>();
     long lowWatermark;
     long lastUsedIndex;
 
@@ -66,8 +66,14 @@ final class SessionTable {
       session.lowWatermark = batch.lowWatermark();
       session.resultsBySequenceNumber.headMap(session.lowWatermark).clear();
     }
-    return session.resultsBySequenceNumber.computeIfAbsent(
-        batch.sequenceNumber(), _ -> applier.get());
+    RetainedResult retained = session.resultsBySequenceNumber.get(batch.sequenceNumber());
+    if (retained != null) {
+      return retained.toBatchResult();
+    }
+    BatchResult result = applier.get();
+    session.resultsBySequenceNumber.put(
+        batch.sequenceNumber(), RetainedResult.create(result, batch.writeCount()));
+    return result;
   }
 
   boolean hasSessionIdleSince(long logIndex) {
@@ -89,7 +95,8 @@ final class SessionTable {
           writer.writeVarInt(session.resultsBySequenceNumber.size());
           session.resultsBySequenceNumber.forEach(
               (sequenceNumber, result) ->
-                  BatchResult.CODEC.write(writer.writeVarLong(sequenceNumber), result));
+                  BatchResult.CODEC.write(
+                      writer.writeVarLong(sequenceNumber), result.toBatchResult()));
         });
   }
 
@@ -99,7 +106,9 @@ final class SessionTable {
       long sessionId = reader.readVarLong();
       Session session = new Session(reader.readVarLong(), reader.readVarLong());
       for (int resultCount = reader.readVarInt(); resultCount > 0; resultCount--) {
-        session.resultsBySequenceNumber.put(reader.readVarLong(), BatchResult.CODEC.read(reader));
+        session.resultsBySequenceNumber.put(
+            reader.readVarLong(),
+            RetainedResult.create(BatchResult.CODEC.read(reader), /* writeCount= */ 0));
       }
       table.sessions.put(sessionId, session);
     }

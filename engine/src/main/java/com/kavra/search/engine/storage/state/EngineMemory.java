@@ -2,14 +2,19 @@ package com.kavra.search.engine.storage.state;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.engine.leaf.FileWriteMonitor;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.HeapReservation;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that the engines of a node hold, and its limits. Write buffers, segments and merges
@@ -29,6 +34,8 @@ public final class EngineMemory {
 
   /** Leaves room for searches and deletes. */
   private static final double MAX_STORED_SHARE = 0.9;
+
+  private static final long BYTES_PER_MAPPED_FIELD = 350;
 
   private final EngineSettings settings;
   private final long heapBytes;
@@ -54,6 +61,10 @@ public final class EngineMemory {
   /** The columns of the directories that could not be opened. Their owners retry within seconds. */
   private final Cache<Path, Long> refusedBytesByDirectory =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(Duration.ofMinutes(1)).build();
+
+  /** Shards with equal mappings share one instance. */
+  @GuardedBy("this")
+  private final Map<Mapping, Integer> userCountsByMapping = new IdentityHashMap<>();
 
   public EngineMemory(EngineSettings settings, long heapBytes) {
     this.settings = settings;
@@ -179,6 +190,16 @@ public final class EngineMemory {
     return reserveColumns(byteCount);
   }
 
+  private synchronized void addMappingUsers(Mapping mapping, int addedCount) {
+    int oldCount = userCountsByMapping.getOrDefault(mapping, 0);
+    int newCount = oldCount + addedCount;
+    userCountsByMapping.compute(mapping, (_, _) -> newCount == 0 ? null : newCount);
+    segmentBytes.addAndGet(
+        (Integer.signum(newCount) - Integer.signum(oldCount))
+            * BYTES_PER_MAPPED_FIELD
+            * mapping.getFields().size());
+  }
+
   private Account reserveColumns(long byteCount) {
     Account account = new Account();
     account.setColumnBytes(byteCount, 0);
@@ -234,6 +255,7 @@ public final class EngineMemory {
     private long ownSegmentBytes;
     private long ownBufferedColumnBytes;
     private boolean isFlushFailing;
+    private @Nullable Mapping ownMapping;
 
     private Account() {}
 
@@ -256,6 +278,20 @@ public final class EngineMemory {
           replacePart(bufferedColumnBytes, ownBufferedColumnBytes, bufferedByteCount);
     }
 
+    /** Counts {@code mapping} with the node's segments, unless another account does. */
+    public void setMapping(@Nullable Mapping mapping) {
+      if (mapping == ownMapping) {
+        return;
+      }
+      if (mapping != null) {
+        addMappingUsers(mapping, 1);
+      }
+      if (ownMapping != null) {
+        addMappingUsers(ownMapping, -1);
+      }
+      ownMapping = mapping;
+    }
+
     public void setFlushFailing(boolean isFailing) {
       if (isFailing != isFlushFailing) {
         failingEngineCount.addAndGet(isFailing ? 1 : -1);
@@ -269,6 +305,7 @@ public final class EngineMemory {
       setGrowingBytes(0);
       setColumnBytes(0, 0);
       setFlushFailing(false);
+      setMapping(null);
     }
 
     private static long replacePart(AtomicLong total, long oldBytes, long newBytes) {

@@ -41,6 +41,10 @@ final class FieldTotals {
     }
   }
 
+  long getMemoryBytes() {
+    return (long) totals.length * Long.BYTES;
+  }
+
   FieldTotals copy() {
     return new FieldTotals(totals.clone());
   }

@@ -38,7 +38,7 @@ public final class LeafSet {
   private static final int MIN_TYPICAL_DOCUMENT_COUNT = 4_096;
 
   /** Smaller columns of a growing chunk are not worth an early flush. */
-  private static final int MIN_RELEASED_COLUMN_BYTES = 256 << 10;
+  private static final int MIN_RELEASED_COLUMN_BYTES = 16 << 10;
 
   private static final Comparator<OpenLeaf> ORDER =
       Comparator.comparingInt(

@@ -153,4 +153,13 @@ public final class PartitionTotals {
     }
     return publishedTotals;
   }
+
+  /** An estimate while tokens are being added. */
+  public long getMemoryBytes() {
+    long totalBytes = 0;
+    for (PartitionCounters counters : countersByOrdinal.values()) {
+      totalBytes += counters.getFieldTotals().getMemoryBytes();
+    }
+    return totalBytes;
+  }
 }
