@@ -9,15 +9,13 @@ import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.engine.source.SourceCompressor;
 import java.io.Closeable;
 import java.io.IOException;
-import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * Writes the {@code metadata} and {@code documents} files of one segment, and its own source file.
+ * Writes the {@code metadata} and {@code documents} files of one segment, and its own source files.
  * Confined to one background thread.
  */
 final class DocumentsWriter implements Closeable {
@@ -27,18 +25,22 @@ final class DocumentsWriter implements Closeable {
    */
   private static final Object LARGE_RECORD_LOCK = new Object();
 
+  private static final int FILE_NUMBER_SHIFT = 48;
+
   private final Directory directory;
   private final String baseName;
   private final SelectedSegment selected;
   private final SegmentMetadata metadata;
   private final LinkedSourceFiles linkedFiles;
-  private final IndexOutput source;
-  private final long sourceStart;
+  private final SourceFilesWriter sources;
 
   private final BytesRefBuilder storedBytes = new BytesRefBuilder();
 
-  /** By document, the offset of the record that {@link #copyRecord} wrote. Empty until then. */
-  private long[] copiedOffsets = {};
+  /**
+   * By document, the file number above the offset of the record that {@link #copyRecord} wrote.
+   * Empty until then.
+   */
+  private long[] copiedLocations = {};
 
   DocumentsWriter(Directory directory, String baseName, SegmentPlan plan) throws IOException {
     this.directory = directory;
@@ -47,10 +49,7 @@ final class DocumentsWriter implements Closeable {
     metadata = plan.metadata();
     linkedFiles = plan.linkedFiles();
 
-    source =
-        SegmentMetadata.SOURCE_FORMAT.createOutput(
-            directory, baseName + "." + SegmentMetadata.getSourceExtension(WRITTEN_FILE_NUMBER));
-    sourceStart = source.getFilePointer();
+    sources = new SourceFilesWriter(directory, baseName, plan);
   }
 
   /** Returns whether the selected records of an input's source file need {@link #copyRecord}. */
@@ -62,17 +61,18 @@ final class DocumentsWriter implements Closeable {
   /** Writes the stored record of this segment's {@code document}. Any order is allowed. */
   void copyRecord(int document, MappedFile file, StoredRecord stored, byte[] buffer)
       throws IOException {
-    if (copiedOffsets.length == 0) {
-      copiedOffsets = new long[selected.getDocumentCount()];
+    if (copiedLocations.length == 0) {
+      copiedLocations = new long[selected.getDocumentCount()];
     }
-    copiedOffsets[document] = getSourceOffset();
-    file.copyRecord(stored, new RecordOutput(source), buffer);
+    RecordOutput output = sources.startRecord();
+    file.copyRecord(stored, output, buffer);
+    StoredRecord copy = output.toStoredRecord();
+    copiedLocations[document] = (long) copy.fileNumber() << FILE_NUMBER_SHIFT | copy.offset();
   }
 
   /** Writes everything else, after the last {@link #copyRecord}. */
   void finish(Runnable cancellationCheck) throws IOException {
-    SegmentMetadata.METADATA_FORMAT.write(
-        directory, baseName + "." + SegmentMetadata.METADATA_EXTENSION, metadata::writeTo);
+
     SegmentMetadata.DOCUMENTS_FORMAT.write(
         directory,
         baseName + "." + SegmentMetadata.DOCUMENTS_EXTENSION,
@@ -83,12 +83,15 @@ final class DocumentsWriter implements Closeable {
           selected.visitTombstones(
               (content, document) -> longs.add(content.getDeletedAtMillis(document)));
         });
-    CodecUtil.writeFooter(source);
+    SegmentMetadata.METADATA_FORMAT.write(
+        directory,
+        baseName + "." + SegmentMetadata.METADATA_EXTENSION,
+        metadata.withSourceWriterIds(sources.finishFiles())::writeTo);
   }
 
   @Override
   public void close() throws IOException {
-    source.close();
+    sources.close();
   }
 
   private void writeRows(DataOutput output, Runnable cancellationCheck) throws IOException {
@@ -99,7 +102,7 @@ final class DocumentsWriter implements Closeable {
       byte[] bytes = metadata.rowLayout().encode(createRow(document, compressor), document);
       output.writeBytes(bytes, bytes.length);
     }
-    copiedOffsets = new long[0];
+    copiedLocations = new long[0];
   }
 
   private DocumentRow createRow(int document, SourceCompressor compressor) throws IOException {
@@ -110,17 +113,19 @@ final class DocumentsWriter implements Closeable {
     }
     DocumentRow row = input.getRows().readRow(oldDocument);
     int fileNumber = linkedFiles.getNewFileNumber(input, row.stored().fileNumber());
+    if (fileNumber != WRITTEN_FILE_NUMBER) {
+      return row.withLocation(fileNumber, row.stored().offset());
+    }
+    long location = copiedLocations[document];
     return row.withLocation(
-        fileNumber,
-        fileNumber == WRITTEN_FILE_NUMBER ? copiedOffsets[document] : row.stored().offset());
+        (int) (location >>> FILE_NUMBER_SHIFT), location & ((1L << FILE_NUMBER_SHIFT) - 1));
   }
 
   private DocumentRow compressRecord(LeafContent content, int document, SourceCompressor compressor)
       throws IOException {
     byte[] id = content.getId(document);
     boolean isInline = id.length <= metadata.rowLayout().idWidth();
-    long offset = getSourceOffset();
-    RecordOutput output = new RecordOutput(source);
+    RecordOutput output = sources.startRecord();
     output.writeBytes(id, isInline ? 0 : id.length);
     int recordLength = content.getSourceRecordLength(document);
     if (recordLength <= SourceCompressor.MAX_BLOCK_BYTES) {
@@ -135,15 +140,7 @@ final class DocumentsWriter implements Closeable {
       compressor.compressInBlocks(content.readSourceRecord(document), output);
     }
     return new DocumentRow(
-        isInline ? id : BytesRef.EMPTY_BYTES,
-        id.length,
-        recordLength,
-        new StoredRecord(WRITTEN_FILE_NUMBER, offset, output.getLength(), output.getChecksum()));
-  }
-
-  /** Returns the offset of the next record in the source file. */
-  private long getSourceOffset() {
-    return source.getFilePointer() - sourceStart;
+        isInline ? id : BytesRef.EMPTY_BYTES, id.length, recordLength, output.toStoredRecord());
   }
 
   private void writeHashesAndIdTable(CheckedLongs.Writer longs) throws IOException {

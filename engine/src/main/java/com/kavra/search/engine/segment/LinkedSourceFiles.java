@@ -27,19 +27,20 @@ final class LinkedSourceFiles {
   private final List<UUID> writerIds = new ArrayList<>();
   private final Map<LeafContent, int[]> newFileNumbersByInput = new HashMap<>();
   private long unreferencedBytes;
+  private long remainingCopyBytes;
 
   /**
    * Chooses the files.
    *
    * @param dictionary the new segment's, which a linked file must have been written with
-   * @param minRecordCount the selected records that make a file worth a mapping of its own
    */
   LinkedSourceFiles(
-      Map<Segment, FileUsage> usageByInput, SourceDictionary dictionary, int minRecordCount) {
+      Map<Segment, FileUsage> usageByInput, SourceDictionary dictionary, SourceFileLimits limits) {
+    remainingCopyBytes = limits.maxCopiedBytes();
     usageByInput.forEach(
         (segment, usage) -> {
           if (segment.getDictionary() == dictionary) {
-            addFiles(segment, usage, minRecordCount);
+            addFiles(segment, usage, limits.minLinkedRecordCount());
           }
         });
   }
@@ -70,16 +71,23 @@ final class LinkedSourceFiles {
     int[] selectedCounts = usage.recordCounts();
     long[] selectedBytes = usage.storedBytes();
     int[] newFileNumbers = new int[selectedCounts.length];
+    boolean isSpaceLimited = remainingCopyBytes != SourceFileLimits.UNLIMITED_BYTES;
     for (int fileNumber = 0; fileNumber < newFileNumbers.length; fileNumber++) {
       long fileBytes = rows.getSourceFileBytes(fileNumber);
       long unselectedBytes = fileBytes - selectedBytes[fileNumber];
-      if (selectedCounts[fileNumber] >= minRecordCount
-          && unselectedBytes <= fileBytes * MAX_UNREFERENCED_SHARE
-          && fileNames.size() < MAX_FILE_COUNT) {
+      boolean isWasteful = unselectedBytes > fileBytes * MAX_UNREFERENCED_SHARE;
+      boolean isCopied =
+          isSpaceLimited
+              ? selectedCounts[fileNumber] == 0
+                  || (isWasteful && selectedBytes[fileNumber] <= remainingCopyBytes)
+              : isWasteful || selectedCounts[fileNumber] < minRecordCount;
+      if (!isCopied && fileNames.size() < MAX_FILE_COUNT) {
         fileNames.add(segment.getSourceFileName(fileNumber));
         writerIds.add(segment.getMetadata().sourceWriterIds().get(fileNumber));
         newFileNumbers[fileNumber] = fileNames.size();
         unreferencedBytes += unselectedBytes;
+      } else if (isSpaceLimited) {
+        remainingCopyBytes -= selectedBytes[fileNumber];
       }
     }
     newFileNumbersByInput.put(segment, newFileNumbers);

@@ -7,11 +7,15 @@ import org.apache.lucene.store.DataOutput;
 /** Appends one stored record to a source file, and computes its checksum. Not thread-safe. */
 final class RecordOutput extends DataOutput {
   private final DataOutput file;
+  private final int fileNumber;
+  private final long fileOffset;
   private final CRC32C checksum = new CRC32C();
   private int length;
 
-  RecordOutput(DataOutput file) {
+  RecordOutput(DataOutput file, int fileNumber, long fileOffset) {
     this.file = file;
+    this.fileNumber = fileNumber;
+    this.fileOffset = fileOffset;
   }
 
   @Override
@@ -28,8 +32,8 @@ final class RecordOutput extends DataOutput {
     length += count;
   }
 
-  int getLength() {
-    return length;
+  DocumentRow.StoredRecord toStoredRecord() {
+    return new DocumentRow.StoredRecord(fileNumber, fileOffset, length, getChecksum());
   }
 
   int getChecksum() {

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.lucene.store.DataAccessHint;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
@@ -168,6 +170,22 @@ public final class Segment implements LeafContent, IdHashIndex {
       }
     }
     return (long) (usedShare * (diskBytes - linkedBytes));
+  }
+
+  /** Like {@link #estimateMergeBytes}, for a merge that links every source file. */
+  public long estimateLinkingMergeBytes(int currentCount) {
+    return (long)
+        ((double) (diskBytes - streamSourceFileBytes().sum()) * currentCount / documentCount);
+  }
+
+  /**
+   * Returns the most that a merge copies from one source file in order to drop its dead records.
+   */
+  public long getMaxSourceFileCopyBytes() {
+    return (long)
+        Math.ceil(
+            (1 - LinkedSourceFiles.MAX_UNREFERENCED_SHARE)
+                * (double) streamSourceFileBytes().max().orElse(0));
   }
 
   @Override
@@ -336,6 +354,10 @@ public final class Segment implements LeafContent, IdHashIndex {
 
   String getSourceFileName(int fileNumber) {
     return files.getFileName(SegmentMetadata.getSourceExtension(fileNumber));
+  }
+
+  private LongStream streamSourceFileBytes() {
+    return IntStream.range(0, rows.getSourceFileCount()).mapToLong(rows::getSourceFileBytes);
   }
 
   private int guessDocument(long idHash) {

@@ -23,7 +23,7 @@ import org.apache.lucene.store.DataOutput;
  * </ol>
  *
  * @param liveDocumentLimit the number of documents; tombstones are numbered from here
- * @param sourceWriterIds for each source file, the random id of the segment that wrote it
+ * @param sourceWriterIds a random id for each source file, which it keeps when it is linked
  * @param unreferencedSourceBytes the size of the records in the source files that no row locates
  */
 record SegmentMetadata(
@@ -60,6 +60,18 @@ record SegmentMetadata(
           sourceWriterIds.get(fileNumber) + ".source");
     }
     return ids;
+  }
+
+  SegmentMetadata withSourceWriterIds(List<UUID> ids) {
+    return new SegmentMetadata(
+        documentCount,
+        liveDocumentLimit,
+        isClustered,
+        rowLayout,
+        ids,
+        unreferencedSourceBytes,
+        dictionary,
+        partitions);
   }
 
   long getCheckedLongsOffset() {

@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What is decided about a new segment before any of its files is written. */
 record SegmentPlan(
-    SelectedSegment selected, SegmentMetadata metadata, LinkedSourceFiles linkedFiles) {
+    SelectedSegment selected,
+    SegmentMetadata metadata,
+    LinkedSourceFiles linkedFiles,
+    long writtenFileBytes) {
+  /** A rewrite on a disk with little space copies at least one file, so each is a small part. */
+  private static final int MAX_WRITTEN_FILE_COUNT = 32;
+
   /** Training holds the samples, their pieces, and one decompressed record. */
   private static final Semaphore TRAINING_PERMITS =
       new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 30, 1, 16));
@@ -23,22 +29,23 @@ record SegmentPlan(
    * Plans the segment of {@code selected}.
    *
    * @param sharedDictionary the dictionary to use, unless the selection can train a better one
-   * @param minLinkedRecordCount a source file with fewer selected records is copied, not linked
    */
   static SegmentPlan create(
       SelectedSegment selected,
       @Nullable SourceDictionary sharedDictionary,
-      int minLinkedRecordCount)
+      SourceFileLimits sourceLimits)
       throws IOException {
     RecordStatistics statistics = new RecordStatistics();
     selected.visitAll(statistics::addDocument);
     long sampleBytes = Math.min(statistics.getRecordBytes(), SourceDictionary.MAX_SAMPLE_BYTES);
     SourceDictionary dictionary =
-        sharedDictionary != null && sharedDictionary.getSampleBytes() * 2L > sampleBytes
+        sharedDictionary != null
+                && (sharedDictionary.getSampleBytes() * 2L > sampleBytes
+                    || sourceLimits.maxCopiedBytes() != SourceFileLimits.UNLIMITED_BYTES)
             ? sharedDictionary
             : trainDictionary(selected, statistics.getRecordBytes());
     LinkedSourceFiles linkedFiles =
-        new LinkedSourceFiles(statistics.getUsageByInput(), dictionary, minLinkedRecordCount);
+        new LinkedSourceFiles(statistics.getUsageByInput(), dictionary, sourceLimits);
     SegmentMetadata metadata =
         new SegmentMetadata(
             selected.getDocumentCount(),
@@ -50,7 +57,13 @@ record SegmentPlan(
             linkedFiles.getUnreferencedBytes(),
             dictionary,
             selected.copyPartitions());
-    return new SegmentPlan(selected, metadata, linkedFiles);
+    return new SegmentPlan(
+        selected,
+        metadata,
+        linkedFiles,
+        Math.max(
+            sourceLimits.minWrittenFileBytes(),
+            statistics.getRecordBytes() / MAX_WRITTEN_FILE_COUNT));
   }
 
   /** Trains on records spread evenly over the selection. */

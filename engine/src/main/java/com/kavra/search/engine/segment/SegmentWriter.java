@@ -46,7 +46,6 @@ public final class SegmentWriter {
    *
    * @param output the view of the working directory through which files are written
    * @param sharedDictionary the dictionary to use, unless the selection can train a better one
-   * @param minLinkedRecordCount a source file with fewer selected records is copied, not linked
    * @param cancellationCheck called often; it throws to stop the work
    */
   public static List<Segment> write(
@@ -54,7 +53,7 @@ public final class SegmentWriter {
       Directory output,
       DocumentSelection selection,
       @Nullable SourceDictionary sharedDictionary,
-      int minLinkedRecordCount,
+      SourceFileLimits sourceLimits,
       Runnable cancellationCheck)
       throws IOException {
     List<SegmentWriter> writers = new ArrayList<>();
@@ -63,7 +62,7 @@ public final class SegmentWriter {
           new SegmentWriter(
               workingDirectory,
               output,
-              SegmentPlan.create(selected, sharedDictionary, minLinkedRecordCount)));
+              SegmentPlan.create(selected, sharedDictionary, sourceLimits)));
     }
     List<Segment> segments = new ArrayList<>();
     try {

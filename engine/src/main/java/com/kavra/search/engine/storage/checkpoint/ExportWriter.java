@@ -106,7 +106,7 @@ public final class ExportWriter implements SnapshotWriter {
           output,
           requireNonNull(selection),
           dictionary,
-          context.settings().getMinLinkedRecordCount(),
+          context.settings().getSourceFileLimits(),
           context::checkNotClosed);
     }
   }

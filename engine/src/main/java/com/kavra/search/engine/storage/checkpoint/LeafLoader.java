@@ -128,7 +128,7 @@ final class LeafLoader {
                 workingDirectory.getDirectory(),
                 selection,
                 sharedDictionary,
-                context.settings().getMinLinkedRecordCount(),
+                context.settings().getSourceFileLimits(),
                 context::checkNotClosed)
             .getFirst();
     return Optional.of(

@@ -25,7 +25,17 @@ final class MergePolicy {
       double deadShare,
       double deadDocumentShare,
       boolean isClustered,
-      Cost mergeCost) {}
+      Cost mergeCost) {
+    Candidate<T> withDiskBytes(long diskBytes) {
+      return new Candidate<>(
+          segment,
+          currentCount,
+          deadShare,
+          deadDocumentShare,
+          isClustered,
+          new Cost(diskBytes, mergeCost.heapBytes()));
+    }
+  }
 
   /** A bulk load soon merges a smaller segment again, so ordering it would be wasted. */
   private static final int LOADING_CLUSTERED_SCALE = 100;
@@ -34,7 +44,7 @@ final class MergePolicy {
   private static final double LOADING_DEAD_SHARE_SCALE = 1.6;
 
   /** The share of dead documents that is worth a rewrite while the heap is scarce. */
-  private static final double MIN_RECLAIMED_SHARE = 0.05;
+  static final double MIN_RECLAIMED_SHARE = 0.05;
 
   private final EngineSettings settings;
 

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.segment.Segment;
+import com.kavra.search.engine.segment.SourceFileLimits;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
 import com.kavra.search.engine.storage.state.EngineContext;
@@ -221,10 +222,40 @@ public final class MergeScheduler {
       return merge;
     }
     return policy.findRewrite(
-        candidates,
+        candidates.stream()
+            .map(candidate -> limitSourceCopies(candidate, limit.diskBytes()))
+            .toList(),
         workload,
         new Cost(limit.diskBytes(), context.memory().getMaxRewriteBytes()),
         context.memory().hasReachedColumnLimit(RECLAIMING_COLUMN_SHARE));
+  }
+
+  /**
+   * Returns {@code candidate} with a cost of {@code maxDiskBytes}, if its full rewrite needs more
+   * but a rewrite of only some of its source files makes progress.
+   */
+  private static Candidate<OpenLeaf> limitSourceCopies(
+      Candidate<OpenLeaf> candidate, long maxDiskBytes) {
+    if (candidate.mergeCost().diskBytes() <= maxDiskBytes) {
+      return candidate;
+    }
+    Segment segment = (Segment) candidate.segment().getContent();
+    long minCopiedBytes =
+        candidate.deadDocumentShare() > MergePolicy.MIN_RECLAIMED_SHARE
+            ? 0
+            : segment.getMaxSourceFileCopyBytes();
+    return segment.estimateLinkingMergeBytes(candidate.currentCount()) + minCopiedBytes
+            > maxDiskBytes
+        ? candidate
+        : candidate.withDiskBytes(maxDiskBytes);
+  }
+
+  private static long computeMaxCopiedBytes(List<OpenLeaf> inputs, Cost reservedCost) {
+    int currentCount = inputs.getFirst().getCurrentCount();
+    return inputs.getFirst().getContent() instanceof Segment segment
+            && reservedCost.diskBytes() < segment.estimateMergeBytes(currentCount)
+        ? reservedCost.diskBytes() - segment.estimateLinkingMergeBytes(currentCount)
+        : SourceFileLimits.UNLIMITED_BYTES;
   }
 
   private boolean tryStartMerge() {
@@ -264,6 +295,7 @@ public final class MergeScheduler {
 
   private void start(List<OpenLeaf> inputs, Cost reservedCost, boolean isClustered) {
     Mapping mapping = mappingSupplier.get();
+    long maxCopiedBytes = computeMaxCopiedBytes(inputs, reservedCost);
     MergeTask task =
         new MergeTask(
             context,
@@ -272,7 +304,10 @@ public final class MergeScheduler {
                 isClustered
                     ? clusterer.createOrder(contents, mapping, cancellationCheck)
                     : DocumentOrder.CONCATENATED,
-            findSharedDictionary());
+            maxCopiedBytes == SourceFileLimits.UNLIMITED_BYTES
+                ? findSharedDictionary()
+                : ((Segment) inputs.getFirst().getContent()).getDictionary(),
+            maxCopiedBytes);
 
     StartedTask started =
         new StartedTask(

@@ -47,6 +47,7 @@ final class MergeTask {
   private final List<OpenLeaf> inputLeaves;
   private final OrderFactory orderFactory;
   private final @Nullable SourceDictionary dictionary;
+  private final long maxCopiedBytes;
   private final List<ChangedDocuments> changedDocuments;
   private @Nullable Output output;
   private int stepCount;
@@ -55,7 +56,9 @@ final class MergeTask {
       EngineContext context,
       List<OpenLeaf> inputLeaves,
       OrderFactory orderFactory,
-      @Nullable SourceDictionary dictionary) {
+      @Nullable SourceDictionary dictionary,
+      long maxCopiedBytes) {
+    this.maxCopiedBytes = maxCopiedBytes;
     this.context = context;
     this.inputLeaves = inputLeaves;
     this.orderFactory = orderFactory;
@@ -113,7 +116,7 @@ final class MergeTask {
                 context.workingDirectory().getDirectory(),
                 selection,
                 dictionary,
-                context.settings().getMinLinkedRecordCount(),
+                context.settings().getSourceFileLimits().withMaxCopiedBytes(maxCopiedBytes),
                 cancellationCheck)
             .getFirst();
     if (order instanceof ClusteredOrder clustered) {

@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage.state;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.engine.buffer.BufferChunk;
+import com.kavra.search.engine.segment.SourceFileLimits;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -78,9 +79,10 @@ public record EngineSettings(
         maxDocumentMemoryBytes);
   }
 
-  /** Returns the records from which a merge links a source file, as it does for most flushes. */
-  public int getMinLinkedRecordCount() {
-    return Math.ceilDiv(chunkDocumentCount, 2);
+  /** Returns limits under which a merge links the source file of most flushes. */
+  public SourceFileLimits getSourceFileLimits() {
+    return new SourceFileLimits(
+        Math.ceilDiv(chunkDocumentCount, 2), 2 * chunkBytes, SourceFileLimits.UNLIMITED_BYTES);
   }
 
   /**

@@ -1,0 +1,18 @@
+package com.kavra.search.engine.segment;
+
+/**
+ * Which source files a new segment links, and how large its own become.
+ *
+ * @param minLinkedRecordCount a source file with fewer selected records is copied, not linked
+ * @param minWrittenFileBytes a segment starts no further source file before its last has this size
+ * @param maxCopiedBytes beyond this many bytes of copied records, files are linked with their dead
+ *     records
+ */
+public record SourceFileLimits(
+    int minLinkedRecordCount, long minWrittenFileBytes, long maxCopiedBytes) {
+  public static final long UNLIMITED_BYTES = Long.MAX_VALUE;
+
+  public SourceFileLimits withMaxCopiedBytes(long byteCount) {
+    return new SourceFileLimits(minLinkedRecordCount, minWrittenFileBytes, byteCount);
+  }
+}
