@@ -108,6 +108,11 @@ final class LeafShardEngine implements ShardEngine {
   @Override
   public WriteSequence startWrites(
       List<WriteOperation> operations, long timestampMillis, WriteBudget budget) {
+    if (budget.heapState().reachedColumnLimitBytes() == 0
+        && isColumnLimitOverrun()
+        && operations.stream().anyMatch(WritePreparer::needsDocument)) {
+      context.memory().checkRoomForReplay();
+    }
     mergeScheduler.getWriterActivity().recordEntry();
     BudgetMeter budgetMeter = new BudgetMeter(budget);
     return new BoundedWriteSequence(

@@ -207,6 +207,15 @@ final class EngineMemoryTest {
   }
 
   @Test
+  void replayStopsWithTheRequiredHeapSizeBeforeItsColumnsExhaustTheHeap() throws IOException {
+    ShardEngine engine = openEngine(null);
+
+    assertThatThrownBy(() -> loadDocuments(engine, 6_000, ARRAY_SOURCE))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("needs a heap of at least 217 MiB");
+  }
+
+  @Test
   void fullBufferIsStalledOnlyWhileFlushesFail() throws IOException {
     ShardEngine engine = openEngine(null);
     for (int number = 0; !engine.isBufferFull(); number++) {

@@ -95,6 +95,7 @@ final class OmittedFieldsTest {
   @ExpectedToFail(
       "a field that a replica left unindexed in one document gives 503 for every search of it")
   void omittedFieldIsSearchableInOtherDocuments() {
+    smallHeap.index("large", LARGE_SOURCE);
     smallHeap.index("other", "{\"title\":\"unique\",\"stock\":77}");
 
     assertThat(

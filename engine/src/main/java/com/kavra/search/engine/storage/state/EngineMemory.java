@@ -35,6 +35,9 @@ public final class EngineMemory {
   /** Leaves room for searches and deletes. */
   private static final double MAX_STORED_SHARE = 0.9;
 
+  /** Also leaves room for the write buffer of a replay. */
+  private static final double MAX_REPLAYED_SHARE = 0.75;
+
   private static final long BYTES_PER_MAPPED_FIELD = 350;
 
   private final EngineSettings settings;
@@ -188,6 +191,17 @@ public final class EngineMemory {
     }
     refusedBytesByDirectory.invalidate(directory);
     return reserveColumns(byteCount);
+  }
+
+  /**
+   * Throws if a replica that adds more documents would exhaust the heap. Only a replay gets that
+   * far.
+   */
+  public void checkRoomForReplay() {
+    if (!hasRoomForColumns(0, MAX_REPLAYED_SHARE * (double) usableBytes)) {
+      throw new IllegalStateException(
+          "cannot apply the rest of the log: " + createHeapError(getColumnBytes()).getMessage());
+    }
   }
 
   private synchronized void addMappingUsers(Mapping mapping, int addedCount) {

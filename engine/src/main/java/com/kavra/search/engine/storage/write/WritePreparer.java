@@ -63,7 +63,7 @@ public record WritePreparer(
   }
 
   /** Returns whether {@code operation} is likely to need a document analysed. */
-  static boolean needsDocument(WriteOperation operation) {
+  public static boolean needsDocument(WriteOperation operation) {
     return operation.columnValues().isEmpty()
         && !(operation.action() instanceof WriteAction.Delete);
   }
