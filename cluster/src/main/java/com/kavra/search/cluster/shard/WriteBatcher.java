@@ -137,6 +137,11 @@ final class WriteBatcher {
               "the shard's write queue is at its limit of "
                   + settings.maxQueuedBytes()
                   + " bytes"));
+    } else if (engineSupplier.get().isBufferOverrun() && engineSupplier.get().isFlushStalled()) {
+      reply.complete(
+          new LeaderReply.Failed<>(
+              LeaderReply.Reason.BUSY,
+              "the node's write buffer is far past its limit, because its flushes or checkpoints do not finish"));
     } else if (!batch.hasColumnUpdate() && isBufferFull()) {
       reply.complete(
           new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE));

@@ -45,7 +45,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,9 @@ final class LeafShardEngine implements ShardEngine {
 
   /** The snapshots that may still be open, oldest first. */
   private final Deque<OpenVersion> openVersions = new ArrayDeque<>();
+
+  /** Discarded at the close, after which their owner's executor may run no task. */
+  private final Queue<LoadedContent> preparedImports = new ConcurrentLinkedQueue<>();
 
   /** False until the first snapshot, because the constructor may run on another thread. */
   private boolean hasStartedTasks;
@@ -198,6 +203,9 @@ final class LeafShardEngine implements ShardEngine {
     verifier.startDueVerification(nowNanos);
     preloader.startDueLoads(nowNanos);
     mergeScheduler.recordSample(nowNanos, store.getTextChangeCount());
+    openVersions.removeIf(version -> version.references.isClosed());
+    truncateUndoLog();
+    preparedImports.removeIf(LoadedContent::isConsumed);
     leaves.releaseColumnMemoryIfFull();
     onLayoutChange();
   }
@@ -302,6 +310,10 @@ final class LeafShardEngine implements ShardEngine {
           try {
             LoadedContent content = CheckpointReader.load(context, directory, purpose);
             content.leaves().forEach(leaf -> leaf.prepareForSearches(searchedColumns));
+            preparedImports.add(content);
+            if (context.closed().get()) {
+              content.discard();
+            }
             return content;
           } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -382,6 +394,7 @@ final class LeafShardEngine implements ShardEngine {
     meter.measure();
     meter.close();
     mergeScheduler.close();
+    preparedImports.forEach(LoadedContent::discard);
   }
 
   /**
@@ -390,10 +403,19 @@ final class LeafShardEngine implements ShardEngine {
    */
   private void keepVersion(long version, ReferenceCount references) {
     openVersions.addLast(new OpenVersion(version, references));
-    while (openVersions.getFirst().references.isClosed()) {
+    truncateUndoLog();
+  }
+
+  private void truncateUndoLog() {
+    while (!openVersions.isEmpty() && openVersions.getFirst().references.isClosed()) {
       openVersions.removeFirst();
     }
-    context.undoLog().truncate(openVersions.getFirst().version);
+    context
+        .undoLog()
+        .truncate(
+            openVersions.isEmpty()
+                ? context.undoLog().getPosition()
+                : openVersions.getFirst().version);
   }
 
   /** The leader's refusals cannot bound the buffer of a replica that replays or catches up. */
@@ -418,7 +440,7 @@ final class LeafShardEngine implements ShardEngine {
     content.leaves().reversed().forEach(leaves::add);
     content.partitions().forEach(totals::add);
     meter.measure();
-    content.reservation().close();
+    content.markAttached();
   }
 
   private void removePartition(int partitionOrdinal) {

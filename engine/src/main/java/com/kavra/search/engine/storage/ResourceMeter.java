@@ -23,6 +23,9 @@ final class ResourceMeter {
 
   private static final long MIN_WASTED_BYTES = 16 << 20;
 
+  /** The rest of an undo log is freed when a slow checkpoint, export or search ends. */
+  private static final long NORMAL_UNDO_BYTES = 256 << 10;
+
   private final EngineContext context;
   private final Supplier<Mapping> mappingSupplier;
 
@@ -104,7 +107,10 @@ final class ResourceMeter {
     }
     if (!context.closed().get()) {
       account.setMapping(mappingSupplier.get());
-      account.setColumnBytes(columnBytes + totals.getMemoryBytes(), bufferedColumnBytes);
+      long excessUndoBytes = Math.max(0, context.undoLog().getMemoryBytes() - NORMAL_UNDO_BYTES);
+      account.setUndoBytes(excessUndoBytes);
+      account.setColumnBytes(
+          columnBytes - excessUndoBytes + totals.getMemoryBytes(), bufferedColumnBytes);
     }
     measurement =
         new Measurement(

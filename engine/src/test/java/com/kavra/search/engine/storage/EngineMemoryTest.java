@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -212,7 +214,43 @@ final class EngineMemoryTest {
 
     assertThatThrownBy(() -> loadDocuments(engine, 6_000, ARRAY_SOURCE))
         .isInstanceOf(IllegalStateException.class)
-        .hasMessageContaining("needs a heap of at least 217 MiB");
+        .hasMessageContaining("needs a heap of at least 219 MiB");
+  }
+
+  @Test
+  void closingAnEngineDiscardsItsPreparedImports() throws IOException {
+    Path checkpoint = writeCheckpoint(10, TEXT_SOURCE);
+    ShardEngine target = openEngine(null);
+
+    target.prepareImport(checkpoint).join();
+    target.close();
+
+    assertThat(directory.resolve("engine-1")).isEmptyDirectory();
+  }
+
+  @Test
+  void undoLogOfASnapshotThatStaysOpenIsAStalledBacklog() throws IOException {
+    ShardEngine engine = openEngine(null);
+    loadDocuments(engine, 1, ARRAY_SOURCE);
+    List<WriteOperation> updates =
+        Stream.of(2, 3)
+            .map(
+                stock ->
+                    EngineHarness.createUpdate(
+                        EngineHarness.SCHEMA, "0", "{\"stock\":" + stock + "}"))
+            .toList();
+    EngineSnapshot snapshot = engine.createSnapshot();
+
+    // 48 bytes each.
+    for (int number = 0; number < 700_000; number++) {
+      applyWrite(engine, updates.get(number % 2));
+    }
+    runPeriodicChecks();
+    assertThat(engine).matches(ShardEngine::isFlushStalled).matches(ShardEngine::isBufferOverrun);
+
+    snapshot.release();
+    runPeriodicChecks();
+    assertThat(engine.isBufferFull()).isFalse();
   }
 
   @Test

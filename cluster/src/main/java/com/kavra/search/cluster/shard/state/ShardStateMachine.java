@@ -303,7 +303,8 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
 
   @Override
   public long getBacklogBytes() {
-    return getEngine().isBufferFull() ? getEngine().getStatistics().bufferBytes() : 0;
+    long bufferBytes = getEngine().isBufferFull() ? getEngine().getStatistics().bufferBytes() : 0;
+    return isBacklogStalled() ? Math.max(1, bufferBytes) : bufferBytes;
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.store.Directory;
 
 /** Verifies and loads what {@link CheckpointWriter} wrote, without modifying it. */
@@ -43,12 +44,35 @@ public final class CheckpointReader {
       List<OpenLeaf> leaves,
       List<PartitionCounters> partitions,
       long textChangeCount,
-      EngineMemory.Account reservation)
+      EngineMemory.Account reservation,
+      AtomicBoolean consumed)
       implements PreparedImport {
+    public LoadedContent(
+        List<OpenLeaf> leaves,
+        List<PartitionCounters> partitions,
+        long textChangeCount,
+        EngineMemory.Account reservation) {
+      this(leaves, partitions, textChangeCount, reservation, new AtomicBoolean());
+    }
+
+    /** Returns whether this was discarded, or an engine took over its leaves. */
+    public boolean isConsumed() {
+      return consumed.get();
+    }
+
+    /** Records that an engine has taken over the leaves, and counts their heap. */
+    public void markAttached() {
+      consumed.set(true);
+      reservation.close();
+    }
+
+    /** Does nothing once this {@link #isConsumed}. Thread-safe. */
     @Override
     public void discard() {
-      leaves.forEach(OpenLeaf::release);
-      reservation.close();
+      if (!consumed.getAndSet(true)) {
+        leaves.forEach(OpenLeaf::release);
+        reservation.close();
+      }
     }
   }
 

@@ -18,7 +18,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -90,6 +92,7 @@ public final class MergeScheduler {
   private final MergePolicy policy;
   private final Runnable installListener;
   private final Deque<StartedTask> unfinishedFlushes = new ArrayDeque<>();
+  private final Set<StartedTask> unfinishedTasks = new LinkedHashSet<>();
   private Future<?> diskMeasurement = Futures.immediateVoidFuture();
   private int mergeCount;
   private volatile int pendingMergeCount;
@@ -146,7 +149,15 @@ public final class MergeScheduler {
     pendingMergeCount = mergeCount + (isMergeDeferred ? 1 : 0);
   }
 
+  /** Frees the inputs of the tasks that do not run. Called after the leaves were removed. */
   public void close() {
+    for (StartedTask started : unfinishedTasks) {
+      // A task that waits, as while indexing is paused, finds its inputs removed and ends at once.
+      started.build.run();
+      if (started.build.isDone()) {
+        abandon(started);
+      }
+    }
     account.close();
   }
 
@@ -313,6 +324,7 @@ public final class MergeScheduler {
         new StartedTask(
             new AtomicReference<>(task),
             new FutureTask<@Nullable Exception>(() -> tryBuildSegment(task, reservedCost)));
+    unfinishedTasks.add(started);
     if (task.isFlush()) {
       unfinishedFlushes.add(started);
     }
@@ -352,6 +364,7 @@ public final class MergeScheduler {
     MergeTask task = started.task.getAndSet(null);
     if (task != null) {
       unfinishedFlushes.remove(started);
+      unfinishedTasks.remove(started);
       applyResult(task, Futures.getUnchecked(started.build));
     }
   }

@@ -58,6 +58,7 @@ public final class EngineMemory {
   private final AtomicLong segmentBytes = new AtomicLong();
   private final AtomicLong bufferedColumnBytes = new AtomicLong();
   private final AtomicLong removedLeafBytes = new AtomicLong();
+  private final AtomicLong undoBytes = new AtomicLong();
   private final AtomicLong preparedBytes = new AtomicLong();
   private final AtomicInteger failingEngineCount = new AtomicInteger();
 
@@ -90,7 +91,10 @@ public final class EngineMemory {
     return mergeBudget;
   }
 
-  /** Returns the heap of the chunks that wait for a flush, and of the excess of growing ones. */
+  /**
+   * Returns the heap of the chunks that wait for a flush, of the excess of growing ones, and of
+   * long undo logs.
+   */
   public long getBacklogBytes() {
     return backlogBytes.get();
   }
@@ -115,9 +119,15 @@ public final class EngineMemory {
     return getBacklogBytes() - chunkCount * settings.chunkBytes() > getBufferLimitBytes();
   }
 
-  /** Returns whether the buffer is full while flushes fail or a file write hangs. */
+  /**
+   * Returns whether the buffer is full while flushes fail, a file write hangs, or snapshots stay
+   * open too long.
+   */
   public boolean isFlushStalled() {
-    return isBufferFull() && (failingEngineCount.get() > 0 || FileWriteMonitor.isWriteHung());
+    return isBufferFull()
+        && (failingEngineCount.get() > 0
+            || FileWriteMonitor.isWriteHung()
+            || undoBytes.get() > heapBytes / 6);
   }
 
   /** Counts leaves that no engine has any more, but a snapshot or a background task still does. */
@@ -266,6 +276,7 @@ public final class EngineMemory {
   public final class Account implements AutoCloseable {
     private long ownBacklogBytes;
     private long ownGrowingBytes;
+    private long ownUndoBytes;
     private long ownSegmentBytes;
     private long ownBufferedColumnBytes;
     private boolean isFlushFailing;
@@ -275,6 +286,12 @@ public final class EngineMemory {
 
     public void setBacklogBytes(long byteCount) {
       ownBacklogBytes = replacePart(backlogBytes, ownBacklogBytes, byteCount);
+    }
+
+    /** Sets the overwritten values that open snapshots keep, which are this account's backlog. */
+    public void setUndoBytes(long byteCount) {
+      ownUndoBytes = replacePart(undoBytes, ownUndoBytes, byteCount);
+      setBacklogBytes(byteCount);
     }
 
     /** Sets the part of a growing chunk that is not backlog, or 0 if there is no such chunk. */
@@ -315,7 +332,7 @@ public final class EngineMemory {
 
     @Override
     public void close() {
-      setBacklogBytes(0);
+      setUndoBytes(0);
       setGrowingBytes(0);
       setColumnBytes(0, 0);
       setFlushFailing(false);
