@@ -80,5 +80,5 @@ radix sort. Splitting the source compressor into three loops, with branches for 
 The old rule let each merge take half of the free disk, and two could start on one measurement. A merge that
 was waiting for space also never measured again, unless a flush came. Merges now reserve disk and heap from one budget for the node.
 
-A segment can still grow so large that the free space no longer holds its rewrite, because merges link
-sources and a rewrite copies them. Rewriting a few source files at a time would remove that limit, and was not built.
+A segment could still grow so large that the free space no longer held its rewrite, because merges link
+sources and a rewrite copied them. It is now [rewritten a few source files at a time](bug-segment-too-large-to-rewrite.md).

@@ -8,9 +8,6 @@ import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.ShardEngine;
-import com.kavra.search.engine.WriteBudget;
-import com.kavra.search.model.NodeId;
-import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
@@ -46,16 +43,6 @@ final class WriteBatcher {
   private static final int SESSIONS_PER_INTERVAL = 6;
 
   private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
-
-  /**
-   * A replica holds a batch in its log, in two decoded forms, in a source record and in its buffer.
-   */
-  private static final int REPLICA_COPY_COUNT = 6;
-
-  /** A batch of ordinary documents is smaller, and needs no check of the replicas' heaps. */
-  private static final int MIN_LARGE_BATCH_BYTES = 2 << 20;
-
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   private final ReplicatedGroup<EntryResult> group;
   private final Supplier<ShardEngine> engineSupplier;
@@ -123,6 +110,7 @@ final class WriteBatcher {
   private void admitBatch(QueuedBatch arrival) {
     WriteBatch batch = arrival.batch();
     CompletableFuture<LeaderReply<BatchResult>> reply = arrival.reply();
+    String heapRefusalReason = readReplicaHeaps().findRefusalReason(batch);
     if (isClosed || !group.getStatus().isLeader()) {
       reply.complete(
           new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the replica is not the leader"));
@@ -137,23 +125,8 @@ final class WriteBatcher {
               "the shard's write queue is at its limit of "
                   + settings.maxQueuedBytes()
                   + " bytes"));
-    } else if (engineSupplier.get().isBufferOverrun() && engineSupplier.get().isFlushStalled()) {
-      reply.complete(
-          new LeaderReply.Failed<>(
-              LeaderReply.Reason.BUSY,
-              "the node's write buffer is far past its limit, because its flushes or checkpoints do not finish"));
-    } else if (!batch.hasColumnUpdate() && isBufferFull()) {
-      reply.complete(
-          new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE));
-    } else if (batch.getSizeBytes() >= MIN_LARGE_BATCH_BYTES
-        && batch.getSizeBytes() > computeMaxBatchBytes()) {
-      reply.complete(
-          new LeaderReply.Failed<>(
-              LeaderReply.Reason.BUSY,
-              "the free heap on a node of the shard limits a write to %d bytes, got %d"
-                  .formatted(
-                      Math.max(MIN_LARGE_BATCH_BYTES, computeMaxBatchBytes()),
-                      batch.getSizeBytes())));
+    } else if (heapRefusalReason != null) {
+      reply.complete(new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, heapRefusalReason));
     } else {
       queue.add(arrival);
       queuedBytes += batch.getSizeBytes();
@@ -168,12 +141,13 @@ final class WriteBatcher {
         return;
       }
       List<QueuedBatch> members = pollEntryMembers();
-      boolean isBufferFull = isBufferFull();
+      ReplicaHeaps heaps = readReplicaHeaps();
+      boolean isBufferFull = heaps.isBufferFull();
       ShardEntry entry =
           new ShardEntry.Writes(
               Math.max(0, writerExecutor.getEpochMillis()),
               isBufferFull,
-              isBufferFull ? createBudget().withFullBuffer() : createBudget(),
+              isBufferFull ? heaps.createBudget().withFullBuffer() : heaps.createBudget(),
               members.stream().map(QueuedBatch::batch).toList());
       entriesInFlight.incrementAndGet();
       lastEntryNanos = writerExecutor.getMonotonicNanos();
@@ -249,52 +223,8 @@ final class WriteBatcher {
     }
   }
 
-  /**
-   * A follower never blocks on its buffer, so the leader stops for the fullest replica. It
-   * continues without a minority whose flushes fail or hang.
-   */
-  private boolean isBufferFull() {
-    if (engineSupplier.get().isBufferFull()) {
-      return true;
-    }
-    List<NodeId> voters = group.getStatus().voters();
-    int intactVoterCount = 1;
-    boolean hasStalledFollower = false;
-    for (FollowerProgress follower : group.getFollowerProgress()) {
-      if (follower.isBacklogStalled()) {
-        hasStalledFollower = true;
-      } else if (follower.backlogBytes() > 0) {
-        return true;
-      } else if (voters.contains(follower.node())) {
-        intactVoterCount++;
-      }
-    }
-    return hasStalledFollower && intactVoterCount <= voters.size() / 2;
-  }
-
-  /**
-   * Returns a budget that fits the replica with the smallest heap, and the one with the fullest.
-   */
-  private WriteBudget createBudget() {
-    long heapBytes = MAX_HEAP_BYTES;
-    long columnLimitBytes = engineSupplier.get().getReachedColumnLimitBytes();
-    for (FollowerProgress follower : group.getFollowerProgress()) {
-      heapBytes = Math.min(heapBytes, follower.maxHeapBytes());
-      columnLimitBytes = Math.max(columnLimitBytes, follower.reachedMemoryLimitBytes());
-    }
-    return WriteBudget.createForHeap(heapBytes)
-        .withHeapState(new WriteBudget.HeapState(columnLimitBytes, computeFreeHeapBytes()));
-  }
-
-  private long computeMaxBatchBytes() {
-    return computeFreeHeapBytes() / REPLICA_COPY_COUNT;
-  }
-
-  private long computeFreeHeapBytes() {
-    long freeBytes = engineSupplier.get().getFreeHeapBytes();
-    for (FollowerProgress follower : group.getFollowerProgress()) {
-      freeBytes = Math.min(freeBytes, follower.freeHeapBytes());
-    }
-    return freeBytes;
+  private ReplicaHeaps readReplicaHeaps() {
+    return new ReplicaHeaps(
+        engineSupplier.get(), group.getStatus().voters(), group.getFollowerProgress());
   }
 }

@@ -11,7 +11,6 @@ import com.kavra.search.scheduler.HeapReservation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +67,7 @@ public final class EngineMemory {
 
   /** Shards with equal mappings share one instance. */
   @GuardedBy("this")
-  private final Map<Mapping, Integer> userCountsByMapping = new IdentityHashMap<>();
+  private final IdentityHashMap<Mapping, Integer> userCountsByMapping = new IdentityHashMap<>();
 
   public EngineMemory(EngineSettings settings, long heapBytes) {
     this.settings = settings;
