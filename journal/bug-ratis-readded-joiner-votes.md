@@ -25,3 +25,6 @@ With `ratis`, a joiner that restarts early in its copy begins again.
 ## Test
 
 `LogContract.countsNoJoinerAsTheVoterThatItsNodeOnceWas` and `RatisRecoveryTest.refusesTheLogOfAJoinerThatHadNotCaughtUp`.
+
+The tester's steps no longer reach the bug, because a drain now waits while another voter is down. They were repeated unchanged on
+two builds with that wait patched out: they failed without `Admission`, and passed with it.

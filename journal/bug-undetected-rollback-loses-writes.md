@@ -18,7 +18,7 @@ again in the same term. Raft compares entries by term alone, so it took two diff
 | Case | Outcome |
 |---|---|
 | One replica is rolled back | Fixed. Each disk epoch records the committed, durable index of every log. A shorter log does not open, and is replaced. The index is removed before a replica is deleted. |
-| Replicas diverge afterwards | Detected. Each leader's first record holds a nonce, and that of its predecessor. A replica stops if that is not the one that it applied, and a leader stops if a follower reports another nonce for its term. No file is deleted, since either side may hold acknowledged writes. |
+| Replicas diverge afterwards | Detected. Each leader's first record holds a nonce, and that of its predecessor. A replica stops if that is not the one that it applied, and a leader stops if a follower reports another nonce for its term. No file is deleted, since either side may hold acknowledged writes. A first version also stopped the survivor of `kavra recover` if its log had received the other side's record, so a recovery now appends a record that ends the check of earlier ones. |
 | A whole disk is rolled back while no running peer remembers it | Cannot be fixed. |
 | The copy is from the last second before a crash | Open. Closing the window needs a peer to store the epoch before each acknowledgement, and the peer that did so may be the one that is down, which is the case above. |
 | A joiner confirms the disk | It matters only while every peer that remembers the disk is down, which is the case above too. |

@@ -14,6 +14,7 @@ sealed interface GroupRecord {
   byte VOTERS_V1 = 2;
   byte VOTERS_CONFIRMED_V1 = 3;
   byte ELECTION_V1 = 4;
+  byte FORCED_RECOVERY_V1 = 5;
 
   /** A command for the state machine. */
   record Command(byte[] command) implements GroupRecord {}
@@ -32,6 +33,9 @@ sealed interface GroupRecord {
    * has diverged.
    */
   record Election(long previousNonce, long nonce) implements GroupRecord {}
+
+  /** An operator has chosen this log, so no earlier {@link Election} stops a replica. */
+  record ForcedRecovery() implements GroupRecord {}
 
   default byte[] encode() {
     return switch (this) {
@@ -52,6 +56,7 @@ sealed interface GroupRecord {
               .writeLong(previousNonce)
               .writeLong(nonce)
               .toByteArray();
+      case ForcedRecovery _ -> new byte[] {FORCED_RECOVERY_V1};
       case VotersConfirmed(long votersIndex) ->
           new BinaryWriter().writeByte(VOTERS_CONFIRMED_V1).writeLong(votersIndex).toByteArray();
     };
@@ -64,6 +69,7 @@ sealed interface GroupRecord {
       case VOTERS_V1 -> new Voters(reader.readLong(), NodeIdCodecs.NODE_LIST.read(reader));
       case VOTERS_CONFIRMED_V1 -> new VotersConfirmed(reader.readLong());
       case ELECTION_V1 -> new Election(reader.readLong(), reader.readLong());
+      case FORCED_RECOVERY_V1 -> new ForcedRecovery();
       default -> throw new CorruptLogException("unknown log record format " + payload[0]);
     };
   }

@@ -412,12 +412,14 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       case GroupRecord.Voters record ->
           appliedLog.setVoters(voters.withVoters(record, entry.index()));
       case GroupRecord.Election(long previousNonce, long nonce) -> {
-        if (previousNonce != appliedLog.getElection().nonce()) {
+        if (previousNonce != appliedLog.getElection().nonce()
+            && !ForcedVoterChange.isCommittedAfter(log, entry.index())) {
           throw ElectionId.createDivergenceException(
               context.groupId(), appliedLog.getElection().term());
         }
         appliedLog.setElection(new ElectionId(entry.term(), nonce));
       }
+      case GroupRecord.ForcedRecovery _ -> {}
       case GroupRecord.VotersConfirmed(long votersIndex) ->
           appliedLog.setVoters(voters.withConfirmation(votersIndex));
     }

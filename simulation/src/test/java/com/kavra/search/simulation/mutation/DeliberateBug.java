@@ -35,7 +35,7 @@ enum DeliberateBug {
   RECLAIM_WITHOUT_THE_TARGETS_ABORT(
       new Edit(
           "cluster.move.MoveDriver",
-          "wasCaughtUp = false; sendToTarget(",
+          "smallBacklogCount = 0; sendToTarget(",
           "if (outgoing.isAbortRequested()) { finishMove(new ShardCommand.Reclaim(move)); return; }"
               + " sendToTarget(")),
   FORGET_THE_SEAL_IN_A_MOVE(

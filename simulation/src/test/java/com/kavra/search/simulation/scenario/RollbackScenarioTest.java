@@ -2,6 +2,7 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -62,7 +63,7 @@ final class RollbackScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 20})
-  void replicasWithDifferentEntriesInOneTermServeNoRead(int laterWriteCount) {
+  void replicasWithDifferentEntriesInOneTermServeNoReadUntilARecovery(int laterWriteCount) {
     long lostTerm = rollBackAndStartTwoNodes(restored.getDataDirectory());
     writeDocuments(outdated, laterWriteCount);
     assertThat(getTerm(outdated)).isEqualTo(lostTerm);
@@ -73,6 +74,14 @@ final class RollbackScenarioTest {
     assertThat(cluster.getNodes()).noneMatch(this::canServeReads);
     assertThat(List.of(intact, outdated))
         .allMatch(node -> Files.exists(node.getDataDirectory().resolve("member/groups/shard-0")));
+
+    List.of(restored, outdated).forEach(SimulatedNode::crash);
+    RecoveryAdmin recovery = intact.getClusterNode().getRecoveryAdmin();
+    simulator.waitFor(
+        recovery
+            .planRecovery()
+            .thenCompose(plan -> recovery.recoverGroups(plan.computeConfirmationCode())));
+    assertThat(intact.getReplicas().getFirst().getReport().documentCount()).isEqualTo(10);
   }
 
   /** Returns the term of the writes that the rollback removes. */
