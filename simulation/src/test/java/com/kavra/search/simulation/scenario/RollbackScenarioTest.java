@@ -81,7 +81,9 @@ final class RollbackScenarioTest {
         recovery
             .planRecovery()
             .thenCompose(plan -> recovery.recoverGroups(plan.computeConfirmationCode())));
-    assertThat(intact.getReplicas().getFirst().getReport().documentCount()).isEqualTo(10);
+    // Its log keeps its own ten writes, and has received those of the other side that follow them.
+    assertThat(intact.getReplicas().getFirst().getReport().documentCount())
+        .isEqualTo(Math.max(10, laterWriteCount));
   }
 
   /** Returns the term of the writes that the rollback removes. */
