@@ -100,6 +100,9 @@ final class VoterChanger {
         && haveSameNodes(request.voters, target)) {
       return request.future.copy();
     }
+    if (isLogBusy && applied.getLogVoters().containsAll(target)) {
+      log.abandonJoiner();
+    }
     failRequest(new OutcomeUnknownException("replaced by a request for voters " + target));
     CompletableFuture<List<NodeId>> future = new CompletableFuture<>();
     request = new Request(changeNumber, List.copyOf(target), applied.getIndex(), future);

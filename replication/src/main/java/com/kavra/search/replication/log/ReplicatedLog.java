@@ -59,6 +59,9 @@ public interface ReplicatedLog {
    */
   CompletableFuture<Void> changeVoters(List<NodeId> voters);
 
+  /** Makes a running {@link #changeVoters} fail soon, unless its new node counts already. */
+  void abandonJoiner();
+
   CompletableFuture<Void> transferLeadership(NodeId target);
 
   LogPosition getLastPosition();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -371,16 +372,23 @@ final class Leader implements Role {
           new OutcomeUnknownException(transfer.target.getFollower() + " did not take over"));
       transfer = null;
     }
+    abandonJoinerIf(
+        joiner -> nowNanos - joiner.getLastContactNanos() > joinerTimeoutNanos,
+        "gets no response from");
+  }
+
+  /** Fails the running change if its joiner is no voter yet, and {@code condition} holds for it. */
+  void abandonJoinerIf(Predicate<Replicator> condition, String cause) {
     VoterChange change = voterChange;
     if (change != null
         && change.joiner != null
         && !member.getVoters().equals(change.voters)
-        && nowNanos - change.joiner.getLastContactNanos() > joinerTimeoutNanos) {
+        && condition.test(change.joiner)) {
       NodeId joiner = change.joiner.getFollower();
       removeReplicator(joiner);
       voterChange = null;
       change.future.completeExceptionally(
-          createRefusal(Reason.NO_MAJORITY, "gets no response from the new voter " + joiner));
+          createRefusal(Reason.NO_MAJORITY, cause + " the new voter " + joiner));
     }
   }
 

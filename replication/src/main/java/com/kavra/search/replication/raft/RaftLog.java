@@ -175,6 +175,11 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void abandonJoiner() {
+    member.runIfActive(member::abandonJoiner);
+  }
+
+  @Override
   public boolean supportsLearners() {
     return true;
   }

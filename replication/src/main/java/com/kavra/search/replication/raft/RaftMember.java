@@ -285,6 +285,12 @@ final class RaftMember implements LogStore.Listener {
     }
   }
 
+  void abandonJoiner() {
+    if (role instanceof Leader leader) {
+      leader.abandonJoinerIf(_ -> true, "has abandoned");
+    }
+  }
+
   void requestCommittedEntries(NodeId peer, long index) {
     if (role instanceof Follower follower) {
       peerCatchUp.requestEntries(peer, index, follower.getLastContactNanos());

@@ -60,6 +60,11 @@ final class NotifyingAppender extends LogAppenderBase {
       } catch (InterruptedIOException | RaftLogIOException e) {
         throw e;
       } catch (IOException e) {
+        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+          // For a joiner this only checks its timeout, which Ratis otherwise does only while no
+          // entry is appended.
+          getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }

@@ -52,6 +52,7 @@ final class RatisLog implements ReplicatedLog {
   private final ListenerStateMachine stateMachine;
   private final RatisDirectory directory;
   private final Admission admission;
+  private final TransportRpc rpc;
   private final ExecutorService requestExecutor;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong lastCallId = new AtomicLong();
@@ -64,7 +65,8 @@ final class RatisLog implements ReplicatedLog {
       RaftServer.Division division,
       ListenerStateMachine stateMachine,
       RatisDirectory directory,
-      Admission admission) {
+      Admission admission,
+      TransportRpc rpc) {
     this.groupId = groupId;
     this.transport = transport;
     this.server = division.getRaftServer();
@@ -73,6 +75,7 @@ final class RatisLog implements ReplicatedLog {
     this.stateMachine = stateMachine;
     this.directory = directory;
     this.admission = admission;
+    this.rpc = rpc;
     this.requestExecutor =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("ratis-" + groupId).daemon().factory());
@@ -243,6 +246,7 @@ final class RatisLog implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Void> changeVoters(List<NodeId> voters) {
+    rpc.setJoinerAbandoned(false);
     SetConfigurationRequest request =
         new SetConfigurationRequest(
             clientId,
@@ -296,6 +300,11 @@ final class RatisLog implements ReplicatedLog {
 
   @Override
   public void recordCommittedPosition(LogPosition position) {}
+
+  @Override
+  public void abandonJoiner() {
+    rpc.setJoinerAbandoned(true);
+  }
 
   @Override
   public boolean supportsLearners() {

@@ -125,11 +125,9 @@ public final class RatisLogFactory implements LogFactory {
     AcknowledgedIndex acknowledgedIndex = directory.recoverLog(checkpoint.index(), minimumIndex);
     Admission admission = new Admission(root, isNew, /* isFounder= */ !foundingVoters.isEmpty());
     NodeId localNode = transport.getLocalNodeId();
+    TransportRpc rpc = new TransportRpc(groupId, transport, directory);
     Parameters parameters = new Parameters();
-    parameters.put(
-        TransportRpcType.RPC_PARAMETER,
-        new TransportRpc(groupId, transport, directory),
-        TransportRpc.class);
+    parameters.put(TransportRpcType.RPC_PARAMETER, rpc, TransportRpc.class);
     ListenerStateMachine stateMachine =
         new ListenerStateMachine(listener, directory, acknowledgedIndex, checkpoint);
     RaftServer server =
@@ -153,7 +151,13 @@ public final class RatisLogFactory implements LogFactory {
       directory.syncParents();
     }
     return new RatisLog(
-        groupId, transport, server.getDivision(ratisGroupId), stateMachine, directory, admission);
+        groupId,
+        transport,
+        server.getDivision(ratisGroupId),
+        stateMachine,
+        directory,
+        admission,
+        rpc);
   }
 
   private <Q, R> void registerRpc(

@@ -61,12 +61,21 @@ final class TransportRpc implements RaftServerRpc {
   private final GroupId groupId;
   private final Transport transport;
   private final RatisDirectory directory;
+  private volatile boolean isJoinerAbandoned;
   private final CompletableFuture<RaftServer> server = new CompletableFuture<>();
 
   TransportRpc(GroupId groupId, Transport transport, RatisDirectory directory) {
     this.groupId = groupId;
     this.transport = transport;
     this.directory = directory;
+  }
+
+  /**
+   * Ratis ends the addition of a joiner only if that is silent, so requests to an abandoned one
+   * fail.
+   */
+  void setJoinerAbandoned(boolean isAbandoned) {
+    isJoinerAbandoned = isAbandoned;
   }
 
   /** Called once, before any request. */
@@ -137,12 +146,16 @@ final class TransportRpc implements RaftServerRpc {
 
   private <Q, R> R call(MessageType<Request<Q>, R> type, RaftRpcRequestProto header, Q message)
       throws IOException {
+    long admissionIndex = computeAdmissionIndex(header);
+    if (isJoinerAbandoned && admissionIndex > 0) {
+      throw new IOException("the joiner of " + groupId + " was abandoned");
+    }
     try {
       return transport
           .send(
               RatisIds.toNodeId(header.getReplyId()),
               type,
-              new Request<>(groupId, computeAdmissionIndex(header), message),
+              new Request<>(groupId, admissionIndex, message),
               TIMEOUT)
           .get();
     } catch (ExecutionException e) {

@@ -186,6 +186,22 @@ abstract class LogContract {
   }
 
   @Test
+  void givesUpASilentJoinerWhileCommandsAreAppended() {
+    appendValues(1, 10);
+
+    CompletableFuture<List<NodeId>> change =
+        waitForLeader().group.changeVoters(1, getIds(0, 1, 2, 3));
+    environment.waitUntil(
+        () -> {
+          appendValues(1, 10);
+          return change.isDone();
+        });
+
+    assertThat(change).isCompletedExceptionally();
+    assertThat(waitFor(waitForLeader().group.changeVoters(1, FOUNDERS))).isEqualTo(FOUNDERS);
+  }
+
+  @Test
   void transfersLeadership() {
     appendValues(5, 10);
     waitUntilAllHaveEveryValue();

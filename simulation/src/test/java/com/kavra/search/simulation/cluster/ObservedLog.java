@@ -70,6 +70,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public void abandonJoiner() {
+    log.abandonJoiner();
+  }
+
+  @Override
   public boolean supportsLearners() {
     return log.supportsLearners();
   }

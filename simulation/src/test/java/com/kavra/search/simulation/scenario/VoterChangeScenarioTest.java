@@ -101,6 +101,20 @@ final class VoterChangeScenarioTest {
   }
 
   @Test
+  void joinerThatAnswersButLacksTheDiskReserveDoesNotBlockARepair() {
+    SimulatedNode joiner = cluster.addNode();
+    cluster.waitUntilSettled();
+    joiner.getMachine().fillDisk(14 << 10);
+    scenario.drainNodes(List.of(voters.get(1)));
+    scenario.simulator.waitUntil(() -> scenario.getShard().membership().isHostedBy(joiner.getId()));
+
+    scenario.restartWithEmptyDisk(voters.getFirst());
+    scenario.runSeconds(100);
+
+    assertThat(scenario.getVoters()).hasSameElementsAs(voters);
+  }
+
+  @Test
   void nodeWhoseDiskRefusesWritesIsYellowAndThenReplaced() throws IOException {
     SimulatedNode spare = cluster.addNode();
     cluster.waitUntilSettled();
