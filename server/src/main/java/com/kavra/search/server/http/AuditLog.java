@@ -2,6 +2,7 @@ package com.kavra.search.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
@@ -9,6 +10,8 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +23,13 @@ final class AuditLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
   private static final int MAX_BODY_BYTES = 4096;
 
-  /** A client without a key must not be able to fill the disk. */
-  private static final RateLimiter UNAUTHENTICATED_LINES = RateLimiter.create(10);
+  private static final int MAX_REFUSED_PATH_CHARS = 200;
+  private static final int MAX_REFUSAL_LINES_PER_SECOND = 10;
+
+  /**
+   * A caller that is no administrator must not be able to fill the disk. There is one for each key.
+   */
+  private static final Map<Caller, RateLimiter> REFUSAL_LIMITERS = new ConcurrentHashMap<>();
 
   private AuditLog() {}
 
@@ -42,15 +50,18 @@ final class AuditLog {
     try {
       caller = server.config().access().admit(request);
     } catch (KavraException _) {
-      if (!UNAUTHENTICATED_LINES.tryAcquire()) {
-        return;
-      }
+
       caller = Caller.UNAUTHENTICATED;
     }
-    LOGGER.info(
-        "Refused {} status={}",
-        describeRequest(request.method().name(), target, caller, channel),
-        status);
+    if (REFUSAL_LIMITERS
+        .computeIfAbsent(caller, _ -> RateLimiter.create(MAX_REFUSAL_LINES_PER_SECOND))
+        .tryAcquire()) {
+      String path = Ascii.truncate(target.path(), MAX_REFUSED_PATH_CHARS, "...");
+      LOGGER.info(
+          "Refused {} status={}",
+          describeRequest(request.method().name(), path, caller, channel),
+          status);
+    }
   }
 
   static void logRequest(RequestHead head, Channel channel, byte[] body) {
@@ -63,15 +74,15 @@ final class AuditLog {
   }
 
   private static String describeRequest(RequestHead head, Channel channel) {
-    return describeRequest(head.method(), head.target(), head.caller(), channel);
+    return describeRequest(head.method(), head.target().path(), head.caller(), channel);
   }
 
   private static String describeRequest(
-      String method, RequestTarget target, Caller caller, Channel channel) {
+      String method, String path, Caller caller, Channel channel) {
     return "%s %s caller=%s address=%s"
         .formatted(
             method,
-            quoteText(target.path()),
+            quoteText(path),
             quoteText(caller.name()),
             NetUtil.toSocketAddressString((InetSocketAddress) channel.remoteAddress()));
   }

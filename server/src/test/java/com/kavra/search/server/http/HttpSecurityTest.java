@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import com.google.common.base.Stopwatch;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.http.RawConnection.Response;
 import io.netty.pkitesting.CertificateBuilder;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -81,19 +83,26 @@ class HttpSecurityTest {
   void refusedAdminRequestIsAudited(String key, String uri, String callerName, int status)
       throws IOException {
     startServer(HttpServerConfig.of(ADDRESS, WITH_KEYS));
-    Logger logger = (Logger) LoggerFactory.getLogger(AuditLog.class);
-    ListAppender<ILoggingEvent> appender = new ListAppender<>();
-    appender.start();
-    logger.addAppender(appender);
-
-    assertStatus(formatHead("POST " + uri, "Authorization: ApiKey " + key), status);
-
-    logger.detachAppender(appender);
-    assertThat(appender.list)
-        .map(ILoggingEvent::getFormattedMessage)
+    assertThat(
+            recordAuditLines(formatHead("POST " + uri, "Authorization: ApiKey " + key), status, 1))
         .singleElement()
         .asString()
         .contains("POST \"/admin\" caller=\"" + callerName, "status=" + status);
+  }
+
+  @Test
+  void floodOfRefusalsLogsFewAndShortLines() throws IOException {
+    startServer(HttpServerConfig.of(ADDRESS, WITH_KEYS));
+    String request =
+        formatHead("POST /admin/" + "x".repeat(10_000), "Authorization: ApiKey search-key");
+    Stopwatch stopwatch = Stopwatch.createStarted();
+
+    List<String> lines = recordAuditLines(request, 403, 200);
+
+    assertThat(lines)
+        .isNotEmpty()
+        .allMatch(line -> line.length() < 400)
+        .hasSizeLessThanOrEqualTo(10 * Math.toIntExact(stopwatch.elapsed().toSeconds() + 3));
   }
 
   @Test
@@ -217,6 +226,20 @@ class HttpSecurityTest {
         .withNoCause();
   }
 
+  private List<String> recordAuditLines(String request, int expectedStatus, int requestCount)
+      throws IOException {
+    Logger logger = (Logger) LoggerFactory.getLogger(AuditLog.class);
+    ListAppender<ILoggingEvent> appender = new ListAppender<>();
+    appender.start();
+    logger.addAppender(appender);
+
+    for (int i = 0; i < requestCount; i++) {
+      assertStatus(request, expectedStatus);
+    }
+    logger.detachAppender(appender);
+    return appender.list.stream().map(ILoggingEvent::getFormattedMessage).toList();
+  }
+
   /** Also checks that the handler ran only if the request was accepted. */
   private Response assertStatus(String request, int expectedStatus) throws IOException {
     try (RawConnection connection = new RawConnection(server)) {
@@ -233,7 +256,7 @@ class HttpSecurityTest {
     router.register(Route.of(Role.PUBLIC, "GET", "/public"), handler);
     router.register(Route.of(Role.SEARCH, "GET", "/search"), handler);
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), handler);
-    router.register(Route.of(Role.ADMIN, "POST", "/admin"), handler);
+    router.register(Route.of(Role.ADMIN, "POST", "/admin", "/admin/{name}"), handler);
     server =
         HttpServer.start(
             config,
