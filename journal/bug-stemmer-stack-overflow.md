@@ -6,10 +6,11 @@
 
 **Cause.** Lucene's Porter stemmer recurses once for each `y` of a run. Its Brazilian stemmer takes quadratic time.
 
-**Fix.** `StemmerInputLimit` marks a token as a keyword if it has over 64K characters, or, before the Porter stemmer, a run of over 1,000 `y`. The
+**Fix.** `StemmerInputLimit` hides a token from a stemmer or a normalization if it has over 64K characters, or, before the Porter stemmer, a run of over 1,000 `y`. The
 language analyzers need no limit, because their tokens have at most 255 characters.
 
-**Rejected.** Catching `StackOverflowError`, because stack sizes differ between replicas. A low length limit, because it would change existing terms.
+**Rejected.** Marking such tokens as keywords, before stemmers only: a second tester blocked writes with one 6 MB word in Snowball stemmers
+and normalizations, which are quadratic too, and the latter ignore the mark. Catching `StackOverflowError`, because stack sizes differ between replicas. A low length limit, because it would change existing terms.
 
 **Cost.** One more filter before each stemmer; not measured. A stored token with such a run matches again once its document is rewritten.
 

@@ -228,7 +228,8 @@ final class TokenFilters {
         == null) {
       throw parameters.createError("unsupported stemmer language [" + language + "]");
     }
-    return stream -> new SnowballFilter(stream, stemmerName);
+    return StemmerInputLimit.limitInput(
+        "snowballPorter", stream -> new SnowballFilter(stream, stemmerName));
   }
 
   private static boolean hasFactory(String name) {

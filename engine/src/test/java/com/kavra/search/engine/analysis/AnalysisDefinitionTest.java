@@ -11,7 +11,6 @@ import com.kavra.search.model.mapping.MappingParser;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,11 +109,27 @@ final class AnalysisDefinitionTest {
     assertRefusedOnlyInARequest(values, "at most 100 filters");
   }
 
+  @Test
+  void synonymPairsAreCountedInTheMergedDefinition() {
+    String filter = "\"synonym\",\"expand\":%b,\"synonyms\":[\"" + "a,".repeat(2_300) + "a%s\"]";
+    AnalysisSettings unexpanded = createFilterSettings(filter.formatted(false, ""));
+    IndexSettings update = parseSettings("{\"filter\":{\"f\":{\"expand\":true}}}");
+
+    assertThatThrownBy(() -> unexpanded.merge(update)).hasMessageContaining("5000000 pairs");
+    assertThatThrownBy(() -> createFilterSettings(filter.formatted(true, "=>")))
+        .hasMessageContaining("5000000 pairs");
+  }
+
   private static void assertRefusedOnlyInARequest(
       Map<String, List<String>> values, String expectedMessage) {
-    assertThat(
-            analyzeText(removeVersion(new IndexSettings(new TreeMap<>(values)).getAnalysis()), ""))
-        .isEmpty();
+    ObjectNode stored = Json.MAPPER.createObjectNode();
+    stored.putObject("filters");
+    values.forEach(
+        (key, value) ->
+            stored
+                .withObject("/analyzers/default/parameters")
+                .set(key.substring(key.lastIndexOf('.') + 1), Json.MAPPER.valueToTree(value)));
+    assertThat(analyzeText(Json.MAPPER.treeToValue(stored, AnalysisSettings.class), "")).isEmpty();
     assertThatThrownBy(() -> IndexSettings.parse(Json.MAPPER.valueToTree(values)))
         .hasMessageContaining(expectedMessage);
   }

@@ -20,7 +20,14 @@ final class StemmerInputLimitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"german_stem\"", "\"stemmer\",\"language\":\"light_german\""})
+  @ValueSource(
+      strings = {
+        "\"german_normalization\"",
+        "\"scandinavian_folding\"",
+        "\"stemmer\",\"language\":\"german\"",
+        "\"german_stem\"",
+        "\"stemmer\",\"language\":\"light_german\""
+      })
   void tokenThatIsTooLongToIndexIsNotStemmed(String type) throws Exception {
     assertThat(listTerms(type, "[\"stem\",\"cut\"]", "ä".repeat(70_000) + " " + "ä".repeat(10)))
         .containsExactly("ää", "aa");

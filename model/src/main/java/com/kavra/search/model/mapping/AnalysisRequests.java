@@ -1,11 +1,15 @@
 package com.kavra.search.model.mapping;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.RegularExpressions;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -46,14 +50,20 @@ final class AnalysisRequests {
   }
 
   /** Throws a 400 if a definition exceeds a limit, or would not mean what it does in Java. */
-  static void checkDefinitions(AnalysisSettings settings) {
-    Stream.of(
+  static void checkChangedDefinitions(AnalysisSettings current, AnalysisSettings changed) {
+    Sets.difference(listDefinitions(changed), listDefinitions(current))
+        .forEach(entry -> checkDefinition(entry.getKey(), entry.getValue()));
+  }
+
+  private static Set<Map.Entry<String, Definition>> listDefinitions(AnalysisSettings settings) {
+    return Stream.of(
             settings.analyzers(),
             settings.normalizers(),
             settings.filters(),
             settings.tokenizers(),
             settings.charFilters())
-        .forEach(definitions -> definitions.forEach(AnalysisRequests::checkDefinition));
+        .flatMap(definitions -> definitions.entrySet().stream())
+        .collect(toImmutableSet());
   }
 
   private static void checkDefinition(String name, Definition definition) {
@@ -81,7 +91,7 @@ final class AnalysisRequests {
   private static long countPairs(String rule, boolean expands) {
     List<Long> phraseCounts =
         Splitter.on("=>")
-            .limit(2)
+            .omitEmptyStrings()
             .splitToStream(rule.replaceAll("\\\\.", "x"))
             .map(side -> CharMatcher.is(',').countIn(side) + 1L)
             .toList();

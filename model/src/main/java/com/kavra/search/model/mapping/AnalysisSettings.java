@@ -117,6 +117,7 @@ public record AnalysisSettings(
                 merged.setParameter(key, values);
               }
             });
+    AnalysisRequests.checkChangedDefinitions(this, merged);
     // Analyzers are cached by the identity of their settings.
     return merged.equals(this) ? this : merged;
   }

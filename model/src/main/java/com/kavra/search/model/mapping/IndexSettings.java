@@ -57,7 +57,7 @@ public record IndexSettings(
     parsed.flatten("", settings);
     parsed.values.forEach(IndexSettings::validateSetting);
     parsed.resetKeys.forEach(key -> validateSetting(key, List.of()));
-    AnalysisRequests.checkDefinitions(parsed.getAnalysis());
+    parsed.getAnalysis();
     return parsed;
   }
 
