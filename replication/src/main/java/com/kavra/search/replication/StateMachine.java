@@ -2,6 +2,7 @@ package com.kavra.search.replication;
 
 import com.kavra.search.replication.files.FileSet;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,6 +22,9 @@ public interface StateMachine<R> {
    *     the command needs; the group then installs a peer's checkpoint at or past {@code index}
    */
   R apply(long index, byte[] command);
+
+  /** Shows the commands that are committed when the first is applied. They are read on demand. */
+  default void prepareReplay(Iterator<byte[]> commands) {}
 
   /**
    * Makes everything applied so far visible to readers. Called when the group starts, after each

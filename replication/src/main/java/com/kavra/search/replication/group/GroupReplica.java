@@ -56,6 +56,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   private @Nullable Throwable failure;
   private volatile GroupStatus status;
+  private boolean isReplayPrepared;
 
   GroupReplica(
       GroupContext context,
@@ -384,6 +385,10 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     for (LogEntry entry : log.readCommitted(startIndex + 1, MAX_APPLY_RUN_BYTES)) {
       try {
         if (entry instanceof LogEntry.Data data) {
+          if (!isReplayPrepared) {
+            isReplayPrepared = true;
+            stateMachine.prepareReplay(new CommittedCommands(log, entry.index()));
+          }
           applyRecord(data);
         }
       } catch (CheckpointRequiredException e) {

@@ -50,6 +50,23 @@ public sealed interface ShardEntry {
     };
   }
 
+  /** Returns this entry of version 1 with the rules by which release 0.2.0 replayed it. */
+  default ShardEntry withVersion2Rules() {
+    return switch (this) {
+      case Writes writes ->
+          new Writes(
+              writes.timestampMillis(),
+              writes.isBufferFull(),
+              new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE, EntryVersion.V2),
+              writes.batches());
+      case Command entry -> new Command(entry.command(), EntryVersion.V2);
+    };
+  }
+
+  static EntryVersion decodeVersion(byte[] bytes) {
+    return EntryVersion.fromNumber(bytes[0]);
+  }
+
   default byte[] encode() {
     BinaryWriter writer = new BinaryWriter(estimateSizeBytes());
     writer.writeByte(version().getNumber()).writeBoolean(this instanceof Writes);

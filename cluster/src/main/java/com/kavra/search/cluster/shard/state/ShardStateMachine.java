@@ -3,6 +3,7 @@ package com.kavra.search.cluster.shard.state;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterators;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.EntryResult;
@@ -11,6 +12,7 @@ import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.io.DamagedFileException;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.replication.CheckpointRequiredException;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +53,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private long lastIndexOfPeers = Long.MAX_VALUE;
   private int lastEngineNumber;
   private boolean isControlStateChanged;
+  private boolean wasReplayedByRelease2;
   private CompletableFuture<?> pendingCheckpoint = completedFuture(true);
 
   /** Observes a replica on its writer thread. */
@@ -184,9 +188,22 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return current;
   }
 
+  /** If release 0.2.0 has appended entries, they followed its replay of those of version 1. */
+  @Override
+  public void prepareReplay(Iterator<byte[]> commands) {
+    wasReplayedByRelease2 =
+        Iterators.find(
+                Iterators.transform(commands, ShardEntry::decodeVersion),
+                version -> version != EntryVersion.V1,
+                EntryVersion.V1)
+            == EntryVersion.V2;
+  }
+
   @Override
   public EntryResult apply(long index, byte[] command) {
-    return switch (ShardEntry.decode(command)) {
+    ShardEntry decoded = ShardEntry.decode(command);
+    boolean hasVersion2Rules = wasReplayedByRelease2 && decoded.version() == EntryVersion.V1;
+    return switch (hasVersion2Rules ? decoded.withVersion2Rules() : decoded) {
       case ShardEntry.Writes writes -> content.writeApplier().applyEntry(index, writes);
       case ShardEntry.Command entry -> {
         isControlStateChanged = true;

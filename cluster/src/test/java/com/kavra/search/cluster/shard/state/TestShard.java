@@ -183,6 +183,7 @@ final class TestShard implements AutoCloseable {
   void restart() {
     close();
     machine = openStateMachine();
+    machine.prepareReplay(log.stream().skip(checkpointIndex).iterator());
     for (int i = checkpointIndex; i < log.size(); i++) {
       machine.apply(i + 1, log.get(i));
     }

@@ -4,6 +4,7 @@ import static com.kavra.search.cluster.shard.state.TestShard.createIndexAction;
 import static com.kavra.search.cluster.shard.state.TestShard.createPriceUpdate;
 import static com.kavra.search.cluster.shard.state.TestShard.createSuccess;
 import static com.kavra.search.cluster.shard.state.TestShard.decodeResult;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.ownership.MoveId;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Id location across generations (I9), retirement, and the retry state (I3). */
 final class WriteApplierTest {
@@ -68,6 +71,31 @@ final class WriteApplierTest {
 
     assertThat(shard.getDocument(SECOND, "old").sequenceNumber()).isZero();
     assertThat(shard.getDocument(SECOND, "new").sequenceNumber()).isEqualTo(1L << 34);
+  }
+
+  /** Release 0.1.0 refused this document. Release 0.2.0 gave it a number when it replayed it. */
+  @ParameterizedTest
+  @CsvSource({"V2, 1", "V3, 0"})
+  void entryOfVersion1KeepsTheOutcomeThatTheNextWriteFollowed(
+      EntryVersion nextVersion, long expectedSequenceNumber) {
+    shard.writeCheckpoint();
+    WriteAction paddedNumber = new WriteAction.Index("{\"price\":\" 3\"}".getBytes(UTF_8));
+    shard.applyEntry(
+        new ShardEntry.Writes(
+            1,
+            false,
+            WriteBudget.UNLIMITED,
+            List.of(shard.createBatch(FIRST, "old", paddedNumber))));
+    shard.applyEntry(
+        new ShardEntry.Writes(
+            1,
+            false,
+            new WriteBudget(1 << 20, 1 << 26, nextVersion),
+            List.of(shard.createBatch(FIRST, "new", createIndexAction(1)))));
+
+    shard.restart();
+
+    assertThat(shard.getDocument(FIRST, "new").sequenceNumber()).isEqualTo(expectedSequenceNumber);
   }
 
   @Test

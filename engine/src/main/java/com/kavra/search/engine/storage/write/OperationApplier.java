@@ -57,7 +57,9 @@ final class OperationApplier {
       @Nullable CurrentDocument current,
       long timestampMillis) {
     OperationApplier applier = new OperationApplier(store, meter, partitionOrdinal, write, current);
-    applier.partition.updateLateFields(store.getMapping(), meter.getBudget().entryVersion());
+    applier.partition.updateLateFields(
+        store.getMapping(),
+        meter.getBudget().isUnlimited() ? EntryVersion.V1 : meter.getBudget().entryVersion());
     try {
       return switch (write.operation.action()) {
         case WriteAction.Update update -> applier.applyUpdate(update);
@@ -203,8 +205,7 @@ final class OperationApplier {
 
     long seqNo = partition.getNextSequenceNumber();
     try {
-      ParsedDocument parsed =
-          DocumentParser.parseLogged(store.getMapping(), json, budget.entryVersion());
+      ParsedDocument parsed = parseSource(json, budget);
       if (isLive
           && operation.action() instanceof WriteAction.Update
           && parsed.dynamicUpdate() != null
@@ -224,6 +225,18 @@ final class OperationApplier {
       throw e;
     }
     return createSuccess(version, seqNo);
+  }
+
+  /** Release 0.1.0 had no limit on the values of a document, and may have acknowledged this one. */
+  private ParsedDocument parseSource(byte[] json, WriteBudget budget) {
+    try {
+      return DocumentParser.parseLogged(store.getMapping(), json, budget.entryVersion());
+    } catch (KavraException e) {
+      if (e.getType() == ErrorType.TOO_LARGE && budget.isUnlimited()) {
+        return DocumentParser.parseStored(store.getMapping(), json, budget.entryVersion());
+      }
+      throw e;
+    }
   }
 
   private static OperationOutcome createNoop(CurrentDocument document) {
