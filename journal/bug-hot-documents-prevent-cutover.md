@@ -23,4 +23,5 @@ A burst of writes in a catch-up of more than 3 s is delayed earlier.
 
 ## Test
 
-`CatchUpControlTest.updatesOfAFewLargeDocumentsWaitUntilTheTargetHasCaughtUp`.
+`CatchUpControlTest.updatesOfAFewLargeDocumentsWaitUntilTheTargetHasCaughtUp` and
+`MoveScenarioTest.moveEndsAlthoughTwoLargeDocumentsChangeDuringEveryBatch`.

@@ -13,6 +13,9 @@ If another remaining replica has applied the entry, the survivor copies its chec
 Otherwise it starts those partitions empty, applies the rest of its log, and writes a checkpoint. If the source still has
 the partition, that copy is preferred. A downloaded checkpoint from beyond the end of the log is discarded.
 
+Of survivors with equal logs, one that holds the files is chosen. The checkpoint records which partitions started empty, since
+the first version forgot that in a crash and then preferred the empty copy.
+
 Rejected: truncating the log at that entry, which loses every later write to the other partitions.
 
 ## Cost
@@ -21,4 +24,5 @@ None.
 
 ## Test
 
-`RecoveryScenarioTest.survivorWithoutTheFilesOfAnImportKeepsTheWritesAfterIt`.
+`RecoveryScenarioTest.survivorWithoutTheFilesOfAnImportKeepsTheWritesAfterIt`, `survivorThatHoldsTheFilesOfAnImportIsPreferred`
+and `interruptedRecoveryStillPrefersTheSourceToAnImportWithoutFiles`.

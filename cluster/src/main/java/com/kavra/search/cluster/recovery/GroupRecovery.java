@@ -59,6 +59,7 @@ record GroupRecovery(
                       .flatMap(Optional::stream)
                       .sorted(
                           Comparator.comparing(ReplicaPosition::lastEntry)
+                              .thenComparingInt(ReplicaPosition::preparedImportCount)
                               .thenComparingLong(ReplicaPosition::appliedIndex)
                               .reversed())
                       .toList();

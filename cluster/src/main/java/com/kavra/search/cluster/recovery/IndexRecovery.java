@@ -172,16 +172,20 @@ final class IndexRecovery {
             _ -> new IndexSurvey(map, indexId, contents, lostGroups.keySet(), this::locateShard));
   }
 
-  /** Checks one partition at a time, so that each check fits the timeout of a step. */
+  /** Checks one partition at a time. */
   private CompletableFuture<Void> removeDuplicates(IndexSurvey survey) {
     CompletableFuture<Boolean> result = completedFuture(true);
     for (DuplicateCheck check : survey.listDuplicateChecks()) {
       NodeId nodeId = requireNonNull(survivors.get(check.copy().shard().shardId())).nodeId();
-      result =
-          result.thenCompose(
-              _ -> groups.sendRequest(nodeId, RecoveryMessages.REMOVE_DUPLICATES, check));
+      result = result.thenCompose(_ -> runCheck(nodeId, check));
     }
     return result.thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Boolean> runCheck(NodeId nodeId, DuplicateCheck check) {
+    return groups
+        .sendRequest(nodeId, RecoveryMessages.REMOVE_DUPLICATES, check)
+        .thenCompose(hasEnded -> hasEnded ? completedFuture(true) : runCheck(nodeId, check));
   }
 
   private CompletableFuture<Void> resumeShard(ShardId shardId) {

@@ -26,7 +26,7 @@ final class RecoveryMessages {
   static final MessageType<ForceRequest, Boolean> FORCE_SOLE_VOTER =
       MessageType.ofRecords("recovery.force_sole_voter", ForceRequest.class, Boolean.class);
 
-  /** Answered once the receiver's suspended replica has run a {@link DuplicateRemoval}. */
+  /** Starts a {@link DuplicateRemoval} unless it is running, and returns whether it has ended. */
   static final MessageType<DuplicateCheck, Boolean> REMOVE_DUPLICATES =
       MessageType.ofRecords("recovery.remove_duplicates", DuplicateCheck.class, Boolean.class);
 
@@ -47,7 +47,8 @@ final class RecoveryMessages {
       List<GroupId> damagedCheckpoints,
       List<GroupId> ledGroups) {}
 
-  record ReplicaPosition(NodeId nodeId, LogPosition lastEntry, long appliedIndex) {}
+  record ReplicaPosition(
+      NodeId nodeId, LogPosition lastEntry, int preparedImportCount, long appliedIndex) {}
 
   /** {@code peers} are the other replicas that remain. */
   record ForceRequest(

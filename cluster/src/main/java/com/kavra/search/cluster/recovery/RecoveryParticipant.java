@@ -8,6 +8,7 @@ import com.kavra.search.cluster.membership.MembershipService;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ForceRequest;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ReplicaPosition;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
@@ -26,7 +27,10 @@ import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.RequestHandler;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -48,6 +52,8 @@ public record RecoveryParticipant(
     ShardService shardService,
     ShardClient shardClient,
     Function<GroupId, @Nullable ReplicatedGroup<?>> findGroup) {
+
+  private static final Duration REMOVAL_POLL_TIMEOUT = Duration.ofSeconds(30);
 
   /** Call it before the node opens a replica. */
   public void start() {
@@ -76,19 +82,9 @@ public record RecoveryParticipant(
                     membership.getDamagedCheckpoints(),
                     listLedGroups())));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
-    registerHandler(
-        RecoveryMessages.GET_POSITION,
-        (_, groupId) ->
-            completedFuture(
-                new ReplicaPosition(
-                    environment.getLocalNodeId(),
-                    getGroup(groupId).getLastLogPosition(),
-                    getGroup(groupId).getAppliedIndex())));
-    registerHandler(
-        RecoveryMessages.REMOVE_DUPLICATES,
-        (_, check) ->
-            new DuplicateRemoval(getReplica(check.copy().shard().shardId()), shardClient, check)
-                .removeDuplicates());
+    registerHandler(RecoveryMessages.GET_POSITION, (_, groupId) -> readPosition(groupId));
+    Map<DuplicateCheck, CompletableFuture<Boolean>> removals = new HashMap<>();
+    registerHandler(RecoveryMessages.REMOVE_DUPLICATES, (_, check) -> pollRemoval(removals, check));
     registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
     registerHandler(
         RecoveryMessages.BOOTSTRAP_METADATA_GROUP,
@@ -126,6 +122,41 @@ public record RecoveryParticipant(
                   && group.getStatus().voters().size() > 1;
             })
         .toList();
+  }
+
+  private CompletableFuture<ReplicaPosition> readPosition(GroupId groupId) {
+    ReplicatedGroup<?> group = getGroup(groupId);
+    CompletableFuture<Integer> importCount = completedFuture(0);
+    if (!groupId.equals(MetadataReplica.GROUP_ID)) {
+      ShardReplica replica = getReplica(ShardService.toShardId(groupId));
+      importCount =
+          CompletableFuture.supplyAsync(
+              replica.getStateMachine().getImports()::countPreparedImports,
+              replica.getWriterExecutor());
+    }
+    return importCount.thenApply(
+        count ->
+            new ReplicaPosition(
+                environment.getLocalNodeId(),
+                group.getLastLogPosition(),
+                count,
+                group.getAppliedIndex()));
+  }
+
+  /** Answers when the removal ends, or with false after {@link #REMOVAL_POLL_TIMEOUT}. */
+  private CompletableFuture<Boolean> pollRemoval(
+      Map<DuplicateCheck, CompletableFuture<Boolean>> removals, DuplicateCheck check) {
+    CompletableFuture<Boolean> removal =
+        removals.computeIfAbsent(
+            check,
+            _ ->
+                new DuplicateRemoval(getReplica(check.copy().shard().shardId()), shardClient, check)
+                    .removeDuplicates());
+    CompletableFuture<Boolean> answer = removal.copy();
+    environment.executor().schedule(REMOVAL_POLL_TIMEOUT, () -> answer.complete(false));
+    // No result is kept, since a later recovery must run its own check.
+    removal.whenCompleteAsync((_, _) -> removals.remove(check, removal), environment.executor());
+    return answer;
   }
 
   private CompletableFuture<Boolean> expelNodes(NodeId sender, MapChange.ExpelNodes expulsion) {

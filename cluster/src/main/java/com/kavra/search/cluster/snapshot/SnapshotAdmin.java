@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -35,6 +37,7 @@ public final class SnapshotAdmin {
 
   private final SnapshotContext context;
   private final ClusterAdmin admin;
+  private final Set<String> failedJobIds = ConcurrentHashMap.newKeySet();
   private final LongAccumulator lastFailureEpochMillis = new LongAccumulator(Math::max, 0);
 
   public SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
@@ -226,10 +229,15 @@ public final class SnapshotAdmin {
         });
   }
 
+  /** Each new failure raises the value, also that of a job which started before an earlier one. */
   private void recordFailedJobs(ClusterMap map) {
-    map.getSnapshotJobs().stream()
-        .filter(job -> !job.isActive())
-        .forEach(job -> lastFailureEpochMillis.accumulate(job.startEpochMillis()));
+    failedJobIds.removeIf(jobId -> map.findSnapshotJob(jobId) == null);
+    for (SnapshotJob job : map.getSnapshotJobs()) {
+      if (!job.isActive() && failedJobIds.add(job.id())) {
+        lastFailureEpochMillis.accumulate(
+            Math.max(job.startEpochMillis(), lastFailureEpochMillis.get() + 1));
+      }
+    }
   }
 
   private void recordRepositoryFailure(@Nullable Throwable failure) {

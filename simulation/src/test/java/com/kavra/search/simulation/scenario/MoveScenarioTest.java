@@ -162,6 +162,31 @@ final class MoveScenarioTest {
   }
 
   @Test
+  void moveEndsAlthoughTwoLargeDocumentsChangeDuringEveryBatch() {
+    List<String> ids = List.of(scenario.getExistingId(), scenario.getNewId());
+    SimulatedNode leader = scenario.getLeader(source);
+    ((MemoryEngine) leader.findReplica(source).getStateMachine().getEngine())
+        .setSourcePadding(600 << 10);
+    Hold batch = scenario.holdMessages("Import");
+    scenario.startMove(target);
+    for (int batchCount = 0; batchCount < 30; batchCount++) {
+      scenario.waitUntilHeld(batch);
+      if (scenario.getPhase(source) == PartitionPhase.FENCED) {
+        break;
+      }
+      scenario.simulator.runFor(Duration.ofMillis(1100));
+      ids.forEach(id -> scenario.indexDocument(leader, id));
+      batch.release();
+      batch = scenario.holdMessages("ApplyChanges");
+    }
+
+    assertThat(scenario.getPhase(source)).isEqualTo(PartitionPhase.FENCED);
+    batch.release();
+    scenario.waitUntilMovesEnd();
+    ids.forEach(id -> scenario.indexDocument(leader, id));
+  }
+
+  @Test
   void writeIsRefusedWhileTheNewOwnerCannotBeReached() {
     SimulatedNode coordinator = scenario.getFollower(source);
     scenario.movePartition(target);

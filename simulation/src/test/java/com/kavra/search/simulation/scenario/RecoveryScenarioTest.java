@@ -36,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -321,6 +322,76 @@ final class RecoveryScenarioTest {
   }
 
   @Test
+  void survivorThatHoldsTheFilesOfAnImportIsPreferred() {
+    startCluster(5);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    simulator.waitFor(
+        getAdmin(node)
+            .updateSettings(
+                INDEX_NAME,
+                Json.MAPPER.readTree("{\"number_of_replicas\": 4, \"max_voters\": 5}")));
+    cluster.waitUntilSettled();
+    selectShards();
+    List<SimulatedNode> survivors =
+        getOtherNodes(node).stream()
+            .sorted(Comparator.comparing(SimulatedNode::getId))
+            .limit(2)
+            .toList();
+    survivors.getFirst().crash();
+    movePartition(node, PARTITION);
+    var leases = holdMessages("group.lease_checkpoint");
+    survivors.getFirst().ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    leases.stopHolding();
+    survivors.forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(5));
+
+    runRecovery(survivors.getFirst());
+
+    assertThat(countDocuments(survivors.getFirst())).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
+  void interruptedRecoveryStillPrefersTheSourceToAnImportWithoutFiles() {
+    startCluster(6);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    List<SimulatedNode> survivors =
+        Stream.of(source, target)
+            .map(
+                shard ->
+                    getHosts(shard).stream()
+                        .filter(host -> !host.equals(node))
+                        .findFirst()
+                        .orElseThrow())
+            .toList();
+    survivors.forEach(SimulatedNode::crash);
+    movePartition(node, PARTITION);
+    holdMessages("group.lease_checkpoint");
+    survivors.getLast().ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+    getOtherNodes(survivors.getLast()).forEach(SimulatedNode::crash);
+    survivors.getFirst().ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+    var surveys =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.CommandRequest request
+                        && request.command() instanceof ShardCommand.DescribeShard);
+    startRecovery(survivors.getLast());
+    simulator.waitUntil(() -> surveys.getHeldCount() > 0);
+    survivors.getLast().restart();
+    surveys.stopHolding();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    runRecovery(survivors.getLast());
+
+    assertThat(countDocuments(survivors.getLast())).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
   void sequenceNumbersAndSessionIdsOfLostEntriesAreNotUsedAgain() {
     startCluster(3);
     SimulatedNode node = cluster.findController().orElseThrow();
@@ -415,9 +486,12 @@ final class RecoveryScenarioTest {
   }
 
   private void runRecovery(SimulatedNode node) {
+    simulator.waitFor(startRecovery(node));
+  }
+
+  private CompletableFuture<?> startRecovery(SimulatedNode node) {
     RecoveryAdmin admin = node.getClusterNode().getRecoveryAdmin();
-    simulator.waitFor(
-        admin.recoverGroups(simulator.waitFor(admin.planRecovery()).computeConfirmationCode()));
+    return admin.recoverGroups(simulator.waitFor(admin.planRecovery()).computeConfirmationCode());
   }
 
   private void movePartition(SimulatedNode node, PartitionId partition) {

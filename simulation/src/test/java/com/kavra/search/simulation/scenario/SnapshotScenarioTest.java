@@ -171,6 +171,24 @@ final class SnapshotScenarioTest {
     assertThat(scenario.getAdmin().getLastFailureEpochMillis()).isEqualTo(job.startEpochMillis());
   }
 
+  @Test
+  void failureOfAnOlderJobCountsToo() {
+    scenario.holdMessages("snapshot.upload");
+    scenario.createWideIndex(/* replicaCount= */ 0);
+    SnapshotJob job = scenario.startSnapshot("first", "wide");
+    scenario
+        .getAdmin()
+        .startSnapshot(
+            SnapshotScenario.createRepository("absent", "absent"), "second", List.of(), null);
+    simulator.runFor(Duration.ofSeconds(1));
+    long firstFailureMillis = scenario.getAdmin().getLastFailureEpochMillis();
+
+    simulator.waitFor(scenario.client.getClusterNode().getAdmin().deleteIndices("wide"));
+    scenario.awaitFailure(job);
+
+    assertThat(scenario.getAdmin().getLastFailureEpochMillis()).isGreaterThan(firstFailureMillis);
+  }
+
   private void truncateSnapshotFile(String snapshotId, String fileName) throws IOException {
     Files.write(
         scenario.getRepositoryDirectory().resolve("kavra-snapshots", snapshotId, fileName),

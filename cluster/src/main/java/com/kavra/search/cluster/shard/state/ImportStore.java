@@ -81,6 +81,10 @@ public final class ImportStore {
     return preparedImports.containsKey(export);
   }
 
+  public int countPreparedImports() {
+    return preparedImports.size();
+  }
+
   /**
    * Downloads {@code export} unless that is done, and loads it. Completes on the writer thread.
    *

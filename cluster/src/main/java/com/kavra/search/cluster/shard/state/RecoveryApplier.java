@@ -12,9 +12,7 @@ import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +28,6 @@ final class RecoveryApplier {
 
   private final ShardMetadata metadata;
   private final ShardEngine engine;
-  private final Set<MoveId> movesWithoutFiles = new HashSet<>();
 
   RecoveryApplier(ShardMetadata metadata, ShardEngine engine) {
     this.metadata = metadata;
@@ -74,12 +71,12 @@ final class RecoveryApplier {
         "No remaining replica has the files of export {}, so this shard lacks its documents",
         export);
     metadata.upgradeSchema(schema, engine);
-    movesWithoutFiles.add(export.move());
+    metadata.getMovesWithoutFiles().add(export.move());
   }
 
   /** Lets {@code changes} follow an import without files, which has set no sequence number. */
   void prepareChanges(MoveId move, ChangeBatch changes) {
-    if (movesWithoutFiles.contains(move)
+    if (metadata.getMovesWithoutFiles().contains(move)
         && metadata
             .getPartitions()
             .getState(move.partition())
@@ -107,7 +104,7 @@ final class RecoveryApplier {
                         partition,
                         state,
                         state.phase().hasDocuments() ? engine.getNextSequenceNumber(partition) : 0,
-                        movesWithoutFiles.stream()
+                        metadata.getMovesWithoutFiles().stream()
                             .noneMatch(move -> move.partition().equals(partition)))));
     return new CommandResult.ShardContent(metadata.getSchema(), partitions);
   }

@@ -17,6 +17,7 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class ShardMetadata {
   private IndexSchema schema = new IndexSchema(0, Mapping.EMPTY, AnalysisSettings.EMPTY);
   private final ListMultimap<PartitionId, byte[]> changeParts =
       MultimapBuilder.treeKeys().arrayListValues().build();
+  private final List<MoveId> movesWithoutFiles = new ArrayList<>();
   private boolean isIndexDeleted;
   private long recoveryNumber;
   private PartitionTable partitions = PartitionTable.EMPTY;
@@ -47,7 +49,8 @@ public final class ShardMetadata {
       List<StoredPartition> partitions,
       // Stored format versions 1 and 2 lack the following.
       @JsonSetter(nulls = Nulls.AS_EMPTY) long recoveryNumber,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<StoredChangePart> changeParts) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<StoredChangePart> changeParts,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<MoveId> movesWithoutFiles) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   private record StoredChangePart(PartitionId partition, byte[] bytes) {}
@@ -142,6 +145,12 @@ public final class ShardMetadata {
   void resumeAfterRecovery(long newRecoveryNumber) {
     isIndexDeleted = false;
     recoveryNumber = newRecoveryNumber;
+    movesWithoutFiles.clear();
+  }
+
+  /** Returns the imports that the running recovery has applied without their files. Modifiable. */
+  List<MoveId> getMovesWithoutFiles() {
+    return movesWithoutFiles;
   }
 
   /** Opens a write session, and returns its id. */
@@ -192,7 +201,8 @@ public final class ShardMetadata {
             recoveryNumber,
             changeParts.entries().stream()
                 .map(entry -> new StoredChangePart(entry.getKey(), entry.getValue()))
-                .toList()));
+                .toList(),
+            movesWithoutFiles));
     writer.writeList(outgoingMoves.values(), (output, move) -> move.writeTo(output));
   }
 
@@ -202,6 +212,7 @@ public final class ShardMetadata {
     metadata.schema = fields.schema();
     metadata.isIndexDeleted = fields.isIndexDeleted();
     metadata.recoveryNumber = fields.recoveryNumber();
+    metadata.movesWithoutFiles.addAll(fields.movesWithoutFiles());
     fields.changeParts().forEach(part -> metadata.changeParts.put(part.partition(), part.bytes()));
     SortedMap<PartitionId, PartitionState> states = new TreeMap<>();
     fields.partitions().forEach(partition -> states.put(partition.id(), partition.state()));
