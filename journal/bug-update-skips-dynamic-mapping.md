@@ -8,7 +8,7 @@ a search of its other field still missed it. OpenSearch finds it.
 **Cause.** Coordinators infer fields from the patch, and only the shard sees the merged document.
 
 **Fix.** In an entry of version 3, such an update changes nothing and returns `MappingRequired` with the inferred
-mapping. The rest of the entry's writes that read a source, or have that id, are deferred. The coordinator adds the
+fields. The entry's later writes to that id are deferred. The coordinator adds the
 fields and sends the update again. `LateFields` stores a hash of the dynamic modes and templates, so that an in-place
 update reads the source after they change.
 

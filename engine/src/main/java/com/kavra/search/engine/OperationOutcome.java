@@ -32,9 +32,9 @@ public sealed interface OperationOutcome {
   /**
    * An update changed nothing, because the stored document has fields that must be mapped first.
    *
-   * @param extended the shard's mapping with those fields
+   * @param additions those fields, for {@link Mapping#mergeDynamic}
    */
-  record MappingRequired(Mapping extended) implements OperationOutcome {
+  record MappingRequired(Mapping additions) implements OperationOutcome {
     private static final Codec<MappingRequired> RECORD_CODEC =
         Codec.ofRecord(MappingRequired.class);
   }

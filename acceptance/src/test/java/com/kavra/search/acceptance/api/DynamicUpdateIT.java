@@ -73,5 +73,15 @@ final class DynamicUpdateIT {
           {"term": {"price": 3}}, {"multi_match": {"query": "red", "fields": ["color*"]}}]}}}""")
             .requireSuccess();
     assertThat(result.get("count").asInt()).isEqualTo(20);
+    // The creation, the change of the mode, and one change for all fields.
+    assertThat(
+            client
+                .get("/_kavra/cluster")
+                .requireSuccess()
+                .get("indices")
+                .valueStream()
+                .filter(index -> index.get("name").asString().equals("sofas"))
+                .map(index -> index.get("schema_epoch").asInt()))
+        .containsExactly(3);
   }
 }

@@ -117,7 +117,9 @@ final class Controller {
   }
 
   CompletableFuture<ControllerReply> handleRequest(RequestId id, ControllerRequest request) {
-    if (pendingRequestCount >= MAX_PENDING_REQUESTS) {
+    // Health must answer while changes fill the queue.
+    if (pendingRequestCount
+        >= MAX_PENDING_REQUESTS * (request instanceof ControllerRequest.GetStatus ? 2 : 1)) {
       throw ErrorType.BUSY.createException(
           "the controller has %d requests pending", pendingRequestCount);
     }

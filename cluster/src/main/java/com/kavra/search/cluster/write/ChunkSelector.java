@@ -34,6 +34,7 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource) {
         if (chunkBytes > maxChunkBytes && !candidates.isEmpty()) {
           break;
         }
+        write.isPostponed = false;
         candidates.add(write);
         hasOneName &= write.request.index().equals(candidates.getFirst().request.index());
       }
@@ -68,6 +69,7 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource) {
           sharedIds.add(id);
         }
       }
+      write.isPostponed = isPostponed;
       if (!isPostponed) {
         writesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(write);
         if (isUnknown) {

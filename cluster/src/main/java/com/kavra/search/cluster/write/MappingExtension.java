@@ -58,6 +58,9 @@ record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
               && !(existingIds.contains(id)
                   && write.request.condition().equals(WriteCondition.NONE));
       if (!extended.equals(mapping)) {
+        if (mayFail && write.isPostponed) {
+          continue;
+        }
         if (mayFail || extendingWrites.size() == maxWriteCount) {
           break;
         }
@@ -98,7 +101,7 @@ record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
   private static Mapping extendMapping(
       Mapping mapping, PendingWrite write, InferenceContext inference) {
     if (write.requiredMapping != null) {
-      return mapping.mergeDynamic(write.requiredMapping.extended(), inference.getFieldLimit());
+      return mapping.mergeDynamic(write.requiredMapping.additions(), inference.getFieldLimit());
     }
     Mapping extended = mapping;
     for (byte[] json : listDocuments(write.request)) {

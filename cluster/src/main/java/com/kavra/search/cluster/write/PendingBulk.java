@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,20 @@ final class PendingBulk {
       // A new task, because a chunk can end within the call that starts it.
       context.executor().execute(this::startNextChunk);
     }
+  }
+
+  /** Returns {@code group} and the postponed writes to its name, in request order. */
+  List<PendingWrite> addPostponedWrites(List<PendingWrite> group) {
+    String name = group.getFirst().request.index();
+    Set<PendingWrite> members = Set.copyOf(group);
+    return writes.stream()
+        .filter(
+            write ->
+                write.outcome == null
+                    && (write.isPostponed
+                        ? write.request.index().equals(name)
+                        : members.contains(write)))
+        .toList();
   }
 
   void markOutcomeUnknown() {

@@ -33,6 +33,9 @@ final class PendingWrite {
    */
   boolean requiresIndexName;
 
+  /** Whether {@link ChunkSelector} has let later writes overtake this one. */
+  boolean isPostponed;
+
   /** Whether {@link UpdateProbes} has found the document and checked the condition. */
   boolean isProbed;
 
@@ -57,10 +60,8 @@ final class PendingWrite {
   record Validated(
       IndexMetadata index, String id, int slot, boolean isColumnUpdate, byte[] encodedOperation) {}
 
-  /**
-   * The mapping of {@code index} with the unmapped fields of the document that an update changes.
-   */
-  record RequiredMapping(IndexMetadata index, Mapping extended) {}
+  /** The fields of the document that an update changes which {@code index} lacks. */
+  record RequiredMapping(IndexMetadata index, Mapping additions) {}
 
   PendingWrite(WriteRequest request) {
     this.request = request;
@@ -74,9 +75,9 @@ final class PendingWrite {
     outcome = new WriteOutcome.Failure(error.toCompactForm());
   }
 
-  /** Makes this update wait until the index has the fields of {@code extended}. */
-  void requireMapping(Mapping extended) {
-    requiredMapping = new RequiredMapping(getValidated().index(), extended);
+  /** Makes this update wait until the index has the fields of {@code additions}. */
+  void requireMapping(Mapping additions) {
+    requiredMapping = new RequiredMapping(getValidated().index(), additions);
     validated = null;
     isProbed = true;
   }

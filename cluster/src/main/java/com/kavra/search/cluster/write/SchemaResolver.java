@@ -129,7 +129,7 @@ final class SchemaResolver {
         return confirmMap();
       }
       IndexMetadata index = map.getNameResolver().findSingleIndex(indexName);
-      return index == null ? createIndex() : addFields(index);
+      return index == null ? createIndex() : addFields(map, index);
     }
 
     private void passOnValidWrites() {
@@ -139,12 +139,18 @@ final class SchemaResolver {
           blockedIds.add(write.request.id());
         }
       }
+      // The updates that a shard has deferred beside such a write probably need fields too.
+      boolean blocksAll =
+          waiting.stream()
+              .anyMatch(write -> write.outcome == null && write.requiredMapping != null);
       List<PendingWrite> blocked = new ArrayList<>();
       List<PendingWrite> others = new ArrayList<>();
       for (PendingWrite write : waiting) {
         boolean isBlocked =
             write.outcome == null
-                && (write.validated == null || blockedIds.contains(write.request.id()));
+                && (blocksAll
+                    || write.validated == null
+                    || blockedIds.contains(write.request.id()));
         (isBlocked ? blocked : others).add(write);
       }
       waiting = blocked;
@@ -193,10 +199,13 @@ final class SchemaResolver {
       return completedFuture(null);
     }
 
-    private CompletableFuture<Void> addFields(IndexMetadata index) {
+    private CompletableFuture<Void> addFields(ClusterMap map, IndexMetadata index) {
+      // The types of new fields must not depend on which writes were postponed.
+      List<PendingWrite> writes = bulk.addPostponedWrites(waiting);
+      validator.validateAll(writes, map);
       MappingExtension extension =
           MappingExtension.infer(
-              index.schema().mapping(), index.settings(), waiting, maxWritesPerChange);
+              index.schema().mapping(), index.settings(), writes, maxWritesPerChange);
       List<PendingWrite> extendingWrites = extension.extendingWrites();
       if (extendingWrites.isEmpty()) {
         return waiting.stream().anyMatch(write -> write.refusal != null)

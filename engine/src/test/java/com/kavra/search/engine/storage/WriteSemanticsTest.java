@@ -195,7 +195,11 @@ final class WriteSemanticsTest {
 
     OperationOutcome outcome =
         OperationOutcome.CODEC.decode(OperationOutcome.CODEC.encode(harness.update("a", patch)));
-    Mapping extended = ((OperationOutcome.MappingRequired) outcome).extended();
+    Mapping extended =
+        harness
+            .getSchema()
+            .mapping()
+            .mergeDynamic(((OperationOutcome.MappingRequired) outcome).additions(), 100);
     assertThat(extended.findField("weights").type()).isEqualTo(FieldType.DOUBLE);
 
     harness.setSchema(new IndexSchema(3, extended, EngineHarness.SCHEMA.analysis()));

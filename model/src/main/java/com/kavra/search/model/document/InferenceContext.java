@@ -45,16 +45,16 @@ public final class InferenceContext {
   }
 
   /**
-   * Returns {@code mapping} with the fields that the stored document {@code json} adds. Throws only
+   * Returns the fields that the stored document {@code json} adds to {@code mapping}. Throws only
    * {@link KavraException}, because replicas call it.
    */
-  public static Mapping extendForStoredDocument(Mapping mapping, byte[] json) {
+  public static Mapping inferStoredFields(Mapping mapping, byte[] json) {
     Mapping.Size size = mapping.getSize();
     InferenceContext inference =
         new InferenceContext(size.fieldCount() + size.objectCount() + MAX_ADDED_STORED_FIELD_COUNT);
     try {
       inference.scanDocument(mapping, json);
-      return inference.extendMapping(mapping, json);
+      return inference.extendMapping(mapping, json).extractAdditions(size);
     } catch (RuntimeException e) {
       throw KavraException.from(e);
     }

@@ -85,6 +85,17 @@ public final class Mapping {
         fields.subList(0, size.fieldCount()), objects.subList(0, size.objectCount()), options);
   }
 
+  /** Returns the fields and objects that were appended after {@code size}, as an update. */
+  public Mapping extractAdditions(Size size) {
+    MappingBuilder builder = new MappingBuilder(EMPTY);
+    objects.stream().skip(size.objectCount()).forEach(builder::addObject);
+    fields.stream()
+        .skip(size.fieldCount())
+        .filter(field -> !field.isHidden())
+        .forEach(builder::addField);
+    return builder.build();
+  }
+
   public MappingOptions getOptions() {
     return options;
   }

@@ -209,6 +209,17 @@ final class WriteValidationScenarioTest {
     assertThat(findField("sizes").type()).isEqualTo(FieldType.FLOAT);
   }
 
+  @Test
+  void postponedItemTakesPartInTheInferenceOfItsFields() {
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("sellers", "1", "{'value':1}"),
+                createIndexRequest("live", "0", "{'price':20,'value':1}"),
+                createIndexRequest("live", "1", "{'price':19.9,'size':'XL','value':1}"),
+                createIndexRequest("live", "2", "{'size':42,'value':1}")))
+        .containsOnly(200);
+  }
+
   private int indexDocument(String json) {
     return client.executeBulk(createIndexRequest(INDEX, "a", json)).getFirst();
   }

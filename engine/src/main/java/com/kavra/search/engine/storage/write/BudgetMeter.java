@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.write;
 
 import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.model.mapping.Mapping;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -13,6 +14,9 @@ public final class BudgetMeter {
   static final int MAX_SMALL_SOURCE_BYTES = 16 << 10;
 
   private static final int LARGE_DOCUMENT_BUDGET_DIVISOR = 8;
+
+  /** This many use up the budget, which bounds the entry's results. */
+  private static final int MAX_UNMAPPED_FIELD_COUNT = 10_000;
 
   private final WriteBudget budget;
   private final Set<String> deferredIds = new HashSet<>();
@@ -30,14 +34,20 @@ public final class BudgetMeter {
     usedBytes += byteCount;
   }
 
-  /** Defers the later writes of this entry that are to {@code id}, or that read any source. */
-  void deferRemainingWrites(String id) {
+  /** Defers the later writes to {@code id}, whose update has asked for {@code additions}. */
+  void recordUnmappedFields(String id, Mapping.Size additions) {
     deferredIds.add(id);
-    usedBytes += budget.indexingBytes();
+    usedBytes +=
+        Math.ceilDiv(budget.indexingBytes(), MAX_UNMAPPED_FIELD_COUNT)
+            * (additions.fieldCount() + additions.objectCount());
   }
 
   /** Returns false while {@link #tryAdmit} would admit any write. */
   boolean isRestricting() {
+    return !deferredIds.isEmpty() || isLargeDocumentBudgetUsed();
+  }
+
+  private boolean isLargeDocumentBudgetUsed() {
     return usedBytes >= budget.indexingBytes() / LARGE_DOCUMENT_BUDGET_DIVISOR;
   }
 
@@ -47,7 +57,7 @@ public final class BudgetMeter {
   boolean tryAdmit(String id, long sourceBytes) {
     boolean isOverBudget =
         sourceBytes > MAX_SMALL_SOURCE_BYTES
-            ? isRestricting()
+            ? isLargeDocumentBudgetUsed()
             : sourceBytes > 0 && usedBytes >= budget.indexingBytes();
     if (isOverBudget) {
       deferredIds.add(id);

@@ -16,6 +16,7 @@ import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.Mapping;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,10 +211,9 @@ final class OperationApplier {
           && operation.action() instanceof WriteAction.Update
           && parsed.dynamicUpdate() != null
           && budget.entryVersion().isAtLeast(EntryVersion.V3)) {
-        // Also bounds the results of an entry to one mapping.
-        meter.deferRemainingWrites(operation.id());
-        return new OperationOutcome.MappingRequired(
-            InferenceContext.extendForStoredDocument(store.getMapping(), json));
+        Mapping additions = InferenceContext.inferStoredFields(store.getMapping(), json);
+        meter.recordUnmappedFields(operation.id(), additions.getSize());
+        return new OperationOutcome.MappingRequired(additions);
       }
       store
           .getIndexer()
