@@ -47,10 +47,14 @@ final class LoadedIndex implements AutoCloseable {
   }
 
   static LoadedIndex loadIntoKavra(RestClient client, Scenario scenario) {
+    return loadIntoKavra(client, scenario, SHARD_COUNT);
+  }
+
+  static LoadedIndex loadIntoKavra(RestClient client, Scenario scenario, int shardCount) {
     JsonNode definition = scenario.definition().deepCopy();
     definition
         .withObject("/settings")
-        .put("number_of_shards", SHARD_COUNT)
+        .put("number_of_shards", shardCount)
         .put("partitions_per_generation", SLOT_COUNT);
     return new LoadedIndex(client, definition, scenario.writes());
   }
@@ -80,6 +84,10 @@ final class LoadedIndex implements AutoCloseable {
   }
 
   JsonNode sendRead(JsonNode read) {
+    return ResponseComparator.normalizeResponse(read.path("body"), sendRawRead(read));
+  }
+
+  ObjectNode sendRawRead(JsonNode read) {
     RestResponse response =
         await(name + " " + read)
             .pollInSameThread()
@@ -90,7 +98,7 @@ final class LoadedIndex implements AutoCloseable {
                         "/" + name + "/" + read.path("path").asString(),
                         read.path("body").toString()),
                 answer -> !RestResponse.isRetryable(answer.status()));
-    return ResponseComparator.normalizeResponse(read.path("body"), response.parseJson());
+    return (ObjectNode) response.parseJson();
   }
 
   String getName() {
@@ -111,6 +119,10 @@ final class LoadedIndex implements AutoCloseable {
   private static JsonNode listFieldTypes(JsonNode definition) {
     ObjectNode types =
         Json.MAPPER.createObjectNode().put("type", definition.path("type").asString(""));
+    // OpenSearch can list a field below a disabled object, although later documents do not fill it.
+    if (!definition.path("enabled").asBoolean(true)) {
+      return types.put("type", "disabled");
+    }
     for (String key : List.of("properties", "fields")) {
       definition
           .path(key)

@@ -199,8 +199,8 @@ class RandomRequestsIT {
         LoadedIndex expected = loadIntoOpenSearch(scenario)) {
       ObjectNode read = (ObjectNode) finding.read().deepCopy();
       ObjectNode body = (ObjectNode) read.get("body");
-      // Without these, equal scores would make the pages differ.
-      ObjectNode paging = body.deepCopy().retain("size", "sort");
+      // Without these, equal scores would make the pages differ, and default tags the escaping.
+      ObjectNode paging = body.deepCopy().retain("size", "sort", "highlight");
       UnaryOperator<JsonNode> toRead =
           candidate -> read.set("body", ((ObjectNode) candidate).deepCopy().setAll(paging));
       return toRead.apply(

@@ -92,7 +92,7 @@ final class ResponseComparator {
   }
 
   /** OpenSearch adds an empty {@code meta} to an aggregation whose query it rewrites. */
-  private static void removeMetadata(JsonNode node) {
+  static void removeMetadata(JsonNode node) {
     if (node instanceof ObjectNode object) {
       object.remove(List.of("_index", "_ignored", "meta", "_shard", "_node"));
       if (object.remove("_explanation") instanceof ObjectNode explanation) {

@@ -160,16 +160,25 @@ public final class IndexAnalyzers {
     if (field.type() != FieldType.TEXT) {
       return getIndexAnalyzer(field);
     }
-    boolean hasOwnAnalyzer =
-        field.options().getAnalyzer() != null || field.options().getSearchAnalyzer() != null;
-    TextAnalyzer defaultAnalyzer = hasOwnAnalyzer ? null : analyzers.get("default_search");
+    TextAnalyzer defaultAnalyzer = findDefaultAnalyzer(field, "default_search");
     return defaultAnalyzer != null ? defaultAnalyzer : getAnalyzer(field.getSearchAnalyzerName());
   }
 
   /** Returns the analyzer for a phrase on {@code field}. */
   public TextAnalyzer getPhraseAnalyzer(FieldMapping field) {
     String name = field.options().getSearchQuoteAnalyzer();
-    return name == null ? getSearchAnalyzer(field) : getAnalyzer(name);
+    if (name != null) {
+      return getAnalyzer(name);
+    }
+    TextAnalyzer defaultAnalyzer = findDefaultAnalyzer(field, "default_search_quoted");
+    return defaultAnalyzer != null ? defaultAnalyzer : getSearchAnalyzer(field);
+  }
+
+  /** Returns the index's analyzer {@code name}, if {@code field} is text and names no analyzer. */
+  private @Nullable TextAnalyzer findDefaultAnalyzer(FieldMapping field, String name) {
+    boolean hasOwnAnalyzer =
+        field.options().getAnalyzer() != null || field.options().getSearchAnalyzer() != null;
+    return hasOwnAnalyzer || field.type() != FieldType.TEXT ? null : analyzers.get(name);
   }
 
   /** Returns {@code value} after the normalizer of {@code field}, if that has one. */

@@ -152,6 +152,12 @@ public final class TextAnalyzer {
     return tokens;
   }
 
+  /** Returns whether a token of {@code text} spans several positions of a token graph. */
+  public boolean hasSpanningToken(String text) {
+    return kind == Kind.GENERAL
+        && listTokens(List.of(text)).stream().anyMatch(token -> token.positionLength() > 1);
+  }
+
   /** Applies the filters that suit a part of a word, such as {@code lowercase}, to {@code text}. */
   public String normalizeTerm(String text) {
     return analyzer.normalize(FIELD_NAME, text).utf8ToString();

@@ -8,4 +8,8 @@ package com.kavra.search.engine.analysis;
  * @param positionLength the number of positions that it spans; more than 1 only for a synonym
  */
 public record Token(
-    String term, int startOffset, int endOffset, String type, int position, int positionLength) {}
+    String term, int startOffset, int endOffset, String type, int position, int positionLength) {
+  public Token withTerm(String newTerm) {
+    return new Token(newTerm, startOffset, endOffset, type, position, positionLength);
+  }
+}

@@ -207,6 +207,16 @@ final class TokenFilters {
         parameters
             .getString("language", parameters.getString("name", "english"))
             .toLowerCase(Locale.ROOT);
+    if (language.equals("plural_english")) {
+      parameters.checkSupported("language", "name");
+      return EnglishPluralFilter::new;
+    }
+    if (language.equals("light_nynorsk") || language.equals("minimal_nynorsk")) {
+      return arguments
+          .setArgument("variant", "nn")
+          .createFilter(
+              language.startsWith("light") ? "norwegianLightStem" : "norwegianMinimalStem");
+    }
     String factoryName =
         STEMMER_FACTORIES.getOrDefault(
             language, language.replaceFirst("(light|minimal)_(.*)", "$2$1") + "Stem");
@@ -220,9 +230,12 @@ final class TokenFilters {
     }
     parameters.checkSupported("language", "name");
     String stemmerName =
-        language.equals("porter2")
-            ? "English"
-            : CaseFormat.LOWER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, language);
+        switch (language) {
+          case "porter2" -> "English";
+          // Snowball has merged this variant into its German stemmer.
+          case "german2" -> "German";
+          default -> CaseFormat.LOWER_UNDERSCORE.to(CaseFormat.UPPER_CAMEL, language);
+        };
     if (SnowballFilter.class.getResource(
             "/org/tartarus/snowball/ext/" + stemmerName + "Stemmer.class")
         == null) {

@@ -22,6 +22,7 @@ import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.search.HitFields;
 import com.kavra.search.scheduler.CurrentTask;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -55,6 +56,9 @@ final class DocValueFields {
 
   private final BitSet targetOrdinals = new BitSet();
 
+  /** A requested field without doc values, which fails only a search that has a hit. */
+  private @Nullable FieldMapping unsupportedField;
+
   private record Target(String name, FieldMapping field, DateFormat dateFormat) {}
 
   /** Resolves {@code requested} for hits in {@code level}, or throws a 400. */
@@ -69,7 +73,10 @@ final class DocValueFields {
       }
       QueryParser.checkSearchable("docvalue_fields", entry.pattern());
       for (FieldMapping named : FieldPatterns.listFields(mapping, entry.pattern())) {
-        SortPlan.checkHasDocValues(named);
+        if (!named.hasDocValues()) {
+          unsupportedField = named;
+          continue;
+        }
         FieldMapping field = mapping.getLevels().findField(level, named.name());
         if (field != null) {
           targetOrdinals.set(field.ordinal());
@@ -86,6 +93,9 @@ final class DocValueFields {
 
   /** Returns a JSON object with an array for each field that has a value, or null if none has. */
   byte @Nullable [] renderFields(Leaf leaf, int document) {
+    if (unsupportedField != null) {
+      SortPlan.checkHasDocValues(unsupportedField);
+    }
     ObjectNode fields = Json.MAPPER.createObjectNode();
     for (String name : metadataFields) {
       fields
@@ -165,7 +175,7 @@ final class DocValueFields {
             number ->
                 switch (field.type()) {
                   case BOOLEAN -> number != 0;
-                  case DATE -> target.dateFormat().formatMillis(number);
+                  case DATE -> target.dateFormat().formatMillis(number, ZoneOffset.UTC);
                   case FLOAT, DOUBLE, SCALED_FLOAT -> field.decodeValue(number);
                   default -> number;
                 });

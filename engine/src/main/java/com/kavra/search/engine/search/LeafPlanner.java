@@ -72,7 +72,8 @@ final class LeafPlanner {
     if (visibleDocuments == Matcher.NONE) {
       return plan;
     }
-    LeafBinder binder = state.createBinder(context, visibleDocuments);
+    LeafBinder leafBinder = state.createBinder(context, visibleDocuments);
+    LeafBinder binder = restrictToUsedMatches(leafBinder);
     Matcher filter = bindFilters(binder);
     Matcher postFilter = binder.bindMatcher(state.search().getPostFilter());
     Matcher outerFilter = Conjunction.intersect(postFilter, visibleDocuments);
@@ -93,7 +94,7 @@ final class LeafPlanner {
     if (matches == Matcher.NONE && !state.aggregations().readsLiveDocuments()) {
       return plan;
     }
-    state.aggregations().startLeaf(binder);
+    state.aggregations().startLeaf(leafBinder);
     LeafRanker ranker =
         collector == null
             ? null
@@ -128,6 +129,18 @@ final class LeafPlanner {
           return true;
         });
     return plan;
+  }
+
+  /**
+   * Aggregations use the matches that the post filter excludes, on which a min_score must decide.
+   */
+  private LeafBinder restrictToUsedMatches(LeafBinder binder) {
+    QueryPlan query = state.search().getQuery();
+    QueryPlan postFilter = state.search().getPostFilter();
+    return postFilter instanceof QueryPlan.All
+            || (!state.aggregations().isEmpty() && query.hasMinScore())
+        ? binder.restrictTo(query)
+        : binder.restrictTo(query).restrictTo(postFilter);
   }
 
   private Matcher bindFilters(LeafBinder binder) {

@@ -10,7 +10,6 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
-import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.PartitionId;
@@ -69,10 +68,13 @@ public final class LeafSearcher implements SnapshotSearcher {
     return search.getRescoreQueries().isEmpty()
         ? execution
         : execution.thenRun(
-            result ->
-                new HitScoringTask(
-                        search.getRescoreQueries(), result.hits(), state.weights(), cache, snapshot)
-                    .mapResult(scores -> appendScores(result, scores)));
+            result -> {
+              int queryCount = search.getRescoreQueries().size();
+              HitScoringTask scoring =
+                  new HitScoringTask(
+                      search.getRescoreQueries(), result.hits(), state.weights(), cache, snapshot);
+              return scoring.mapResult(_ -> appendScores(result, scoring, queryCount));
+            });
   }
 
   @Override
@@ -97,7 +99,12 @@ public final class LeafSearcher implements SnapshotSearcher {
     ScoreExplainer explainer = new ScoreExplainer(search, statistics, weights);
     return innerHits.thenRun(
         expanded ->
-            new HitScoringTask(explainer.getPlans(), hits, weights, cache, snapshot)
+            new HitScoringTask(
+                    explainer.getPlans(),
+                    hits.stream().filter(ScoreExplainer::isExplained).toList(),
+                    weights,
+                    cache,
+                    snapshot)
                 .mapResult(
                     scores -> explainer.explainHits(snapshot.getLeaves(), hits, expanded, scores)));
   }
@@ -119,11 +126,12 @@ public final class LeafSearcher implements SnapshotSearcher {
     return leaves;
   }
 
-  private static QueryResult appendScores(QueryResult result, float[][] scoresByQuery) {
+  private static QueryResult appendScores(
+      QueryResult result, HitScoringTask scoring, int queryCount) {
     List<RankedHit> hits = new ArrayList<>(result.hits());
-    for (float[] scores : scoresByQuery) {
-      for (int i = 0; i < scores.length; i++) {
-        hits.set(i, hits.get(i).appendSortValue(new SortValue.OfFloat(scores[i])));
+    for (int queryIndex = 0; queryIndex < queryCount; queryIndex++) {
+      for (int i = 0; i < hits.size(); i++) {
+        hits.set(i, hits.get(i).appendSortValue(scoring.getOutcome(queryIndex, i)));
       }
     }
     return result.withHits(hits);

@@ -49,14 +49,26 @@ final class ScoreExplainer {
     return plans;
   }
 
+  /** Returns whether {@code hit} is on the page. The hit of an aggregation may be an element. */
+  static boolean isExplained(RankedHit hit) {
+    return TopHits.getContentNumber(hit.address()) == 0;
+  }
+
   /**
-   * Returns {@code documents} with their explanations, given the score of each plan for each hit.
+   * Returns {@code documents} with their explanations, given the score of each plan for each hit
+   * that {@linkplain #isExplained is explained}.
    */
   List<FetchedDocument> explainHits(
       List<Leaf> leaves, List<RankedHit> hits, List<FetchedDocument> documents, float[][] scores) {
     List<FetchedDocument> explained = new ArrayList<>(hits.size());
+    int explainedCount = 0;
     for (RankedHit hit : hits) {
-      int hitIndex = explained.size();
+      FetchedDocument document = documents.get(explained.size());
+      if (!isExplained(hit)) {
+        explained.add(document);
+        continue;
+      }
+      int hitIndex = explainedCount++;
       Leaf leaf = leaves.get(TopHits.getLeafIndex(hit.address()));
       List<Explanation> explanations =
           roots.stream()
@@ -71,7 +83,7 @@ final class ScoreExplainer {
       CurrentTask.reserveMemory(
           explanations.stream().mapToLong(Explanation::estimateMemoryBytes).sum());
       CurrentTask.pollPreemption();
-      explained.add(documents.get(hitIndex).withExplanations(explanations));
+      explained.add(document.withExplanations(explanations));
     }
     return explained;
   }

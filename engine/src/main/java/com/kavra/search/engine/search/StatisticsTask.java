@@ -127,7 +127,8 @@ final class StatisticsTask implements ResumableTask<CountTable> {
         moveToNextKey();
       } else if (pattern != null) {
         startNextExpansion(key.field(), pattern, leaf);
-      } else if (key.kind() == StatisticsKey.Kind.DOCUMENT_FREQUENCY) {
+      } else if (key.kind() == StatisticsKey.Kind.DOCUMENT_FREQUENCY
+          || key.kind() == StatisticsKey.Kind.EXACT_FREQUENCY) {
         startSingleTerm(key, levelContext);
       } else if (sumLengths(key, leaf, visibleDocuments, scratch)) {
         moveToNextKey();

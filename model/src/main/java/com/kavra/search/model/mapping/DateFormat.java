@@ -27,8 +27,10 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
+import java.time.temporal.IsoFields;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.time.temporal.WeekFields;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -43,11 +45,12 @@ public final class DateFormat {
   private static final int MAX_SEARCH_PATTERN_LENGTH = 1000;
 
   /** The values are soft, because the pattern of a stored mapping may have any length. */
-  private static final Map<String, DateFormat> CACHE =
-      CacheBuilder.newBuilder().maximumSize(256).softValues().<String, DateFormat>build().asMap();
+  private static final Map<Key, DateFormat> CACHE =
+      CacheBuilder.newBuilder().maximumSize(256).softValues().<Key, DateFormat>build().asMap();
 
   /** The format of {@link #DEFAULT_PATTERN}, which needs no lookup. */
-  static final DateFormat DEFAULT = new DateFormat(DEFAULT_PATTERN);
+  static final DateFormat DEFAULT =
+      new DateFormat(new Key(DEFAULT_PATTERN, /* readsWeekDates= */ false));
 
   /** No language, and a region whose weeks start on Monday. */
   private static final Locale ISO_WEEK_LOCALE = Locale.forLanguageTag("und-DE");
@@ -55,21 +58,47 @@ public final class DateFormat {
   private final String pattern;
   private final List<Alternative> alternatives;
 
-  private DateFormat(String pattern) {
+  private record Key(String pattern, boolean readsWeekDates) {}
 
-    this.pattern = pattern;
+  private DateFormat(Key key) {
+    this.pattern = key.pattern();
     this.alternatives =
-        Splitter.on("||").splitToStream(pattern).map(DateFormat::compileAlternative).toList();
+        Splitter.on("||")
+            .splitToStream(pattern)
+            .map(name -> compileAlternative(name, key.readsWeekDates()))
+            .toList();
   }
 
   /**
-   * Returns the format for {@code pattern}.
+   * Returns the format for {@code pattern}. It ignores the week fields of a text, as the values of
+   * mappings from release 0.1.0 require.
    *
    * @throws IllegalArgumentException if the pattern is invalid
    */
   public static DateFormat forPattern(String pattern) {
-    DateFormat format = CACHE.get(pattern);
-    return format != null ? format : CACHE.computeIfAbsent(pattern, DateFormat::new);
+    return getCachedFormat(new Key(pattern, /* readsWeekDates= */ false));
+  }
+
+  /** Like {@link #forPattern}, for a format that also reads ISO 8601 week dates. */
+  public static DateFormat withWeekDates(String pattern) {
+    return getCachedFormat(new Key(pattern, /* readsWeekDates= */ true));
+  }
+
+  private static DateFormat getCachedFormat(Key key) {
+    DateFormat format = CACHE.get(key);
+    return format != null ? format : CACHE.computeIfAbsent(key, DateFormat::new);
+  }
+
+  static boolean hasWeekDate(String pattern) {
+    return Splitter.on("||").splitToStream(pattern).anyMatch(DatePatternChecker::isWeekDate);
+  }
+
+  /** Applies {@link #checkPattern} to the alternatives that have a week-based year. */
+  public static void checkWeekBasedYear(String pattern) {
+    Splitter.on("||")
+        .splitToStream(pattern)
+        .filter(DatePatternChecker::hasWeekBasedYear)
+        .forEach(DatePatternChecker::checkPattern);
   }
 
   /** Like {@link #checkPattern}, with the limit on the length of a pattern in a search. */
@@ -146,13 +175,15 @@ public final class DateFormat {
     return null;
   }
 
-  private static Alternative compileAlternative(String name) {
+  private static Alternative compileAlternative(String name, boolean readsWeekDates) {
     Alternative named = findNamedAlternative(name);
     if (named != null) {
       return named;
     }
     DateTimeFormatter formatter = NamedDateFormats.compilePattern(name);
-    return new CalendarText(formatter, formatter);
+    boolean isWeekDate = readsWeekDates && DatePatternChecker.isWeekDate(name);
+    return new CalendarText(
+        isWeekDate ? formatter.withLocale(ISO_WEEK_LOCALE) : formatter, formatter, isWeekDate);
   }
 
   private static @Nullable Alternative findNamedAlternative(String name) {
@@ -161,7 +192,9 @@ public final class DateFormat {
       case "epoch_second" -> new EpochCount(1000);
       default -> {
         NamedDateFormats.Formatters named = NamedDateFormats.findFormatters(name);
-        yield named == null ? null : new CalendarText(named.parser(), named.printer());
+        yield named == null
+            ? null
+            : new CalendarText(named.parser(), named.printer(), /* isWeekDate= */ false);
       }
     };
   }
@@ -199,7 +232,8 @@ public final class DateFormat {
     }
   }
 
-  private record CalendarText(DateTimeFormatter parser, DateTimeFormatter printer)
+  private record CalendarText(
+      DateTimeFormatter parser, DateTimeFormatter printer, boolean isWeekDate)
       implements Alternative {
     @Override
     public @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone) {
@@ -218,7 +252,7 @@ public final class DateFormat {
       try {
         ZoneId zone = fields.query(TemporalQueries.zone());
         return ZonedDateTime.of(
-                getDate(fields),
+                isWeekDate ? getWeekDate(fields) : getDate(fields),
                 LocalTime.of(
                     getField(fields, HOUR_OF_DAY, roundUp ? 23 : 0),
                     getTimeField(fields, text, MINUTE_OF_HOUR, roundUp),
@@ -235,6 +269,21 @@ public final class DateFormat {
     @Override
     public String formatMillis(long epochMillis, ZoneId zone, Locale locale) {
       return printer.withLocale(locale).format(Instant.ofEpochMilli(epochMillis).atZone(zone));
+    }
+
+    /** Returns the Monday of the week, unless the text names a day. */
+    private static LocalDate getWeekDate(TemporalAccessor fields) {
+      // The fourth of January is always in the first week.
+      LocalDate firstWeek = LocalDate.of(fields.get(WeekFields.ISO.weekBasedYear()), 1, 4);
+      long week =
+          IsoFields.WEEK_OF_WEEK_BASED_YEAR
+              .rangeRefinedBy(firstWeek)
+              .checkValidValue(
+                  fields.getLong(WeekFields.ISO.weekOfWeekBasedYear()),
+                  IsoFields.WEEK_OF_WEEK_BASED_YEAR);
+      return firstWeek
+          .plusWeeks(week - 1)
+          .with(ChronoField.DAY_OF_WEEK, getField(fields, ChronoField.DAY_OF_WEEK, 1));
     }
 
     /** Strict resolution gives no date for the usual {@code yyyy}, which lacks an era. */

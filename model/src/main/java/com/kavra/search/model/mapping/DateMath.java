@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 
 /** Evaluates date bounds such as {@code now-7d/d} and {@code 2026-01-01||+1M}. */
 public final class DateMath {
-  private static final Pattern OPERATION = Pattern.compile("(?:/|([+-]\\d{1,9}))([yMwdhHms])");
+  private static final Pattern OPERATION = Pattern.compile("(?:/|([+-]\\d{0,9}))([yMwdhHms])");
   private static final String NOW = "now";
   private static final String ANCHOR_SEPARATOR = "||";
 
@@ -48,7 +48,8 @@ public final class DateMath {
             operations);
         ChronoUnit unit = parseUnit(matcher.group(2));
         if (matcher.group(1) != null) {
-          time = time.plus(Long.parseLong(matcher.group(1)), unit);
+          String amount = matcher.group(1);
+          time = time.plus(Long.parseLong(amount.length() == 1 ? amount + "1" : amount), unit);
         } else {
           time = truncate(time, unit);
           time = roundUp ? time.plus(1, unit).minus(1, ChronoUnit.MILLIS) : time;

@@ -3,6 +3,7 @@ package com.kavra.search.model.mapping;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -14,10 +15,14 @@ final class DatePatternChecker {
   /** A pattern that has one of {@code letters} must have one of {@code requiredLetters}. */
   private record Rule(String letters, String requiredLetters, String reason) {}
 
-  private static final List<Rule> RULES =
+  /** The rules that do not apply to a week date. */
+  private static final List<Rule> WEEK_RULES =
       List.of(
           new Rule("Y", "yu", "[Y] is the week-based year; use [y] for the year"),
-          new Rule("wWFEec", "dD", "a week or a day of the week needs the day [d]"),
+          new Rule("wWFEec", "dD", "a week or a day of the week needs the day [d]"));
+
+  private static final List<Rule> RULES =
+      List.of(
           new Rule("Qq", "MLD", "a quarter needs the month [M]"),
           new Rule("m", "HkhK", "[m] is the minute and needs the hour [H]; use [M] for the month"),
           new Rule("d", "ML", "the day [d] needs the month [M]"),
@@ -30,12 +35,11 @@ final class DatePatternChecker {
 
   /** Throws an {@link IllegalArgumentException} with the reason if {@code pattern} is refused. */
   static void checkPattern(String pattern) {
-    String letters = QUOTED_TEXT.matcher(pattern).replaceAll("");
-    Predicate<String> hasAny = candidates -> CharMatcher.anyOf(candidates).matchesAnyOf(letters);
+    Predicate<String> hasAny = createLetterTest(pattern);
     // A padded field cannot print every date.
     checkArgument(
         !hasAny.test("p"), "in date format [%s], padding with [p] is not supported", pattern);
-    for (Rule rule : RULES) {
+    for (Rule rule : isWeekDate(pattern) ? RULES : Iterables.concat(WEEK_RULES, RULES)) {
       checkArgument(
           !hasAny.test(rule.letters()) || hasAny.test(rule.requiredLetters()),
           "in date format [%s], %s",
@@ -46,5 +50,21 @@ final class DatePatternChecker {
         !hasAny.test("D") || !hasAny.test("ML") || hasAny.test("d"),
         "in date format [%s], [D] is the day of the year; use [d] for the day of the month",
         pattern);
+  }
+
+  /** Returns whether the week-based year and the week give the date, as in {@code YYYY-'W'ww}. */
+  static boolean isWeekDate(String pattern) {
+    Predicate<String> hasAny = createLetterTest(pattern);
+    return hasAny.test("Y") && hasAny.test("w") && !hasAny.test("yuQqMLdDWF");
+  }
+
+  static boolean hasWeekBasedYear(String pattern) {
+    return createLetterTest(pattern).test("Y");
+  }
+
+  /** Returns a test for whether {@code pattern} has any of some letters outside quotes. */
+  private static Predicate<String> createLetterTest(String pattern) {
+    String letters = QUOTED_TEXT.matcher(pattern).replaceAll("");
+    return candidates -> CharMatcher.anyOf(candidates).matchesAnyOf(letters);
   }
 }

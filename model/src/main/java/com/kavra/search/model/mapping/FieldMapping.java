@@ -39,6 +39,10 @@ public record FieldMapping(
     return options.getBoolean("index", true);
   }
 
+  public boolean isStored() {
+    return options.getBoolean("store", false);
+  }
+
   public boolean hasDocValues() {
     return type != FieldType.TEXT && options.getBoolean("doc_values", true);
   }
@@ -48,9 +52,13 @@ public record FieldMapping(
   }
 
   public DateFormat getDateFormat() {
-    return options.getFormat() == null
-        ? DateFormat.DEFAULT
-        : DateFormat.forPattern(options.getFormat());
+    String pattern = options.getFormat();
+    if (pattern == null) {
+      return DateFormat.DEFAULT;
+    }
+    return options.readsWeekDates()
+        ? DateFormat.withWeekDates(pattern)
+        : DateFormat.forPattern(pattern);
   }
 
   /**

@@ -24,6 +24,24 @@ public final class FieldOptions {
   /** Stored with the parameters, but neither accepted from clients nor shown to them. */
   private static final String INFERRED = "inferred";
 
+  /** Hidden likewise. A week date format from release 0.1.0 lacks it, and keeps its values. */
+  private static final String WEEK_DATES = "week_dates";
+
+  /** The values that parameters which cannot be updated have if they are not given. */
+  private static final ObjectNode IMPLICIT_PARAMETERS =
+      Json.MAPPER
+          .createObjectNode()
+          .put("index", true)
+          .put("doc_values", true)
+          .put("coerce", true)
+          .put("ignore_malformed", false)
+          .put("positive_score_impact", true)
+          .put("ignore_above", Integer.MAX_VALUE)
+          .put("position_increment_gap", DEFAULT_POSITION_GAP)
+          .put("analyzer", AnalysisSettings.DEFAULT_ANALYZER_NAME)
+          .put("format", DateFormat.DEFAULT_PATTERN)
+          .set("copy_to", Json.MAPPER.createArrayNode());
+
   private final ObjectNode parameters;
 
   // The parameters that are read for each value of each document.
@@ -68,7 +86,7 @@ public final class FieldOptions {
 
   /** Returns a copy of the parameters as a mapping shows them. */
   ObjectNode toJson() {
-    return parameters.deepCopy().without(INFERRED);
+    return parameters.deepCopy().without(List.of(INFERRED, WEEK_DATES));
   }
 
   /** For text, the analyzer at index time. */
@@ -163,17 +181,35 @@ public final class FieldOptions {
     return new FieldOptions(parameters.deepCopy().put("format", newFormat));
   }
 
+  /** Returns these options for a new field or a search, whose format may have week dates. */
+  public FieldOptions withWeekDates() {
+    return format != null && DateFormat.hasWeekDate(format)
+        ? new FieldOptions(parameters.deepCopy().put(WEEK_DATES, true))
+        : this;
+  }
+
+  boolean readsWeekDates() {
+    return parameters.has(WEEK_DATES);
+  }
+
   public FieldOptions withIgnoreAbove(int length) {
     return new FieldOptions(parameters.deepCopy().put("ignore_above", length));
   }
 
   /** Returns the options after {@code update}, or null if it changes how values are indexed. */
   @Nullable FieldOptions tryUpdate(FieldOptions update) {
-    List<String> updatableKeys = FieldParameter.listUpdatableKeys();
-    if (!toJson().without(updatableKeys).equals(update.toJson().without(updatableKeys))) {
+    if (!getIndexingParameters().equals(update.getIndexingParameters())) {
       return null;
     }
-    return isInferred ? update.asInferred() : update;
+    List<String> updatableKeys = FieldParameter.listUpdatableKeys();
+    return new FieldOptions(
+        parameters.deepCopy().without(updatableKeys).setAll(update.toJson().retain(updatableKeys)));
+  }
+
+  private ObjectNode getIndexingParameters() {
+    return IMPLICIT_PARAMETERS
+        .deepCopy()
+        .setAll(toJson().without(FieldParameter.listUpdatableKeys()));
   }
 
   boolean getBoolean(String name, boolean defaultValue) {

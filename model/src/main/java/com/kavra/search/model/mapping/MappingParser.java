@@ -105,7 +105,7 @@ public final class MappingParser {
             key, parseParameter(name, definition, key, value -> parameter.parseValue(value, type)));
       }
     }
-    FieldOptions options = new FieldOptions(parameters);
+    FieldOptions options = new FieldOptions(parameters).withWeekDates();
     Double scalingFactor = options.getScalingFactor();
     if (type == FieldType.SCALED_FLOAT
         && (scalingFactor == null || !Double.isFinite(scalingFactor) || scalingFactor <= 0)) {

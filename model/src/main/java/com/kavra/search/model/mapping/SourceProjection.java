@@ -13,7 +13,7 @@ import tools.jackson.core.json.JsonFactory;
 /**
  * Applies a {@link SourceFilter} to one document by copying byte ranges, so that no value is
  * decoded or reformatted. As in OpenSearch, an object or array that ends up empty is dropped unless
- * it was included itself.
+ * it is a member that was included itself.
  */
 final class SourceProjection {
   /** Stored documents were validated on write. */
@@ -82,7 +82,7 @@ final class SourceProjection {
       if (isIncluded || parser.currentToken().isStructStart()) {
         int rollbackLength = length;
         appendSeparator(contentStart);
-        if (!copyValue(path, isIncluded) && !isIncluded) {
+        if (!copyValue(path, isIncluded)) {
           length = rollbackLength;
         }
       }
@@ -93,7 +93,7 @@ final class SourceProjection {
 
   private boolean copyValue(String path, boolean isIncluded) {
     JsonToken token = parser.currentToken();
-    if (token.isStructStart() && !(isIncluded && filter.excludes().isEmpty())) {
+    if (token.isStructStart() && (!isIncluded || mayExcludeBelow(path + "."))) {
       return token == JsonToken.START_OBJECT
           ? copyObject(path + ".", isIncluded)
           : copyArray(path, isIncluded);
@@ -102,6 +102,18 @@ final class SourceProjection {
     parser.skipChildren();
     appendRange(start, findTokenEnd());
     return true;
+  }
+
+  private boolean mayExcludeBelow(String prefix) {
+    for (String pattern : filter.excludes()) {
+      preemptionPoll.run();
+      int starIndex = pattern.indexOf('*');
+      if (pattern.startsWith(prefix)
+          || (starIndex >= 0 && prefix.regionMatches(0, pattern, 0, starIndex))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int findTokenEnd() {

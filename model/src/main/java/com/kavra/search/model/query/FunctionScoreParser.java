@@ -66,7 +66,14 @@ final class FunctionScoreParser {
       scoreMode = ScoreMode.MULTIPLY;
     }
     return new SearchQuery.FunctionScore(
-        query, functions, scoreMode, boostMode, maxBoost, minScore, boost);
+        query,
+        functions,
+        scoreMode,
+        boostMode,
+        maxBoost,
+        minScore,
+        /* boostsResult= */ false,
+        boost);
   }
 
   SearchQuery readBoosting() {
@@ -89,12 +96,13 @@ final class FunctionScoreParser {
             null);
     return new SearchQuery.FunctionScore(
         require(positive, "boosting", "positive"),
-        boost == 1 ? List.of(demotion) : List.of(demotion, new ScoreFunction(null, boost, null)),
+        List.of(demotion),
         ScoreMode.MULTIPLY,
         BoostMode.MULTIPLY,
         Float.MAX_VALUE,
         null,
-        1);
+        /* boostsResult= */ true,
+        boost);
   }
 
   SearchQuery readRankFeature() {
@@ -123,6 +131,7 @@ final class FunctionScoreParser {
         BoostMode.MULTIPLY,
         Float.MAX_VALUE,
         null,
+        /* boostsResult= */ false,
         boost);
   }
 

@@ -90,6 +90,7 @@ public sealed interface SearchQuery {
    */
   record QueryString(
       MultiMatch words,
+      boolean hasFieldList,
       boolean analyzesWildcards,
       String quoteFieldSuffix,
       Fuzziness fuzziness,
@@ -190,6 +191,7 @@ public sealed interface SearchQuery {
    * @param boostMode combines the query's score with the functions' result
    * @param maxBoost caps the functions' result; {@link Float#MAX_VALUE} by default
    * @param minScore if not null, documents that score lower do not match
+   * @param boostsResult whether boosts multiply the final score, and not that of {@code query}
    */
   record FunctionScore(
       SearchQuery query,
@@ -198,6 +200,7 @@ public sealed interface SearchQuery {
       ScoreFunction.BoostMode boostMode,
       float maxBoost,
       @Nullable Float minScore,
+      boolean boostsResult,
       float boost)
       implements SearchQuery {
     /**
@@ -211,6 +214,7 @@ public sealed interface SearchQuery {
           ScoreFunction.BoostMode.MULTIPLY,
           Float.MAX_VALUE,
           minScore,
+          /* boostsResult= */ false,
           1);
     }
   }

@@ -67,6 +67,7 @@ final class TextQueryParser {
   private float boost = 1;
   private Set<QueryOperator> operators = ALL_OPERATORS;
   private boolean analyzesWildcards;
+  private boolean hasFieldList;
   private String quoteFieldSuffix = "";
 
   TextQueryParser(JsonCursor cursor, String type) {
@@ -116,6 +117,7 @@ final class TextQueryParser {
     SearchQuery.MultiMatch words = readMultiMatch();
     return new SearchQuery.QueryString(
         words,
+        hasFieldList,
         analyzesWildcards,
         quoteFieldSuffix,
         parseFuzziness(requireNonNullElse(fuzziness, "AUTO")),
@@ -168,7 +170,10 @@ final class TextQueryParser {
         case "analyze_wildcard" -> analyzesWildcards = cursor.readBoolean();
         case "quote_field_suffix" -> quoteFieldSuffix = cursor.readString();
         case "query", "value" -> text = cursor.readString();
-        case "fields" -> fields = cursor.readList(this::readBoostedField);
+        case "fields" -> {
+          fields = cursor.readList(this::readBoostedField);
+          hasFieldList = !fields.isEmpty();
+        }
         case "type" -> multiMatchType = cursor.readEnum(MultiMatchType.values());
         case "tie_breaker" -> tieBreaker = QueryParser.readTieBreaker(cursor);
         case "analyzer" -> analyzer = cursor.readString();

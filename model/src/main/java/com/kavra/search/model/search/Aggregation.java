@@ -58,7 +58,7 @@ public sealed interface Aggregation {
   /**
    * One bucket for each interval.
    *
-   * @param ranges sorted by {@code from}, then by {@code to}, as the response lists them
+   * @param ranges sorted by the numbers of {@code from}, then by those of {@code to}
    * @param keyed whether the response has an object of buckets instead of an array
    */
   record Range(
@@ -71,7 +71,10 @@ public sealed interface Aggregation {
       implements Aggregation {}
 
   /** Values from {@code from}, inclusive, to {@code to}, exclusive; an open end is infinite. */
-  record Interval(@Nullable String key, double from, double to) {}
+  record Interval(@Nullable String key, Bound from, Bound to) {}
+
+  /** An end of an {@link Interval}. If it was a string, a date field reads it by its format. */
+  record Bound(double number, @Nullable String quotedText) {}
 
   /**
    * One bucket for each {@code floor((value - offset) / interval) * interval + offset}.

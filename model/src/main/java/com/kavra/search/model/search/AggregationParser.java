@@ -303,7 +303,9 @@ final class AggregationParser {
           "[ranges] of [%s] must have 1 to %d entries, got %d",
           name, MAX_RANGE_COUNT, ranges.size());
     }
-    ranges.sort(Comparator.comparingDouble(Interval::from).thenComparingDouble(Interval::to));
+    ranges.sort(
+        Comparator.<Interval>comparingDouble(range -> range.from().number())
+            .thenComparingDouble(range -> range.to().number()));
     return children ->
         new Aggregation.Range(
             name, options.requireField("range"), ranges, options.keyed, options.missing, children);
@@ -311,17 +313,23 @@ final class AggregationParser {
 
   private Interval readInterval() {
     String bucketKey = null;
-    double from = Double.NEGATIVE_INFINITY;
-    double to = Double.POSITIVE_INFINITY;
+    Aggregation.Bound from = new Aggregation.Bound(Double.NEGATIVE_INFINITY, null);
+    Aggregation.Bound to = new Aggregation.Bound(Double.POSITIVE_INFINITY, null);
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "key" -> bucketKey = cursor.isNull() ? null : cursor.readString();
-        case "from" -> from = cursor.isNull() ? from : cursor.readDouble();
-        case "to" -> to = cursor.isNull() ? to : cursor.readDouble();
+        case "from" -> from = cursor.isNull() ? from : readBound();
+        case "to" -> to = cursor.isNull() ? to : readBound();
         default -> throw rejectField("ranges", key);
       }
     }
     return new Interval(bucketKey, from, to);
+  }
+
+  private Aggregation.Bound readBound() {
+    return new Aggregation.Bound(
+        cursor.readDouble(),
+        Scalar.read(cursor) instanceof Scalar.Text text ? text.asText() : null);
   }
 
   private Builder readHistogram(String name) {

@@ -76,9 +76,9 @@ final class DateHistogramParser {
     }
     Interval calendarInterval =
         switch (key.equals("fixed_interval") ? "" : cursor.readString()) {
-          case "second", "1s" -> new Interval(1000, ChronoUnit.MILLIS);
-          case "minute", "1m" -> new Interval(60_000, ChronoUnit.MILLIS);
-          case "hour", "1h" -> new Interval(3_600_000, ChronoUnit.MILLIS);
+          case "second", "1s" -> new Interval(1, ChronoUnit.SECONDS);
+          case "minute", "1m" -> new Interval(1, ChronoUnit.MINUTES);
+          case "hour", "1h" -> new Interval(1, ChronoUnit.HOURS);
           case "day", "1d" -> new Interval(1, ChronoUnit.DAYS);
           case "week", "1w" -> new Interval(1, ChronoUnit.WEEKS);
           case "month", "1M" -> new Interval(1, ChronoUnit.MONTHS);

@@ -12,11 +12,14 @@ import java.time.zone.ZoneRules;
  * Divides time into the intervals of a date histogram, by the clocks of {@code zone}.
  *
  * @param length the length of an interval, in {@code unit}
- * @param unit milliseconds for a fixed interval, or else days, weeks or months
+ * @param unit milliseconds for a fixed interval, or else a calendar unit from seconds to months
  * @param offsetMillis shifts every interval
  */
 public record DateRounding(long length, ChronoUnit unit, ZoneId zone, long offsetMillis) {
   private static final long DAY_MILLIS = 86_400_000;
+
+  /** Exceeds the difference between any two zone offsets. */
+  private static final long MAX_SHIFT_MILLIS = 2 * DAY_MILLIS;
 
   /** The epoch is a Thursday, and weeks start on Monday. */
   private static final int EPOCH_DAY_OF_WEEK = 3;
@@ -27,21 +30,44 @@ public record DateRounding(long length, ChronoUnit unit, ZoneId zone, long offse
     if (zone instanceof ZoneOffset fixed) {
       return roundDownAt(millis, fixed) + offsetMillis;
     }
-    ZoneRules rules = zone.getRules();
-    ZoneOffset zoneOffset = rules.getOffset(Instant.ofEpochMilli(millis));
-    long start = roundDownAt(millis, zoneOffset);
-    if (unit != ChronoUnit.MILLIS) {
-      return LocalDate.ofInstant(Instant.ofEpochMilli(start), zoneOffset)
-              .atStartOfDay(zone)
-              .toInstant()
-              .toEpochMilli()
-          + offsetMillis;
+    if (unit.isTimeBased()) {
+      return roundDownTime(millis) + offsetMillis;
     }
-    // If the clocks were changed since that start, the interval began by the earlier offset.
-    ZoneOffsetTransition transition = rules.previousTransition(Instant.ofEpochMilli(millis + 1));
-    return transition == null || transition.toEpochSecond() * 1000 <= start
-        ? start + offsetMillis
-        : roundDown(transition.toEpochSecond() * 1000 - 1 + offsetMillis);
+    ZoneOffset zoneOffset = zone.getRules().getOffset(Instant.ofEpochMilli(millis));
+    return LocalDate.ofInstant(Instant.ofEpochMilli(roundDownAt(millis, zoneOffset)), zoneOffset)
+            .atStartOfDay(zone)
+            .toInstant()
+            .toEpochMilli()
+        + offsetMillis;
+  }
+
+  public DateRounding withoutOffset() {
+    return new DateRounding(length, unit, zone, 0);
+  }
+
+  private long roundDownTime(long epochMillis) {
+    ZoneRules rules = zone.getRules();
+    long millis = epochMillis;
+    while (true) {
+      long start = roundDownAt(millis, rules.getOffset(Instant.ofEpochMilli(millis)));
+      ZoneOffsetTransition transition = rules.previousTransition(Instant.ofEpochMilli(millis + 1));
+      if (transition == null || transition.toEpochSecond() * 1000 <= start) {
+        return start;
+      }
+      long transitionMillis = transition.toEpochSecond() * 1000;
+      if (unit == ChronoUnit.MILLIS
+          && transitionMillis - start <= transition.getDuration().toMillis()) {
+        // The clocks skipped the start of this fixed interval.
+        return transitionMillis;
+      }
+      // The interval began by an earlier offset. Transitions far from both of its ends have no
+      // effect.
+      boolean isNearEnd = transitionMillis > start + estimateIntervalMillis() - MAX_SHIFT_MILLIS;
+      millis =
+          isNearEnd
+              ? transitionMillis - 1
+              : Math.min(transitionMillis - 1, start + MAX_SHIFT_MILLIS);
+    }
   }
 
   /** Returns the start of the interval after the one that starts at {@code startMillis}. */
@@ -66,8 +92,8 @@ public record DateRounding(long length, ChronoUnit unit, ZoneId zone, long offse
   private long roundDownAt(long millis, ZoneOffset zoneOffset) {
     long zoneMillis = zoneOffset.getTotalSeconds() * 1000L;
     long local = millis + zoneMillis;
-    if (unit == ChronoUnit.MILLIS) {
-      return millis - Math.floorMod(local, length);
+    if (unit.isTimeBased()) {
+      return millis - Math.floorMod(local, estimateIntervalMillis());
     }
     long day = Math.floorDiv(local, DAY_MILLIS);
     if (unit == ChronoUnit.WEEKS) {

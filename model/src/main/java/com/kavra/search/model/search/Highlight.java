@@ -1,9 +1,13 @@
 package com.kavra.search.model.search;
 
+import com.google.common.html.HtmlEscapers;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Which fields of the hits to highlight. The request's shared options are copied to each field. */
 public record Highlight(List<Field> fields) {
+  private static final Pattern HTML_TAG = Pattern.compile("</?[a-zA-Z]");
+
   /**
    * The options of one field name or {@code *} pattern.
    *
@@ -24,4 +28,20 @@ public record Highlight(List<Field> fields) {
       boolean requireFieldMatch,
       boolean escapeHtml,
       boolean orderByScore) {}
+
+  /**
+   * Returns whether text with these tags goes into a page, where a document's own text must stay
+   * text.
+   */
+  public static boolean hasHtmlTags(String preTag, String postTag) {
+    return HTML_TAG.matcher(preTag + postTag).find();
+  }
+
+  /** Escapes {@code text} as OpenSearch's {@code html} encoder does. */
+  public static String escapeHtmlText(String text) {
+    return HtmlEscapers.htmlEscaper()
+        .escape(text)
+        .replace("&#39;", "&#x27;")
+        .replace("/", "&#x2F;");
+  }
 }

@@ -7,7 +7,6 @@ import com.kavra.search.model.codec.JsonCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the {@code highlight} of a search. */
@@ -16,7 +15,6 @@ final class HighlightParser {
   private static final int MAX_TAG_LENGTH = 256;
   private static final int DEFAULT_FRAGMENT_SIZE = 100;
   private static final int DEFAULT_FRAGMENT_COUNT = 5;
-  private static final Pattern HTML_TAG = Pattern.compile("</?[a-zA-Z]");
 
   /** The options that the request or one of its fields sets; null where it sets none. */
   private static final class Options {
@@ -98,8 +96,7 @@ final class HighlightParser {
   private Highlight.Field resolveField(Options field) {
     String preTag = resolveOption(field, options -> options.preTag, "<em>");
     String postTag = resolveOption(field, options -> options.postTag, "</em>");
-    // A fragment with HTML tags goes into a page, where the document's own text must stay text.
-    boolean hasHtmlTags = HTML_TAG.matcher(preTag + postTag).find();
+    boolean hasHtmlTags = Highlight.hasHtmlTags(preTag, postTag);
     return new Highlight.Field(
         field.pattern,
         preTag,

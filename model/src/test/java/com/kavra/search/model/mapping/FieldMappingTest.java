@@ -119,4 +119,17 @@ final class FieldMappingTest {
   private static FieldMapping createField(FieldType type) {
     return new FieldMapping(0, "field", type, FieldOptions.DEFAULTS, null);
   }
+
+  @Test
+  void onlyNewMappingReadsWeekDates() {
+    FieldOptions stored = FieldOptions.DEFAULTS.withFormat("YYYY-'W'ww");
+    FieldOptions created =
+        Json.MAPPER.readValue(
+            Json.MAPPER.writeValueAsString(stored.withWeekDates()), FieldOptions.class);
+    assertThat(new FieldMapping(0, "week", FieldType.DATE, created, null).encodeValue("2026-W01"))
+        .isEqualTo(Instant.parse("2025-12-29T00:00:00Z").toEpochMilli());
+    assertThat(new FieldMapping(0, "week", FieldType.DATE, stored, null).encodeValue("2026-W01"))
+        .isZero();
+    assertThat(stored.tryUpdate(created)).isEqualTo(stored);
+  }
 }

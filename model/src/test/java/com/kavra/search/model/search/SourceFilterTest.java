@@ -22,7 +22,7 @@ class SourceFilterTest {
           title price n |             | {"title":"é \\"x\\" \\\\","price":19.90,"n":null}
           size          |             | {"size":{"w":1e2,"h":[1, 2]}}
           size.w        |             | {"size":{"w":1e2}}
-          size          | size.w      | {"size":{"h":[1,2]}}
+          size          | size.w      | {"size":{"h":[1, 2]}}
           size          | size.*      | {"size":{}}
           *.id          |             | {"offers":[{"id":1}]}
           a             |             | {"a.b":true}

@@ -1,5 +1,6 @@
 package com.kavra.search.server.http;
 
+import com.google.common.base.Splitter;
 import com.kavra.search.model.NamePatterns;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.HashSet;
@@ -13,13 +14,20 @@ import java.util.Set;
  * match.
  */
 record FilterPath(Set<List<String>> includes, Set<List<String>> excludes) {
+  /** A dot after a backslash is part of a name. */
+  private static final Splitter NAME_SPLITTER = Splitter.onPattern("(?<!\\\\)\\.");
+
   /** Returns the filter at the root. An empty {@code parameter} includes everything. */
   static FilterPath parse(String parameter) {
     Set<List<String>> includes = new HashSet<>();
     Set<List<String>> excludes = new HashSet<>();
-    for (String path : parameter.isEmpty() ? new String[0] : parameter.split(",", -1)) {
+    for (String path : Splitter.on(',').trimResults().omitEmptyStrings().split(parameter)) {
       boolean isExclude = path.startsWith("-");
-      List<String> names = List.of(path.substring(isExclude ? 1 : 0).split("\\.", -1));
+      List<String> names =
+          NAME_SPLITTER
+              .splitToStream(path.substring(isExclude ? 1 : 0))
+              .map(name -> name.replace("\\.", "."))
+              .toList();
       (isExclude ? excludes : includes).add(names);
     }
     if (includes.isEmpty()) {

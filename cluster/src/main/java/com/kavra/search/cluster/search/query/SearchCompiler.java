@@ -57,7 +57,10 @@ final class SearchCompiler {
         () -> compileForEachIndex(scope, search, indices, nowMillis);
     CompletableFuture<Void> pendingBuild = startAnalyzerBuilds(indices);
     if (pendingBuild != null) {
-      return pendingBuild.thenCompose(_ -> scope.submitTask(ResumableTask.fromStep(step)));
+      // On the build's thread, a task that finished at once would continue the search outside its
+      // scope.
+      return pendingBuild.thenComposeAsync(
+          _ -> scope.submitTask(ResumableTask.fromStep(step)), scope);
     }
     if (CurrentTask.isChargedTo(scope.getMemoryAccount())) {
       // The request's task knows nothing of this search's deadline.

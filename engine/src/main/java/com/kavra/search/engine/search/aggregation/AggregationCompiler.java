@@ -7,6 +7,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.search.Aggregation;
 import java.util.ArrayList;
@@ -126,7 +127,7 @@ record AggregationCompiler(
     FieldValues values =
         switch (aggregation) {
           case Aggregation.Terms terms ->
-              FieldValues.resolve(mapping, terms.field(), terms.missing());
+              FieldValues.resolveTerms(mapping, terms.field(), terms.missing());
           case Aggregation.Range range ->
               FieldValues.resolve(mapping, range.field(), range.missing());
           case Aggregation.Histogram histogram ->
@@ -134,7 +135,9 @@ record AggregationCompiler(
           case Aggregation.Metric metric ->
               FieldValues.resolve(mapping, metric.field(), metric.missing());
           case Aggregation.Cardinality cardinality ->
-              FieldValues.resolve(mapping, cardinality.field(), cardinality.missing());
+              cardinality.missing() instanceof Scalar.Text
+                  ? FieldValues.resolveTerms(mapping, cardinality.field(), cardinality.missing())
+                  : FieldValues.resolve(mapping, cardinality.field(), cardinality.missing());
           case Aggregation.DateHistogram histogram ->
               DateHistogramAggregator.resolveValues(histogram, mapping, queries.getNowMillis());
           case Aggregation.SingleBucket _, Aggregation.Filters _, Aggregation.TopHits _ ->

@@ -107,15 +107,18 @@ final class DateHistogramAggregator extends KeyedAggregator {
 
   static AggregationPlan.Factory compileFactory(
       Aggregation.DateHistogram definition, FieldValues values, long nowMillis) {
+    // A bound names an interval as it is before the offset shifts it.
+    DateRounding rounding = definition.rounding();
     ToLongFunction<Scalar> keyParser =
         bound ->
-            definition
-                .rounding()
+            rounding
+                .withoutOffset()
                 .roundDown(parseDate(bound, definition, values.format().datePattern(), nowMillis));
     long[] extendedKeys =
         Stream.of(definition.extendedBounds().min(), definition.extendedBounds().max())
             .filter(Objects::nonNull)
             .mapToLong(keyParser)
+            .map(key -> key + rounding.offsetMillis())
             .toArray();
     Aggregation.DateBounds hard = definition.hardBounds();
     EncodedRange keyRange =
@@ -163,12 +166,15 @@ final class DateHistogramAggregator extends KeyedAggregator {
   private static long parseDate(
       Scalar date, Aggregation.DateHistogram definition, String pattern, long nowMillis) {
     try {
+      if (date instanceof Scalar.Text && !date.asText().startsWith("now")) {
+        DateFormat.checkWeekBasedYear(pattern);
+      }
       long millis =
           date instanceof Scalar.Integral(long value)
               ? value
               : DateMath.evaluate(
                   date.asText(),
-                  DateFormat.forPattern(pattern),
+                  DateFormat.withWeekDates(pattern),
                   /* roundUp= */ false,
                   nowMillis,
                   definition.rounding().zone());

@@ -11,6 +11,7 @@ import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record FieldValues(
     FieldMapping storedField, FieldMapping field, ValueFormat format, @Nullable Scalar missing) {
+  private static final Set<String> METADATA_FIELDS =
+      Set.of(
+          "_id",
+          "_index",
+          "_seq_no",
+          "_version",
+          "_source",
+          "_routing",
+          "_ignored",
+          "_field_names",
+          "_doc_count");
+
   /** Receives values, with the document and the parent bucket of each. */
   interface Consumer {
     /** The values of one document and parent bucket are adjacent, and in monotonic order. */
@@ -32,14 +45,19 @@ public record FieldValues(
 
   static FieldValues resolve(Mapping mapping, String fieldName, @Nullable Scalar missing) {
     FieldMapping field = mapping.findField(fieldName);
-    if (field == null && fieldName.startsWith("_")) {
+    if (field == null && METADATA_FIELDS.contains(fieldName)) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "aggregations do not support field [%s]", fieldName);
     }
     if (field == null) {
       FieldType type =
           switch (missing) {
-            case Scalar.Text _ -> FieldType.KEYWORD;
+            case Scalar.Text text -> {
+              Double number = Doubles.tryParse(text.asText());
+              yield number != null && Double.isFinite(number)
+                  ? FieldType.DOUBLE
+                  : FieldType.KEYWORD;
+            }
             case Scalar.Bool _ -> FieldType.BOOLEAN;
             case Scalar.Integral _ -> FieldType.LONG;
             case null, default -> FieldType.DOUBLE;
@@ -59,6 +77,24 @@ public record FieldValues(
       values.encodeValue(missing); // Reports an invalid value before the search starts.
     }
     return values;
+  }
+
+  /**
+   * Like {@link #resolve}. The {@code missing} of an unmapped field is a string, until its bucket
+   * is merged with those of an index that maps the field.
+   */
+  static FieldValues resolveTerms(Mapping mapping, String fieldName, @Nullable Scalar missing) {
+    FieldValues values = resolve(mapping, fieldName, missing);
+    if (missing == null || mapping.findField(fieldName) != null) {
+      return values;
+    }
+    FieldMapping substitute =
+        new FieldMapping(0, fieldName, FieldType.KEYWORD, FieldOptions.DEFAULTS, null);
+    return new FieldValues(substitute, substitute, ValueFormat.UNMAPPED, missing);
+  }
+
+  boolean isUnmapped() {
+    return format.equals(ValueFormat.UNMAPPED);
   }
 
   /** Returns {@code field} if it holds {@code value} as written, else a long or double field. */

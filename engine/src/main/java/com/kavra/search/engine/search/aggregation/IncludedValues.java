@@ -1,11 +1,15 @@
 package com.kavra.search.engine.search.aggregation;
 
+import com.google.common.primitives.Doubles;
 import com.kavra.search.engine.search.postings.TermExpression;
-import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -27,7 +31,7 @@ record IncludedValues(@Nullable Predicate<Long> numbers, Predicate<BytesRef> key
    */
   static IncludedValues compile(Aggregation.Terms definition, FieldValues values) {
     // An unmapped field has no values, and no type by which the lists could be parsed.
-    if (values.format().equals(ValueFormat.UNMAPPED)
+    if ((values.isUnmapped() && values.missing() == null)
         || (definition.include() == null && definition.exclude() == null)) {
       return ALL;
     }
@@ -52,7 +56,20 @@ record IncludedValues(@Nullable Predicate<Long> numbers, Predicate<BytesRef> key
           "[include] and [exclude] must be arrays for field [%s] of type [%s]",
           values.field().name(), values.field().type());
     }
-    return listed.stream().map(values::encodeValue).collect(Collectors.toSet())::contains;
+    Set<Long> encodedValues = new HashSet<>();
+    for (Scalar value : listed) {
+      try {
+        encodedValues.add(values.encodeValue(value));
+      } catch (KavraException e) {
+        // No document has a number that is beyond the range of its field.
+        if (Doubles.tryParse(value.asText()) == null
+            || values.field().type() == FieldType.DATE
+            || values.field().type() == FieldType.BOOLEAN) {
+          throw e;
+        }
+      }
+    }
+    return encodedValues::contains;
   }
 
   private static Predicate<BytesRef> matchKeywords(Aggregation.ValueSet set) {

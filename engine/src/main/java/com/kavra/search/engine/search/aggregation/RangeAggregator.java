@@ -24,11 +24,16 @@ final class RangeAggregator extends BucketAggregator {
     DoubleUnaryOperator rounding = plan.values().storedField()::roundToPrecision;
     lowerBounds =
         definition.ranges().stream()
-            .mapToDouble(Aggregation.Interval::from)
+            .map(Aggregation.Interval::from)
+            .mapToDouble(plan.values().format()::parseBound)
             .map(rounding)
             .toArray();
     upperBounds =
-        definition.ranges().stream().mapToDouble(Aggregation.Interval::to).map(rounding).toArray();
+        definition.ranges().stream()
+            .map(Aggregation.Interval::to)
+            .mapToDouble(plan.values().format()::parseBound)
+            .map(rounding)
+            .toArray();
     lastRows = new long[lowerBounds.length];
   }
 
@@ -102,8 +107,8 @@ final class RangeAggregator extends BucketAggregator {
     CurrentTask.pollPreemption();
     double value = plan.values().field().decodeValue(encodedValue);
     long row = (long) parent << Integer.SIZE | document;
-    for (int range = 0; range < lowerBounds.length && lowerBounds[range] <= value; range++) {
-      if (value < upperBounds[range] && lastRows[range] != row) {
+    for (int range = 0; range < lowerBounds.length; range++) {
+      if (lowerBounds[range] <= value && value < upperBounds[range] && lastRows[range] != row) {
         lastRows[range] = row;
         rows.addRow(document, parent * lowerBounds.length + range, 0);
       }

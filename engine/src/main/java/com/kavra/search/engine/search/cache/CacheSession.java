@@ -1,8 +1,11 @@
 package com.kavra.search.engine.search.cache;
 
+import com.google.common.collect.ClassToInstanceMap;
+import com.google.common.collect.MutableClassToInstanceMap;
 import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.io.Prefetch;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One task's view of the cache, which looks each key up once for all leaves. Not thread-safe. */
@@ -13,6 +16,7 @@ public final class CacheSession {
   private final EngineSnapshot snapshot;
   private final CacheKey<?>[] keys = new CacheKey<?>[MAX_REMEMBERED_KEYS];
   private final CacheEntry[][] entriesByKey = new CacheEntry[MAX_REMEMBERED_KEYS][];
+  private final ClassToInstanceMap<Object> taskValues = MutableClassToInstanceMap.create();
   private int keyCount;
 
   public CacheSession(SearchCache cache, EngineSnapshot snapshot) {
@@ -23,6 +27,10 @@ public final class CacheSession {
   /** Returns a new context of the leaf with {@code leafIndex}. */
   public LeafContext openLeaf(int leafIndex) {
     return new LeafContext(this, snapshot, leafIndex, snapshot.getLeaves().get(leafIndex));
+  }
+
+  <T> T getTaskValue(Class<T> type, Supplier<T> factory) {
+    return type.cast(taskValues.computeIfAbsent(type, _ -> factory.get()));
   }
 
   SearchCache getCache() {

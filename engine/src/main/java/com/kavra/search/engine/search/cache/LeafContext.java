@@ -141,6 +141,11 @@ public final class LeafContext {
     return leafIndex;
   }
 
+  /** Returns the instance of {@code type} that the task shares among all leaves and time slices. */
+  public <T> T getTaskValue(Class<T> type, Supplier<T> factory) {
+    return session.getTaskValue(type, factory);
+  }
+
   /**
    * Starts a time slice. Continues the unfinished load, if there is one, and returns whether values
    * can be requested.

@@ -1,6 +1,10 @@
 package com.kavra.search.engine.search.highlight;
 
-import com.google.common.html.HtmlEscapers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.PeekingIterator;
 import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.model.search.Highlight;
 import com.kavra.search.scheduler.CurrentTask;
@@ -22,23 +26,28 @@ final class Fragmenter {
 
   private static final long MAX_ESCAPE_LENGTH = "&quot;".length();
 
+  private static final double AVERAGE_SENTENCE_LENGTH = 87;
+
   private final Highlight.Field options;
   private final boolean keepsValuesWhole;
+  private final boolean prefersRareTerms;
   private final List<Fragment> fragments = new ArrayList<>();
   private @Nullable String firstValue;
   private long reservedBytes;
 
-  /** A part of a value, with its matches in order. */
-  private record Fragment(int ordinal, String value, int start, int end, List<Token> matches) {
-    /** Rewards distinct terms most, then repeated ones. */
-    double computeScore() {
-      return (double) matches.stream().map(Token::term).distinct().count()
-          + 1
-          - 1.0 / matches.size();
-    }
-  }
+  /** The matched terms and the length of all values, which count as joined by one char. */
+  private final Multiset<String> matchedTerms = HashMultiset.create();
 
-  Fragmenter(Highlight.Field options, boolean isKeyword) {
+  private int fieldLength = -1;
+
+  /**
+   * A part of a value, with its matches in order. {@code fieldOffset} is its start in the joined
+   * values.
+   */
+  private record Fragment(int fieldOffset, String value, int start, int end, List<Token> matches) {}
+
+  Fragmenter(Highlight.Field options, boolean isKeyword, boolean prefersRareTerms) {
+    this.prefersRareTerms = prefersRareTerms;
     this.options = options;
     this.keepsValuesWhole = isKeyword || options.fragmentCount() == 0;
   }
@@ -59,9 +68,11 @@ final class Fragmenter {
       } while (matchIndex < matches.size() && matches.get(matchIndex).startOffset() < end);
       fragments.add(
           new Fragment(
-              fragments.size(), value, start, end, matches.subList(firstIndex, matchIndex)));
+              fieldLength + 1 + start, value, start, end, matches.subList(firstIndex, matchIndex)));
       previousEnd = end;
     }
+    matches.forEach(match -> matchedTerms.add(match.term()));
+    fieldLength += value.length() + 1;
   }
 
   /** Returns the formatted fragments that the options select. */
@@ -75,9 +86,11 @@ final class Fragmenter {
     }
     Stream<Fragment> best =
         fragments.stream()
-            .sorted(Comparator.comparingDouble(Fragment::computeScore).reversed())
+            .sorted(Comparator.comparingDouble(this::computeScore).reversed())
             .limit(options.fragmentCount() == 0 ? Long.MAX_VALUE : options.fragmentCount());
-    return (options.orderByScore() ? best : best.sorted(Comparator.comparingInt(Fragment::ordinal)))
+    return (options.orderByScore()
+            ? best
+            : best.sorted(Comparator.comparingInt(Fragment::fieldOffset)))
         .map(this::format)
         .toList();
   }
@@ -85,6 +98,25 @@ final class Fragmenter {
   /** Returns the memory that {@link #selectFragments} has reserved. */
   long getReservedBytes() {
     return reservedBytes;
+  }
+
+  /**
+   * Scores by BM25, with the field as a corpus of average sentences. Early fragments get a bonus.
+   */
+  private double computeScore(Fragment fragment) {
+    double sentenceCount = 1 + fieldLength / AVERAGE_SENTENCE_LENGTH;
+    double lengthNorm =
+        1.2 * (0.25 + 0.75 * (fragment.end() - fragment.start()) / AVERAGE_SENTENCE_LENGTH);
+    double score = 0;
+    for (Multiset.Entry<String> term :
+        HashMultiset.create(Lists.transform(fragment.matches(), Token::term)).entrySet()) {
+      double idf =
+          prefersRareTerms
+              ? Math.log1p((sentenceCount + 0.5) / (matchedTerms.count(term.getElement()) + 0.5))
+              : 1;
+      score += idf * term.getCount() / (term.getCount() + lengthNorm);
+    }
+    return score * (1 + 1 / Math.log(AVERAGE_SENTENCE_LENGTH + fragment.fieldOffset()));
   }
 
   private int findStart(String value, Token match, int previousEnd) {
@@ -111,7 +143,11 @@ final class Fragmenter {
       return Math.min(
           end, findWordEnd(value, Math.max(start + options.fragmentSize(), match.startOffset())));
     }
-    for (int next = sentences.next();
+    if (findPreceding(sentences, match.startOffset(), value) < start) {
+      // The rest of a sentence that was cut is not joined with the next sentence.
+      return end;
+    }
+    for (int next = sentences.following(end);
         next != BreakIterator.DONE && next - start <= options.fragmentSize();
         next = sentences.next()) {
       end = next;
@@ -124,14 +160,20 @@ final class Fragmenter {
     reserveChars(fragment.matches().size() * tagLength);
     StringBuilder text = new StringBuilder();
     int position = fragment.start();
-    for (Token match : fragment.matches()) {
-      if (match.endOffset() > position) {
-        int matchStart = Math.max(position, match.startOffset());
-        text.append(escape(fragment.value().substring(position, matchStart)))
+    PeekingIterator<Token> matches = Iterators.peekingIterator(fragment.matches().iterator());
+    while (matches.hasNext()) {
+      int start = matches.peek().startOffset();
+      int end = matches.next().endOffset();
+      // Overlapping tokens, such as n-grams, share one pair of tags.
+      while (matches.hasNext() && matches.peek().startOffset() < end) {
+        end = Math.max(end, matches.next().endOffset());
+      }
+      if (end > start) {
+        text.append(escape(fragment.value().substring(position, start)))
             .append(options.preTag())
-            .append(escape(fragment.value().substring(matchStart, match.endOffset())))
+            .append(escape(fragment.value().substring(start, end)))
             .append(options.postTag());
-        position = match.endOffset();
+        position = end;
       }
     }
     return text.append(escape(fragment.value().substring(position, fragment.end())))
@@ -146,9 +188,7 @@ final class Fragmenter {
 
   private String escape(String text) {
     reserveChars((options.escapeHtml() ? MAX_ESCAPE_LENGTH : 1L) * text.length());
-    return options.escapeHtml()
-        ? HtmlEscapers.htmlEscaper().escape(text).replace("&#39;", "&#x27;").replace("/", "&#x2F;")
-        : text;
+    return options.escapeHtml() ? Highlight.escapeHtmlText(text) : text;
   }
 
   /** Returns the first word boundary after {@code offset}, or the end of {@code value}. */

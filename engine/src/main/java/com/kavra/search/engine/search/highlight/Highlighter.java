@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.highlight;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.analysis.Token;
@@ -12,6 +14,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.mapping.ObjectMapping;
 import com.kavra.search.model.search.Highlight;
@@ -25,8 +28,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
@@ -47,18 +53,20 @@ public final class Highlighter {
   /** By field name. Of several patterns that match a field, the last applies. */
   private final Map<String, Target> targets = new LinkedHashMap<>();
 
-  private final int pathPrefixLength;
-
   /** The first parts of the targets' paths in a source. */
   private final Set<String> rootNames = new HashSet<>();
 
   /** A field to highlight, with the terms and phrases to mark in it. */
   private record Target(
-      FieldMapping field, Highlight.Field options, TextAnalyzer analyzer, List<PostingsKey> keys) {}
+      FieldMapping field,
+      Set<String> sourcePaths,
+      Highlight.Field options,
+      TextAnalyzer analyzer,
+      List<PostingsKey> keys) {}
 
   /** Creates a highlighter of the documents, or of the elements of a nested {@code level}. */
   public Highlighter(Highlight highlight, IndexSchema schema, QueryPlan query, String level) {
-    pathPrefixLength = level.isEmpty() ? 0 : level.length() + 1;
+
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
     List<PostingsKey> keys = new ArrayList<>();
     collectKeys(query, keys);
@@ -71,13 +79,29 @@ public final class Highlighter {
         if (!field.type().isNumeric()
             && NestedLevels.isBelow(field.name(), level)
             && (!fieldKeys.isEmpty() || options.noMatchSize() > 0)) {
-          rootNames.add(getRootName(field.getSourcePath().substring(pathPrefixLength)));
+          Set<String> sourcePaths = listSourcePaths(field, schema.mapping(), level);
+          sourcePaths.forEach(path -> rootNames.add(getRootName(path)));
           targets.put(
               field.name(),
-              new Target(field, options, analyzers.getIndexAnalyzer(field), fieldKeys));
+              new Target(
+                  field, sourcePaths, options, analyzers.getIndexAnalyzer(field), fieldKeys));
         }
       }
     }
+  }
+
+  /** As in OpenSearch, only a field with {@code store} shows the values that are copied to it. */
+  private static Set<String> listSourcePaths(FieldMapping field, Mapping mapping, String level) {
+    Stream<FieldMapping> origins =
+        field.isStored()
+            ? mapping.getVisibleFields().stream()
+                .filter(origin -> origin.options().getCopyTargets().contains(field.getSourcePath()))
+            : Stream.empty();
+    return Stream.concat(Stream.of(field), origins)
+        .map(FieldMapping::getSourcePath)
+        .filter(path -> NestedLevels.isBelow(path, level))
+        .map(path -> path.substring(level.isEmpty() ? 0 : level.length() + 1))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public long estimateMemoryBytes() {
@@ -100,9 +124,16 @@ public final class Highlighter {
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
     for (Target target : targets.values()) {
       CurrentTask.pollPreemption();
-      List<String> values = new ArrayList<>();
-      collectValues(document, target.field().getSourcePath().substring(pathPrefixLength), values);
-      Fragmenter fragmenter = findFragments(target, values);
+      // OpenSearch reads the arrays of a source breadth first, and stored values in their order.
+      ListMultimap<Integer, String> valuesByDepth =
+          MultimapBuilder.treeKeys().arrayListValues().build();
+      collectValues(
+          document,
+          "",
+          0,
+          target.sourcePaths(),
+          (value, depth) -> valuesByDepth.put(target.field().isStored() ? 0 : depth, value));
+      Fragmenter fragmenter = findFragments(target, List.copyOf(valuesByDepth.values()));
       List<String> fragments = fragmenter.selectFragments();
       reservedBytes += fragmenter.getReservedBytes();
       if (!fragments.isEmpty()) {
@@ -135,8 +166,17 @@ public final class Highlighter {
   }
 
   private static Fragmenter findFragments(Target target, List<String> values) {
+    // OpenSearch has no frequencies of terms if the query has a pattern and no phrase.
+    boolean prefersRareTerms =
+        target.keys().stream().noneMatch(Highlighter::isPattern)
+            || target.keys().stream()
+                .anyMatch(
+                    key ->
+                        key instanceof PostingsKey.Phrase
+                            || key instanceof PostingsKey.Alternatives);
     Fragmenter fragmenter =
-        new Fragmenter(target.options(), target.field().type() == FieldType.KEYWORD);
+        new Fragmenter(
+            target.options(), target.field().type() == FieldType.KEYWORD, prefersRareTerms);
     int remainingLength = MAX_ANALYZED_LENGTH;
     for (String value : values) {
       CurrentTask.pollPreemption();
@@ -148,8 +188,37 @@ public final class Highlighter {
     return fragmenter;
   }
 
-  /** Returns the tokens that {@code keys} match, by ascending start offset. */
+  /**
+   * Returns the tokens that {@code keys} match, by ascending start offset. The expansions of a
+   * pattern get one term.
+   */
   private static List<Token> findMatches(List<Token> tokens, List<PostingsKey> keys) {
+    Map<Integer, Token> matchesByIndex = new TreeMap<>();
+    for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+      String patternTerm = isPattern(keys.get(keyIndex)) ? "*" + keyIndex : null;
+      findKeyTokens(tokens, List.of(keys.get(keyIndex))).stream()
+          .forEach(
+              index ->
+                  matchesByIndex.putIfAbsent(
+                      index,
+                      patternTerm == null
+                          ? tokens.get(index)
+                          : tokens.get(index).withTerm(patternTerm)));
+    }
+    return matchesByIndex.values().stream()
+        .sorted(Comparator.comparingInt(Token::startOffset))
+        .toList();
+  }
+
+  private static boolean isPattern(PostingsKey key) {
+    return switch (key) {
+      case PostingsKey.TermUnion union -> !(union.pattern() instanceof TermPattern.Listed);
+      case PostingsKey.TermSum sum -> !(sum.pattern() instanceof TermPattern.Listed);
+      default -> false;
+    };
+  }
+
+  private static BitSet findKeyTokens(List<Token> tokens, List<PostingsKey> keys) {
     BitSet matches = new BitSet();
     for (PostingsKey key : keys) {
       matches.or(
@@ -158,12 +227,11 @@ public final class Highlighter {
             case PostingsKey.TermUnion union -> findTokens(tokens, union.pattern());
             case PostingsKey.TermSum sum -> findTokens(tokens, sum.pattern());
             case PostingsKey.Phrase phrase -> findPhraseTokens(tokens, phrase);
+            case PostingsKey.Alternatives alternatives ->
+                findKeyTokens(tokens, alternatives.keys());
           });
     }
-    return matches.stream()
-        .mapToObj(tokens::get)
-        .sorted(Comparator.comparingInt(Token::startOffset))
-        .toList();
+    return matches;
   }
 
   private static BitSet findPhraseTokens(List<Token> tokens, PostingsKey.Phrase phrase) {
@@ -209,6 +277,9 @@ public final class Highlighter {
 
   private static void collectKeys(QueryPlan plan, List<PostingsKey> keys) {
     switch (plan) {
+      // A range without bounds tests for the presence of a field, and searches for no term.
+      case QueryPlan.InPostings(PostingsKey.TermUnion(_, TermPattern.Between range))
+          when range.lower() == null && range.upper() == null -> {}
       case QueryPlan.InPostings postings -> keys.add(postings.key());
       case QueryPlan.Weighted weighted -> keys.add(weighted.key());
       default -> plan.listPositiveClauses().forEach(clause -> collectKeys(clause, keys));
@@ -216,23 +287,27 @@ public final class Highlighter {
   }
 
   /**
-   * Adds the scalars at a dotted {@code path} below {@code node}, whose names may have dots too.
+   * Adds the scalars at {@code sourcePaths}. {@code node} is at {@code path}, and its names may
+   * have dots too.
    */
-  private static void collectValues(JsonNode node, String path, List<String> values) {
+  private static void collectValues(
+      JsonNode node,
+      String path,
+      int arrayDepth,
+      Set<String> sourcePaths,
+      ObjIntConsumer<String> collector) {
     if (node.isArray()) {
-      node.forEach(element -> collectValues(element, path, values));
-    } else if (path.isEmpty() && node.isValueNode() && !node.isNull()) {
-      values.add(node.asString());
+      node.forEach(element -> collectValues(element, path, arrayDepth + 1, sourcePaths, collector));
     } else if (node.isObject()) {
-      for (Map.Entry<String, JsonNode> member : node.properties()) {
-        String name = ObjectMapping.trimName(member.getKey());
-        if (path.equals(name) || path.startsWith(name + ".")) {
-          collectValues(
-              member.getValue(),
-              path.substring(Math.min(path.length(), name.length() + 1)),
-              values);
-        }
-      }
+      node.forEachEntry(
+          (name, child) -> {
+            String childPath = (path.isEmpty() ? "" : path + ".") + ObjectMapping.trimName(name);
+            if (sourcePaths.stream().anyMatch(sourcePath -> sourcePath.startsWith(childPath))) {
+              collectValues(child, childPath, arrayDepth, sourcePaths, collector);
+            }
+          });
+    } else if (!node.isNull() && sourcePaths.contains(path)) {
+      collector.accept(node.asString(), arrayDepth);
     }
   }
 }

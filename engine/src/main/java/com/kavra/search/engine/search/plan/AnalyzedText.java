@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The structure of a query text after analysis, independent of the field that it searches. */
 sealed interface AnalyzedText {
-  /** One word: a term, or several that are synonyms. */
+  /** One word: a term, several that are synonyms, or none where a filter has cut a token graph. */
   record Word(List<String> terms) implements AnalyzedText {}
 
   /** The start of a word. */
@@ -35,21 +35,41 @@ sealed interface AnalyzedText {
   /** A phrase of at least two slots. */
   record Phrase(List<PhraseSlot> slots) implements AnalyzedText {}
 
+  /** A word or a phrase whose last term is a prefix, scored as in {@code match_phrase_prefix}. */
+  record PhrasePrefix(AnalyzedText text) implements AnalyzedText {}
+
   /** At least one part, all of which must match if {@code isConjunction}. */
   record Group(List<AnalyzedText> parts, boolean isConjunction) implements AnalyzedText {}
 
+  /** Returns the number of terms, without the last slot of a phrase, which may be a prefix. */
+  default int countTerms() {
+    return switch (this) {
+      case Word word -> word.terms().size();
+      case Prefix _ -> 1;
+      case PhrasePrefix prefix -> prefix.text().countTerms();
+      case Phrase phrase -> phrase.slots().size() - 1;
+      case Group group -> group.parts().stream().mapToInt(AnalyzedText::countTerms).sum();
+    };
+  }
+
   /** Returns this text with its last word as a prefix, unless that has one-word synonyms. */
-  default AnalyzedText endWithPrefix(boolean isRoot) {
+  default AnalyzedText endWithPrefix(boolean hasSynonymPhrases) {
     if (!(this instanceof Group(List<AnalyzedText> parts, boolean isConjunction))) {
       return this instanceof Word(List<String> terms) && terms.size() == 1
           ? new Prefix(terms.getFirst())
           : this;
     }
-    // Below the root, a disjunction has alternatives, each of which ends the text.
+    AnalyzedText last = parts.getLast();
+    if (!(last instanceof Group synonyms)) {
+      last = last.endWithPrefix(hasSynonymPhrases);
+    } else if (hasSynonymPhrases) {
+      last =
+          new Group(
+              synonyms.parts().stream().<AnalyzedText>map(PhrasePrefix::new).toList(),
+              synonyms.isConjunction());
+    }
     List<AnalyzedText> changed = new ArrayList<>(parts);
-    changed
-        .subList(isRoot || isConjunction ? parts.size() - 1 : 0, parts.size())
-        .replaceAll(part -> part.endWithPrefix(/* isRoot= */ false));
+    changed.set(parts.size() - 1, last);
     return new Group(changed, isConjunction);
   }
 
@@ -58,7 +78,7 @@ sealed interface AnalyzedText {
       TextAnalyzer analyzer, String text, MatchOptions options) {
     boolean isConjunction = options.operator() == Operator.AND;
     List<PhraseSlot> slots = listSlots(analyzer, text);
-    if (slots == null) {
+    if (hasAlternatives(slots, analyzer, text)) {
       Query query =
           buildWithSynonyms(
               analyzer,
@@ -81,28 +101,64 @@ sealed interface AnalyzedText {
   /** Returns the alternative phrases of {@code text}, or null if it has no term. */
   static @Nullable AnalyzedText analyzePhrase(TextAnalyzer analyzer, String text) {
     List<PhraseSlot> slots = listSlots(analyzer, text);
-    if (slots == null) {
+    if (hasAlternatives(slots, analyzer, text)) {
       return convert(buildWithSynonyms(analyzer, builder -> builder.createPhraseQuery("", text)));
     }
     return slots.isEmpty() ? null : fromSlots(slots);
   }
 
-  /** Returns one slot for each token, or null if tokens overlap, as synonyms do. */
-  private static @Nullable List<PhraseSlot> listSlots(TextAnalyzer analyzer, String text) {
+  /**
+   * Returns the words of {@code text} with every term of the last as a prefix, or null if it has no
+   * term.
+   */
+  static @Nullable AnalyzedText analyzePrefix(
+      TextAnalyzer analyzer, String text, Operator operator) {
+    List<PhraseSlot> slots = listSlots(analyzer, text);
+    if (slots.isEmpty()) {
+      return null;
+    }
+    List<String> lastTerms = slots.removeLast().terms();
+    // As in OpenSearch, a preserved original is normalized too.
+    List<AnalyzedText> prefixes =
+        lastTerms.stream()
+            .<AnalyzedText>map(
+                term -> new Prefix(lastTerms.size() == 1 ? term : analyzer.normalizeTerm(term)))
+            .toList();
+    if (slots.isEmpty() && prefixes.size() == 1) {
+      return prefixes.getFirst();
+    }
+    List<AnalyzedText> words = new ArrayList<>();
+    slots.forEach(slot -> words.add(new Word(slot.terms().stream().distinct().toList())));
+    words.add(group(prefixes, /* isConjunction= */ false));
+    return new Group(words, operator == Operator.AND);
+  }
+
+  /** Returns one slot for each position that has a token. */
+  private static List<PhraseSlot> listSlots(TextAnalyzer analyzer, String text) {
     List<PhraseSlot> slots = new ArrayList<>();
+    ClauseCounter tokens = new ClauseCounter();
     analyzer.analyze(
         text,
         (utf8, offset, length, increment) -> {
-          int position = slots.isEmpty() ? 0 : slots.getLast().position() + increment;
-          slots.add(new PhraseSlot(position, List.of(new String(utf8, offset, length, UTF_8))));
-          ClauseCounter.checkCount(slots.size());
+          tokens.addClauses(1);
+          if (slots.isEmpty() || increment > 0) {
+            int position = slots.isEmpty() ? 0 : slots.getLast().position() + increment;
+            slots.add(new PhraseSlot(position, new ArrayList<>(1)));
+          }
+          slots.getLast().terms().add(new String(utf8, offset, length, UTF_8));
         });
-    for (int i = 1; i < slots.size(); i++) {
-      if (slots.get(i).position() == slots.get(i - 1).position()) {
-        return null;
+    return slots;
+  }
+
+  /** A filter may have removed the first token of a path, so paths need not share a position. */
+  private static boolean hasAlternatives(
+      List<PhraseSlot> slots, TextAnalyzer analyzer, String text) {
+    for (PhraseSlot slot : slots) {
+      if (slot.terms().size() > 1) {
+        return true;
       }
     }
-    return slots;
+    return slots.size() > 1 && analyzer.hasSpanningToken(text);
   }
 
   /** Lets Lucene enumerate the paths through the token graph. */
@@ -124,6 +180,7 @@ sealed interface AnalyzedText {
           fromSlots(phrase.getPositions(), index -> List.of(phrase.getTerms()[index]));
       case MultiPhraseQuery phrase ->
           fromSlots(phrase.getPositions(), index -> List.of(phrase.getTermArrays()[index]));
+      case BooleanQuery bool when bool.clauses().isEmpty() -> new Word(List.of());
       // A group of one part stays, so that minimum_should_match counts it and not its synonyms.
       case BooleanQuery bool ->
           new Group(

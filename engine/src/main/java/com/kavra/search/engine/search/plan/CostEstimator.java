@@ -83,6 +83,8 @@ public final class CostEstimator {
       case PostingsKey.SingleTerm _ -> 0;
       case PostingsKey.Phrase phrase ->
           estimateMatchCount(plan) * (phrase.isPrefix() ? POSITIONS_COST : 1);
+      case PostingsKey.Alternatives alternatives ->
+          documentCount * UNKNOWN_TERM_SHARE * alternatives.keys().size();
       case PostingsKey.TermUnion union -> estimatePatternCost(union.pattern());
       case PostingsKey.TermSum sum -> estimatePatternCost(sum.pattern());
     };

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.plan;
 
+import com.google.common.base.Suppliers;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
@@ -36,6 +37,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Turns plans into the matchers and scorers of one leaf. A clause is not loaded once another has
@@ -49,6 +51,12 @@ public final class LeafBinder {
   private final Matcher visibleDocuments;
 
   /**
+   * The documents of this level for which the result of a bound plan can matter. A function that
+   * may fail the search evaluates no others. Only such a function makes the binder compute them.
+   */
+  private final Supplier<Matcher> relevantDocuments;
+
+  /**
    * Creates a binder.
    *
    * @param visibleDocuments the live documents of the partitions that are searched
@@ -59,6 +67,17 @@ public final class LeafBinder {
       TermResolver terms,
       IdResolver ids,
       Matcher visibleDocuments) {
+    this(context, weights, terms, ids, visibleDocuments, () -> Matcher.ALL);
+  }
+
+  private LeafBinder(
+      LeafContext context,
+      TermWeight[] weights,
+      TermResolver terms,
+      IdResolver ids,
+      Matcher visibleDocuments,
+      Supplier<Matcher> relevantDocuments) {
+    this.relevantDocuments = relevantDocuments;
     this.context = context;
     this.weights = weights;
     this.terms = terms;
@@ -77,7 +96,7 @@ public final class LeafBinder {
         context,
         weights,
         new TermResolver(snapshot, /* defersPhrases= */ true),
-        new IdResolver(snapshot, _ -> true),
+        context.getTaskValue(IdResolver.class, () -> new IdResolver(snapshot, _ -> true)),
         Matcher.ALL);
   }
 
@@ -85,6 +104,26 @@ public final class LeafBinder {
   public LeafBinder openLevel(String level) {
     return new LeafBinder(
         ElementLeaf.openLevel(context, level), weights, terms, ids, visibleDocuments);
+  }
+
+  /** Returns a binder for a caller that ignores the documents that do not match {@code plan}. */
+  public LeafBinder restrictTo(QueryPlan plan) {
+    return withRelevantDocuments(
+        () ->
+            Conjunction.intersect(
+                relevantDocuments.get(),
+                bindMatcher(plan.removeFunctions(/* isSuperset= */ true))));
+  }
+
+  private LeafBinder withRelevantDocuments(Supplier<Matcher> documents) {
+    return new LeafBinder(
+        context, weights, terms, ids, visibleDocuments, Suppliers.memoize(documents::get));
+  }
+
+  private LeafBinder openNestedQuery(QueryPlan.Nested plan) {
+    LeafBinder inner = openLevel(plan.path());
+    return inner.withRelevantDocuments(
+        () -> ParentMatcher.matchElements(relevantDocuments.get(), inner.joinFrom(this)));
   }
 
   /** Returns the join to this binder's level from that of {@code ancestor}. */
@@ -105,20 +144,22 @@ public final class LeafBinder {
             : ColumnMatcher.matchRange(context.getLeaf(), column, range);
       }
       case QueryPlan.Sum sum -> {
-        Matcher required = bindIntersection(sum.required());
+        LeafBinder inner = restrictTo(sum);
+        Matcher required = inner.bindIntersection(sum.required());
         yield required == Matcher.NONE || sum.minimumOptionalCount() == 0
             ? required
             : Conjunction.intersect(
                 required,
                 Disjunction.requireAtLeast(
-                    sum.minimumOptionalCount(), bindMatchers(sum.optional())));
+                    sum.minimumOptionalCount(), inner.bindMatchers(sum.optional())));
       }
       case QueryPlan.Max max -> Disjunction.unite(bindMatchers(max.clauses()));
       case QueryPlan.Filtered filtered -> {
-        Matcher filter = bindFilter(filtered);
+        LeafBinder inner = restrictTo(filtered);
+        Matcher filter = inner.bindFilter(filtered);
         yield filter == Matcher.NONE
             ? filter
-            : Conjunction.intersect(bindMatcher(filtered.query()), filter);
+            : Conjunction.intersect(inner.bindMatcher(filtered.query()), filter);
       }
       case QueryPlan.All _ -> Matcher.ALL;
       case QueryPlan.None _ -> Matcher.NONE;
@@ -135,7 +176,7 @@ public final class LeafBinder {
           ParentMatcher.matchInLevel(
               ids.matchIds(inIds, openLevel(NestedLevels.ROOT).context), context.getLeaf());
       case QueryPlan.Nested nested -> {
-        LeafBinder inner = openLevel(nested.path());
+        LeafBinder inner = openNestedQuery(nested);
         ElementJoin join = inner.joinFrom(this);
         yield join.getElementCount() == 0
             ? Matcher.NONE
@@ -169,17 +210,19 @@ public final class LeafBinder {
             : new TermScorer(
                 postings, lengths, context.getLeaf().getMaxDocument(), weights[weightIndex]);
       }
-      case QueryPlan.Sum sum -> bindSum(sum, outerFilter);
+      case QueryPlan.Sum sum -> restrictTo(sum).bindSum(sum, outerFilter);
       case QueryPlan.Max max ->
           MaxScorer.create(bindScorers(max.clauses(), outerFilter), max.tieBreaker());
       case QueryPlan.Constant constant ->
           new ConstantScorer(bindMatcher(constant.filter()), constant.score());
       case QueryPlan.Filtered filtered -> {
-        Matcher filter = bindFilter(filtered);
+        LeafBinder inner = restrictTo(filtered);
+        Matcher filter = inner.bindFilter(filtered);
         yield filter == Matcher.NONE
             ? ConstantScorer.EMPTY
             : new FilteredScorer(
-                bindScorer(filtered.query(), Conjunction.intersect(outerFilter, filter)), filter);
+                inner.bindScorer(filtered.query(), Conjunction.intersect(outerFilter, filter)),
+                filter);
       }
       case QueryPlan.Rescored rescored -> bindFunctions(rescored, outerFilter);
       case QueryPlan.Nested nested -> bindNested(nested, outerFilter);
@@ -224,7 +267,7 @@ public final class LeafBinder {
   }
 
   private Scorer bindNested(QueryPlan.Nested plan, Matcher outerFilter) {
-    LeafBinder inner = openLevel(plan.path());
+    LeafBinder inner = openNestedQuery(plan);
     ElementJoin join = inner.joinFrom(this);
     return join.getElementCount() == 0
         ? ConstantScorer.EMPTY
@@ -241,15 +284,18 @@ public final class LeafBinder {
       functions.add(
           new LeafFunction(
               function.completeDefinition(weights),
-              bindMatcher(function.filter()),
+              restrictTo(plan).bindMatcher(function.filter()),
               field,
               field == null ? null : context.getLeaf().getColumn(field.name())));
     }
+    FunctionSet functionSet = new FunctionSet(functions, plan.definition());
     return FunctionScorer.create(
         bindScorer(plan.query(), outerFilter),
-        new FunctionSet(functions, plan.definition()),
+        functionSet,
         Conjunction.intersect(
-            ParentMatcher.matchInLevel(visibleDocuments, context.getLeaf()), outerFilter),
+            ParentMatcher.matchInLevel(visibleDocuments, context.getLeaf()),
+            outerFilter,
+            functionSet.mayFail() ? relevantDocuments.get() : Matcher.ALL),
         context.getLeaf());
   }
 

@@ -8,12 +8,14 @@ import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.DecayFunction;
 import com.kavra.search.model.query.FeatureFunction;
+import com.kavra.search.model.query.MinimumShouldMatch;
 import com.kavra.search.model.query.NestedScoreMode;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.query.ValueFunction;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the queries of one request. Not thread-safe. */
 public final class QueryCompiler {
@@ -112,7 +114,7 @@ public final class QueryCompiler {
     return compile(query, Boost.FILTER);
   }
 
-  private QueryPlan compile(SearchQuery query, Boost outerBoost) {
+  QueryPlan compile(SearchQuery query, Boost outerBoost) {
     Boost boost = outerBoost.multiply(query.boost());
     return switch (query) {
       case SearchQuery.MatchAll _ -> boost.scoreConstantly(new QueryPlan.All());
@@ -122,9 +124,9 @@ public final class QueryCompiler {
       case SearchQuery.MatchPhrase phrase -> texts.compilePhrase(phrase, boost);
       case SearchQuery.MatchPhrasePrefix phrase -> texts.compilePhrasePrefix(phrase, boost);
       case SearchQuery.SimpleQueryString text ->
-          compile(new SimpleQueryExpander(text, mapping, texts).expandText(), boost);
+          new SimpleQueryExpander(text, mapping, texts).compileText(this, boost);
       case SearchQuery.QueryString text ->
-          compile(new QueryStringExpander(text, mapping, texts).expandText(), boost);
+          new QueryStringExpander(text, mapping, texts).compileText(this, boost);
       case SearchQuery.Regexp regexp -> boost.scoreConstantly(values.compileRegexp(regexp));
       case SearchQuery.Fuzzy fuzzy -> texts.compileFuzzy(fuzzy, boost);
       case SearchQuery.Term term -> values.compileTerm(term, boost);
@@ -160,24 +162,33 @@ public final class QueryCompiler {
     if (!hasRequiredClause && bool.should().isEmpty() && bool.mustNot().isEmpty()) {
       return boost.scoreConstantly(new QueryPlan.All());
     }
+    return combineClauses(
+        compileAll(bool.must(), boost),
+        compileAll(bool.should(), boost),
+        compileAll(bool.filter(), Boost.FILTER),
+        compileAll(bool.mustNot(), Boost.FILTER),
+        bool.minimumShouldMatch());
+  }
+
+  /** Returns the plan of a boolean query with at least one clause. */
+  static QueryPlan combineClauses(
+      List<QueryPlan> required,
+      List<QueryPlan> optional,
+      List<QueryPlan> filters,
+      List<QueryPlan> exclusions,
+      @Nullable MinimumShouldMatch minimumShouldMatch) {
     int minimumCount =
-        bool.minimumShouldMatch() == null
-            ? 0
-            : bool.minimumShouldMatch().getRequiredCount(bool.should().size());
-    if (!hasRequiredClause) {
-      minimumCount = bool.should().isEmpty() ? 0 : Math.max(minimumCount, 1);
+        minimumShouldMatch == null ? 0 : minimumShouldMatch.getRequiredCount(optional.size());
+    if (required.isEmpty() && filters.isEmpty()) {
+      minimumCount = optional.isEmpty() ? 0 : Math.max(minimumCount, 1);
     }
-    List<QueryPlan> required = compileAll(bool.must(), boost);
-    List<QueryPlan> optional = compileAll(bool.should(), boost);
     QueryPlan query =
         optional.isEmpty() && minimumCount == 0 && required.size() <= 1
             ? (required.isEmpty() ? new QueryPlan.All() : required.getFirst())
             : new QueryPlan.Sum(required, optional, minimumCount);
-    if (bool.filter().isEmpty() && bool.mustNot().isEmpty()) {
-      return query;
-    }
-    return new QueryPlan.Filtered(
-        query, compileAll(bool.filter(), Boost.FILTER), compileAll(bool.mustNot(), Boost.FILTER));
+    return filters.isEmpty() && exclusions.isEmpty()
+        ? query
+        : new QueryPlan.Filtered(query, filters, exclusions);
   }
 
   private QueryPlan compileNested(SearchQuery.Nested nested, Boost boost) {
@@ -198,12 +209,18 @@ public final class QueryCompiler {
     return Float.isNaN(score) ? plan : new QueryPlan.Constant(plan, score);
   }
 
-  private QueryPlan compileFunctionScore(SearchQuery.FunctionScore query, Boost boost) {
+  private QueryPlan compileFunctionScore(SearchQuery.FunctionScore query, Boost outerBoost) {
     List<QueryPlan.FunctionPlan> functions = new ArrayList<>();
     for (ScoreFunction function : query.functions()) {
       QueryPlan filter =
           function.filter() == null ? new QueryPlan.All() : compileFilter(function.filter());
       functions.add(compileFunction(function, filter));
+    }
+    Boost boost = outerBoost;
+    if (query.boostsResult() && outerBoost.factor() != 1) {
+      functions.add(
+          compileFunction(new ScoreFunction(null, outerBoost.factor(), null), new QueryPlan.All()));
+      boost = new Boost(outerBoost.isScoring(), 1);
     }
     if (!boost.isScoring() && query.minScore() == null) {
       return compile(query.query(), boost);

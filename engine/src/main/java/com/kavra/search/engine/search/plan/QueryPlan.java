@@ -134,6 +134,47 @@ public sealed interface QueryPlan {
     };
   }
 
+  /**
+   * Returns a plan that evaluates no function.
+   *
+   * @param isSuperset whether it has at least the matches of this plan, or else at most
+   */
+  default QueryPlan removeFunctions(boolean isSuperset) {
+    return switch (this) {
+      case Rescored rescored ->
+          isSuperset || rescored.definition().minScore() == null
+              ? rescored.query().removeFunctions(isSuperset)
+              : new None();
+      case Constant constant -> constant.filter().removeFunctions(isSuperset);
+      case Sum sum ->
+          new Sum(
+              removeFunctions(sum.required(), isSuperset),
+              removeFunctions(sum.optional(), isSuperset),
+              sum.minimumOptionalCount());
+      case Max max -> new Max(removeFunctions(max.clauses(), isSuperset), 0);
+      case Filtered filtered ->
+          new Filtered(
+              filtered.query().removeFunctions(isSuperset),
+              removeFunctions(filtered.filters(), isSuperset),
+              removeFunctions(filtered.exclusions(), !isSuperset));
+      case Nested nested ->
+          new Nested(nested.path(), nested.query().removeFunctions(isSuperset), nested.scoreMode());
+      default -> this;
+    };
+  }
+
+  private static List<QueryPlan> removeFunctions(List<QueryPlan> plans, boolean isSuperset) {
+    return plans.stream().map(plan -> plan.removeFunctions(isSuperset)).toList();
+  }
+
+  /** Returns whether a {@code min_score} decides which documents match. */
+  default boolean hasMinScore() {
+    return (this instanceof Rescored rescored && rescored.definition().minScore() != null)
+        || (this instanceof Filtered filtered
+            && filtered.exclusions().stream().anyMatch(QueryPlan::hasMinScore))
+        || listPositiveClauses().stream().anyMatch(QueryPlan::hasMinScore);
+  }
+
   /** Returns the clauses that a document may match in order to match this node. */
   default List<QueryPlan> listPositiveClauses() {
     return switch (this) {

@@ -13,7 +13,6 @@ import com.kavra.search.model.codec.RequestStrings;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.BoostedField;
-import com.kavra.search.model.query.MultiMatchType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.DateTimeException;
@@ -28,8 +27,8 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites one {@code query_string} query as other queries. Lucene parses its syntax, and passes a
- * null field name for a term that names none.
+ * Compiles one {@code query_string} query. Lucene parses its syntax, and passes a null field name
+ * for a term that names none.
  */
 final class QueryStringExpander extends QueryParser {
   private static final Pattern COMPARISON = Pattern.compile("([<>])(=?)(.+)");
@@ -46,16 +45,20 @@ final class QueryStringExpander extends QueryParser {
     defaultFields = operands.resolveFields(query.words().fields());
   }
 
-  SearchQuery expandText() {
+  QueryPlan compileText(QueryCompiler compiler, Boost boost) {
+    return OperandBuilder.compileQuery(
+        parseText(), query.words().options().minimumShouldMatch(), compiler, boost);
+  }
+
+  private Query parseText() {
     SearchQuery.MultiMatch words = query.words();
     setDefaultOperator(QueryParser.Operator.valueOf(words.options().operator().name()));
     setPhraseSlop(words.slop());
-    // In a single field, minimum_should_match counts the words.
-    setSplitOnWhitespace(words.options().minimumShouldMatch() != null && defaultFields.size() == 1);
+
     try {
       return words.text().isBlank()
-          ? new SearchQuery.MatchNone(1)
-          : operands.convertQuery(parse(words.text()));
+          ? OperandBuilder.wrapQuery(new SearchQuery.MatchNone(1))
+          : parse(words.text());
     } catch (ParseException | IllegalArgumentException e) {
       throw ErrorType.INVALID_QUERY.createException(
           "Failed to parse query [%.200s]: %.200s",
@@ -68,7 +71,7 @@ final class QueryStringExpander extends QueryParser {
   protected @Nullable Query getFieldQuery(
       @Nullable String fieldName, String text, boolean isQuoted) {
     Matcher comparison = COMPARISON.matcher(text);
-    if (fieldName != null && comparison.matches()) {
+    if ((fieldName != null || !query.hasFieldList()) && comparison.matches()) {
       boolean isLower = comparison.group(1).equals(">");
       boolean isInclusive = !comparison.group(2).isEmpty();
       return getRangeQuery(
@@ -78,12 +81,12 @@ final class QueryStringExpander extends QueryParser {
           isInclusive,
           isInclusive);
     }
-    return matchText(fieldName, text, query.words().type(), query.words().slop());
+    return matchText(fieldName, text, /* isQuoted= */ false, 0);
   }
 
   @Override
   protected @Nullable Query getFieldQuery(@Nullable String fieldName, String text, int slop) {
-    return matchText(fieldName, text, MultiMatchType.PHRASE, slop);
+    return matchText(fieldName, text, /* isQuoted= */ true, slop);
   }
 
   @Override
@@ -165,7 +168,7 @@ final class QueryStringExpander extends QueryParser {
   }
 
   private @Nullable Query matchText(
-      @Nullable String fieldName, String text, MultiMatchType type, int slop) {
+      @Nullable String fieldName, String text, boolean isQuoted, int slop) {
     // Lucene's syntax has Unicode escapes of its own.
     RequestStrings.checkSurrogates("query", text);
     return switch (fieldName) {
@@ -174,11 +177,12 @@ final class QueryStringExpander extends QueryParser {
       case "_id" ->
           OperandBuilder.wrapQuery(
               new SearchQuery.Ids(
-                  Splitter.on(' ')
-                      .limit(type == MultiMatchType.PHRASE ? 1 : Integer.MAX_VALUE)
-                      .splitToList(text),
-                  1));
-      case null, default -> operands.matchText(resolveFields(fieldName), text, type, slop);
+                  Splitter.on(' ').limit(isQuoted ? 1 : Integer.MAX_VALUE).splitToList(text), 1));
+      case null, default ->
+          isQuoted
+              ? operands.matchPhrase(
+                  resolveFields(fieldName), text, query.words().tieBreaker(), slop)
+              : operands.matchText(resolveFields(fieldName), text, query.words().type(), slop);
     };
   }
 
@@ -195,8 +199,9 @@ final class QueryStringExpander extends QueryParser {
     try {
       if (mapped.type().isNumeric()) {
         mapped.encodeRange(lower, true, upper, true, 0);
+        return true;
       }
-      return true;
+      return FieldPatterns.hasTerms(mapped);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException _) {
       return false;
     }

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.plan;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.MultiMatchType;
@@ -9,10 +10,11 @@ import com.kavra.search.model.query.SearchQuery;
 import java.util.Map;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
 import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites one {@code simple_query_string} query as other queries. Lucene parses its syntax. */
+/** Compiles one {@code simple_query_string} query. Lucene parses its syntax. */
 final class SimpleQueryExpander extends SimpleQueryParser {
   private final SearchQuery.SimpleQueryString query;
   private final OperandBuilder operands;
@@ -26,12 +28,18 @@ final class SimpleQueryExpander extends SimpleQueryParser {
     fields = operands.resolveFields(query.words().fields());
   }
 
-  SearchQuery expandText() {
+  QueryPlan compileText(QueryCompiler compiler, Boost boost) {
     setDefaultOperator(
         query.words().options().operator() == Operator.AND
             ? BooleanClause.Occur.MUST
             : BooleanClause.Occur.SHOULD);
-    return operands.convertQuery(parse(query.words().text()));
+    Query parsed = parse(query.words().text());
+    // As in OpenSearch, minimum_should_match does not count the parts of a word in a boosted field.
+    return OperandBuilder.compileQuery(
+        parsed,
+        parsed instanceof BoostQuery ? null : query.words().options().minimumShouldMatch(),
+        compiler,
+        boost);
   }
 
   @Override
@@ -41,12 +49,15 @@ final class SimpleQueryExpander extends SimpleQueryParser {
 
   @Override
   protected @Nullable Query newPhraseQuery(String text, int slop) {
-    return operands.matchText(fields, text, MultiMatchType.PHRASE, slop);
+    return operands.matchPhrase(fields, text, /* tieBreaker= */ 0, slop);
   }
 
   @Override
   protected @Nullable Query newPrefixQuery(String text) {
-    return operands.matchPrefix(fields, text, query.analyzesWildcards());
+    return operands.matchPrefix(
+        query.analyzesWildcards() ? Maps.filterKeys(fields, FieldPatterns::hasTerms) : fields,
+        text,
+        query.analyzesWildcards());
   }
 
   @Override

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One number that scoring needs about the live documents of an index.
  *
- * @param term empty unless {@code kind} is {@link Kind#DOCUMENT_FREQUENCY}
+ * @param term empty unless {@code kind} is {@link Kind#DOCUMENT_FREQUENCY} or {@link
+ *     Kind#EXACT_FREQUENCY}
  * @param fuzzyPattern null unless {@code kind} is {@link Kind#FUZZY_FREQUENCY}
  */
 public record StatisticsKey(
@@ -38,6 +39,8 @@ public record StatisticsKey(
     TOKEN_COUNT,
     /** The documents that have the term in the field. */
     DOCUMENT_FREQUENCY,
+    /** Likewise, but a table gives 0 for an absent term, and not 1. */
+    EXACT_FREQUENCY,
     /** The highest document frequency among the terms of the fuzzy pattern. */
     FUZZY_FREQUENCY
   }

@@ -12,7 +12,6 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.model.query.BoostedField;
 import com.kavra.search.model.query.Fuzziness;
 import com.kavra.search.model.query.MatchOptions;
 import com.kavra.search.model.query.MinimumShouldMatch;
@@ -21,8 +20,10 @@ import com.kavra.search.model.query.Operator;
 import com.kavra.search.model.query.SearchQuery;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,11 @@ final class TextQueryCompiler {
   private final WeightTable weights;
   private final ClauseCounter clauses;
 
+  /** Bounds the memory of the texts that are analyzed before any of them is compiled. */
+  private final ClauseCounter analyzedTerms = new ClauseCounter();
+
   /** A field to search, with the boost of its scores. */
-  private record Target(FieldMapping field, Boost boost) {}
+  record Target(FieldMapping field, Boost boost) {}
 
   /**
    * How an analyzed text is matched.
@@ -45,8 +49,16 @@ final class TextQueryCompiler {
    * @param targets more than one if each word may match in any of them
    * @param tieBreaker the share that targets other than the best one add to a word's score
    */
-  private record Matching(
+  record Matching(
       List<Target> targets, float tieBreaker, MatchOptions options, MultiMatchType type, int slop) {
+    Matching applyBoost(Boost outerBoost) {
+      List<Target> boosted = new ArrayList<>(targets.size());
+      for (Target target : targets) {
+        boosted.add(new Target(target.field(), outerBoost.multiply(target.boost().factor())));
+      }
+      return new Matching(boosted, tieBreaker, options, type, slop);
+    }
+
     boolean isPhrase() {
       return type == MultiMatchType.PHRASE || isPrefix();
     }
@@ -55,6 +67,14 @@ final class TextQueryCompiler {
       return type == MultiMatchType.PHRASE_PREFIX;
     }
   }
+
+  /**
+   * The text of a query after analysis for one field, or for several that are searched as one.
+   *
+   * @param text null if it has no term
+   * @param fieldBoost the boost of a single field, which {@code matching} lacks
+   */
+  record FieldText(@Nullable AnalyzedText text, Matching matching, float fieldBoost) {}
 
   TextQueryCompiler(
       IndexSchema schema, ValueQueryCompiler values, WeightTable weights, ClauseCounter clauses) {
@@ -91,41 +111,66 @@ final class TextQueryCompiler {
     MatchOptions options =
         new MatchOptions(Operator.OR, null, null, query.fuzziness(), false, false, true);
     Matching matching = new Matching(List.of(target), 0, options, MultiMatchType.BEST_FIELDS, 0);
-    checkFieldType(field, matching);
     return compileWord(List.of(analyzers.normalizeValue(field, query.value())), target, matching);
   }
 
   QueryPlan compileMultiMatch(SearchQuery.MultiMatch query, Boost boost) {
-    boolean isLenient = query.options().lenient();
-    Map<String, Target> targetsByName = new LinkedHashMap<>();
-    for (BoostedField boosted : query.fields()) {
-      isLenient |= boosted.pattern().equals("*");
-      List<FieldMapping> fields = FieldPatterns.listFields(mapping, boosted.pattern());
-      for (FieldMapping field : fields) {
-        if (boosted.pattern().contains("*")
-            ? ValueQueryCompiler.isSearchable(field)
-            : values.findSearchableField(field.name()) != null) {
-          Target earlier = targetsByName.get(field.name());
-          Boost baseBoost = earlier == null ? boost : earlier.boost();
-          targetsByName.put(field.name(), new Target(field, baseBoost.multiply(boosted.boost())));
-        }
-      }
-    }
+    List<FieldText> texts =
+        analyzeFields(
+            query, FieldPatterns.resolveBoosts(mapping, query.fields()), /* isPrefix= */ false);
+    return compileFieldTexts(texts, query.tieBreaker(), boost);
+  }
+
+  /**
+   * Analyzes the text of {@code query} for {@code boostsByField}, which replace its fields.
+   *
+   * @param isPrefix whether a {@code *} followed the text in a query string
+   */
+  List<FieldText> analyzeFields(
+      SearchQuery.MultiMatch query, Map<FieldMapping, Float> boostsByField, boolean isPrefix) {
     // The key is the analyzer for fields that are searched as one, and otherwise the field.
     Map<Object, List<Target>> groups = new LinkedHashMap<>();
-    for (Target target : targetsByName.values()) {
-      boolean isBlended =
-          query.type() == MultiMatchType.CROSS_FIELDS && !target.field().type().isNumeric();
-      Object key = isBlended ? getAnalyzer(target.field(), query.options()) : target.field().name();
-      groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(target);
-    }
-    List<QueryPlan> plans = new ArrayList<>();
+    boostsByField.forEach(
+        (field, boost) -> {
+          Object key =
+              query.type() == MultiMatchType.CROSS_FIELDS
+                  ? getAnalyzer(field, query.options())
+                  : field.name();
+          groups
+              .computeIfAbsent(key, _ -> new ArrayList<>())
+              .add(new Target(field, Boost.ONE.multiply(boost)));
+        });
+    List<FieldText> texts = new ArrayList<>(groups.size());
     for (List<Target> targets : groups.values()) {
+      Target first = targets.getFirst();
+      boolean isBlended = targets.size() > 1;
       Matching matching =
-          new Matching(targets, query.tieBreaker(), query.options(), query.type(), query.slop());
-      plans.add(compileText(query.text(), matching, isLenient));
+          new Matching(
+              isBlended ? targets : List.of(new Target(first.field(), Boost.ONE)),
+              query.tieBreaker(),
+              query.options(),
+              query.type(),
+              query.slop());
+      AnalyzedText text =
+          isPrefix
+              ? AnalyzedText.analyzePrefix(
+                  getAnalyzer(first.field(), query.options()),
+                  query.text(),
+                  query.options().operator())
+              : analyzeText(query.text(), matching);
+      texts.add(new FieldText(text, matching, isBlended ? 1 : first.boost().factor()));
+      analyzedTerms.addClauses(text == null ? 0 : text.countTerms());
     }
-    return combineAlternatives(plans, query.tieBreaker());
+    return texts;
+  }
+
+  QueryPlan compileFieldTexts(List<FieldText> texts, float tieBreaker, Boost boost) {
+    List<QueryPlan> plans = new ArrayList<>(texts.size());
+    for (FieldText text : texts) {
+      plans.add(
+          compileText(text.text(), text.matching().applyBoost(boost.multiply(text.fieldBoost()))));
+    }
+    return combineAlternatives(plans, tieBreaker);
   }
 
   private QueryPlan compileField(
@@ -143,47 +188,72 @@ final class TextQueryCompiler {
       return new QueryPlan.None();
     }
     Matching matching = new Matching(List.of(new Target(field, boost)), 0, options, type, slop);
-    return compileText(text, matching, options.lenient());
+    return compileText(analyzeText(text, matching), matching);
   }
 
-  private QueryPlan compileText(String text, Matching matching, boolean isLenient) {
+  private @Nullable AnalyzedText analyzeText(String text, Matching matching) {
     MatchOptions options = matching.options();
-
-    Target first = matching.targets().getFirst();
-    if (first.field().type() != FieldType.TEXT) {
-      try {
-        checkFieldType(first.field(), matching);
-        if (first.field().type().isNumeric()) {
-          return values.compileTerm(first.field().name(), text, false, first.boost());
-        }
-      } catch (KavraException e) {
-        clauses.addClauses(0); // The clause limit is not a matter of leniency.
-        if (isLenient) {
-          return new QueryPlan.None();
-        }
-        throw e;
-      }
+    FieldMapping field = matching.targets().getFirst().field();
+    if (!FieldPatterns.hasTerms(field) && options.analyzer() == null) {
+      return new AnalyzedText.Word(List.of(text));
     }
-    TextAnalyzer analyzer =
-        matching.isPhrase() && options.analyzer() == null
-            ? analyzers.getPhraseAnalyzer(first.field())
-            : getAnalyzer(first.field(), options);
-    AnalyzedText analyzed =
-        matching.isPhrase()
-            ? AnalyzedText.analyzePhrase(analyzer, text)
-            : AnalyzedText.analyzeWords(analyzer, text, options);
-    if (analyzed == null) {
-      return options.zeroTermsMatchAll()
+    TextAnalyzer analyzer = getAnalyzer(field, options);
+    if (matching.isPhrase()) {
+      return AnalyzedText.analyzePhrase(
+          options.analyzer() == null ? analyzers.getPhraseAnalyzer(field) : analyzer, text);
+    }
+    AnalyzedText words = AnalyzedText.analyzeWords(analyzer, text, options);
+    // A word that a space or a stop word follows is complete.
+    return words != null
+            && matching.type() == MultiMatchType.BOOL_PREFIX
+            && analyzer.listTokens(List.of(text)).getLast().endOffset() == text.length()
+        ? words.endWithPrefix(options.synonymPhrases())
+        : words;
+  }
+
+  private QueryPlan compileText(@Nullable AnalyzedText text, Matching matching) {
+    Target first = matching.targets().getFirst();
+    if (text == null) {
+      return matching.options().zeroTermsMatchAll()
           ? first.boost().scoreConstantly(new QueryPlan.All())
           : new QueryPlan.None();
     }
-    // A word that a space or a stop word follows is complete.
-    if (matching.type() == MultiMatchType.BOOL_PREFIX
-        && analyzer.listTokens(List.of(text)).getLast().endOffset() == text.length()) {
-      analyzed = analyzed.endWithPrefix(/* isRoot= */ true);
+    if (!matching.isPhrase()) {
+      return compilePart(text, matching, matching.options().minimumShouldMatch());
     }
-    return compilePart(
-        analyzed, matching, matching.isPhrase() ? null : options.minimumShouldMatch());
+    return text instanceof AnalyzedText.Group paths
+            && matching.slop() == 0
+            && isWeighted(first)
+            && first.field().isIndexed()
+        ? compilePhrasePaths(paths.parts(), first, matching)
+        : compilePart(text, matching, null);
+  }
+
+  /**
+   * Scores the paths of a token graph as one phrase, so that a rare synonym does not rank first.
+   */
+  private QueryPlan compilePhrasePaths(List<AnalyzedText> paths, Target target, Matching matching) {
+    String fieldName = target.field().name();
+    Set<PostingsKey> keys = new LinkedHashSet<>();
+    List<String> terms = new ArrayList<>();
+    for (AnalyzedText path : paths) {
+      if (path instanceof AnalyzedText.Phrase(List<PhraseSlot> slots)) {
+        keys.add(new PostingsKey.Phrase(fieldName, slots, 0, matching.isPrefix()));
+        terms.addAll(listWeightedTerms(slots, matching));
+      } else {
+        List<String> synonyms = ((AnalyzedText.Word) path).terms();
+        keys.add(new PostingsKey.TermSum(fieldName, createWordPattern(synonyms, matching)));
+        terms.addAll(synonyms);
+      }
+    }
+    clauses.addClauses(terms.size());
+    return new QueryPlan.Weighted(
+        new PostingsKey.Alternatives(fieldName, List.copyOf(keys)),
+        weights.addPhraseWeight(
+            fieldName,
+            terms.stream().distinct().toList(),
+            /* hasAlternatives= */ true,
+            target.boost().factor()));
   }
 
   private QueryPlan compilePart(
@@ -202,32 +272,67 @@ final class TextQueryCompiler {
       return new QueryPlan.Sum(List.of(), plans, Math.max(count, 1));
     }
     for (Target target : matching.targets()) {
-      plans.add(
-          switch (part) {
-            case AnalyzedText.Phrase phrase -> compilePhraseSlots(phrase.slots(), target, matching);
-            case AnalyzedText.Prefix(String prefix) -> {
-              clauses.addClauses(1);
-              TermPattern pattern =
-                  new TermPattern.AnyGlob(List.of(Glob.fromLiteral(prefix, true, false)));
-              yield target
-                  .boost()
-                  .scoreConstantly(ValueQueryCompiler.matchPattern(target.field(), pattern));
-            }
-            default -> compileWord(((AnalyzedText.Word) part).terms(), target, matching);
-          });
+      try {
+        plans.add(compileTarget(part, target, matching));
+      } catch (KavraException e) {
+        clauses.addClauses(0); // The clause limit is not a matter of leniency.
+        if (!matching.options().lenient()
+            || e.getType() != ErrorType.INVALID_QUERY
+            || (target.field().type() == FieldType.TEXT && target.field().isIndexed())) {
+          throw e;
+        }
+        plans.add(new QueryPlan.None());
+      }
     }
     return combineAlternatives(plans, matching.tieBreaker());
   }
 
+  private QueryPlan compileTarget(AnalyzedText part, Target target, Matching matching) {
+    ValueQueryCompiler.checkSearchable(target.field());
+    return switch (part) {
+      case AnalyzedText.Phrase phrase -> compilePhraseSlots(phrase.slots(), target, matching);
+      case AnalyzedText.PhrasePrefix(AnalyzedText text) ->
+          compileTarget(
+              text,
+              target,
+              new Matching(
+                  List.of(target), 0, matching.options(), MultiMatchType.PHRASE_PREFIX, 0));
+      case AnalyzedText.Prefix(String prefix) -> {
+        checkHasTerms(target.field());
+        clauses.addClauses(1);
+        TermPattern pattern =
+            new TermPattern.AnyGlob(List.of(Glob.fromLiteral(prefix, true, false)));
+        yield target
+            .boost()
+            .scoreConstantly(ValueQueryCompiler.matchPattern(target.field(), pattern));
+      }
+      default -> compileWord(((AnalyzedText.Word) part).terms(), target, matching);
+    };
+  }
+
+  private static TermPattern createWordPattern(List<String> terms, Matching matching) {
+    return matching.isPrefix()
+        ? new TermPattern.AnyGlob(
+            terms.stream().map(term -> Glob.fromLiteral(term, true, false)).toList())
+        : TermPattern.Listed.fromTerms(terms);
+  }
+
   private QueryPlan compileWord(List<String> terms, Target target, Matching matching) {
-    clauses.addClauses(terms.size());
     FieldMapping field = target.field();
-    if (matching.isPrefix()) {
-      List<Glob> globs = terms.stream().map(term -> Glob.fromLiteral(term, true, false)).toList();
-      return compilePattern(new TermPattern.AnyGlob(globs), terms, target, matching);
+    checkFieldType(field, matching);
+    if (terms.isEmpty()) {
+      return new QueryPlan.None();
     }
-    if (terms.size() > 1) {
-      return compilePattern(TermPattern.Listed.fromTerms(terms), terms, target, matching);
+    if (!FieldPatterns.hasTerms(field)) {
+      return combineAlternatives(
+          terms.stream()
+              .map(term -> values.compileTerm(field.name(), term, false, target.boost()))
+              .toList(),
+          0);
+    }
+    clauses.addClauses(terms.size());
+    if (matching.isPrefix() || terms.size() > 1) {
+      return compilePattern(createWordPattern(terms, matching), terms, target, matching);
     }
     String term = terms.getFirst();
 
@@ -312,21 +417,29 @@ final class TextQueryCompiler {
       throw ErrorType.INVALID_QUERY.createException(
           "field [%s] has no positions, so it cannot match a phrase", fieldName);
     }
-    // A prefix is not a term, so it has no document frequency and adds nothing to the weight.
-    List<String> weightedTerms = new ArrayList<>();
-    for (PhraseSlot slot : slots.subList(0, slots.size() - (matching.isPrefix() ? 1 : 0))) {
-      weightedTerms.addAll(slot.terms());
-    }
+    List<String> weightedTerms = listWeightedTerms(slots, matching);
     clauses.addClauses(weightedTerms.size());
+    boolean hasAlternatives = slots.stream().anyMatch(slot -> slot.terms().size() > 1);
     PostingsKey key =
         new PostingsKey.Phrase(fieldName, slots, matching.slop(), matching.isPrefix());
     return target.boost().isScoring()
         ? new QueryPlan.Weighted(
-            key, weights.addPhraseWeight(fieldName, weightedTerms, target.boost().factor()))
+            key,
+            weights.addPhraseWeight(
+                fieldName, weightedTerms, hasAlternatives, target.boost().factor()))
         : new QueryPlan.InPostings(key);
   }
 
-  TextAnalyzer getAnalyzer(FieldMapping field, MatchOptions options) {
+  /** A prefix is not a term, so it has no document frequency and adds nothing to the weight. */
+  private static List<String> listWeightedTerms(List<PhraseSlot> slots, Matching matching) {
+    List<String> terms = new ArrayList<>();
+    for (PhraseSlot slot : slots.subList(0, slots.size() - (matching.isPrefix() ? 1 : 0))) {
+      terms.addAll(slot.terms());
+    }
+    return terms;
+  }
+
+  private TextAnalyzer getAnalyzer(FieldMapping field, MatchOptions options) {
     return options.analyzer() == null
         ? analyzers.getSearchAnalyzer(field)
         : analyzers.getAnalyzer(options.analyzer());
@@ -341,14 +454,18 @@ final class TextQueryCompiler {
   }
 
   private static void checkFieldType(FieldMapping field, Matching matching) {
-    if (matching.isPrefix()) {
+    if (matching.isPrefix() && field.type() != FieldType.TEXT) {
       throw ErrorType.INVALID_QUERY.createException(
           "Can only use phrase prefix queries on text fields - not on [%s] which is of type [%s]",
           field.name(), field.type());
     }
-    if (field.type().isNumeric()
-        && (matching.options().fuzziness() != null
-            || matching.type() == MultiMatchType.BOOL_PREFIX)) {
+    if (matching.options().fuzziness() != null) {
+      checkHasTerms(field);
+    }
+  }
+
+  private static void checkHasTerms(FieldMapping field) {
+    if (!FieldPatterns.hasTerms(field)) {
       throw ErrorType.INVALID_QUERY.createException(
           "Can only use fuzzy and prefix queries on keyword and text fields - not on [%s] which is of type [%s]",
           field.name(), field.type());

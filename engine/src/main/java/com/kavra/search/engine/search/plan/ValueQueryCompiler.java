@@ -55,11 +55,17 @@ final class ValueQueryCompiler {
     if (field == null && isMetadataField(name)) {
       throw ErrorType.INVALID_QUERY.createException("this query does not support field [%s]", name);
     }
-    if (field != null && !isSearchable(field)) {
-      throw ErrorType.INVALID_QUERY.createException(
-          "Cannot search on field [%s] since it is not indexed", name);
+    if (field != null) {
+      checkSearchable(field);
     }
     return field;
+  }
+
+  static void checkSearchable(FieldMapping field) {
+    if (!isSearchable(field)) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "Cannot search on field [%s] since it is not indexed", field.name());
+    }
   }
 
   static boolean isSearchable(FieldMapping field) {
@@ -159,6 +165,11 @@ final class ValueQueryCompiler {
   }
 
   private QueryPlan matchPresent(FieldMapping field) {
+    // OpenSearch records the presence of a stored field, unless it expects norms to show it.
+    boolean hasNorms = field.type() == FieldType.TEXT && field.options().hasNorms();
+    if (!isSearchable(field) && (!field.isStored() || hasNorms)) {
+      return new QueryPlan.None();
+    }
     if (field.type().isNumeric()) {
       return matchRange(field, new EncodedRange(Long.MIN_VALUE, Long.MAX_VALUE));
     }
@@ -270,7 +281,8 @@ final class ValueQueryCompiler {
 
   private static FieldMapping withFormat(FieldMapping field, String format) {
     try {
-      FieldOptions options = field.options().withFormat(DateFormat.checkSearchPattern(format));
+      FieldOptions options =
+          field.options().withFormat(DateFormat.checkSearchPattern(format)).withWeekDates();
       return new FieldMapping(
           field.ordinal(), field.name(), field.type(), options, field.parentName());
     } catch (IllegalArgumentException e) {

@@ -97,7 +97,11 @@ public final class WeightTable {
       }
       double idf = 0;
       for (int[] group : entry.frequencyGroups) {
-        idf += Bm25.computeIdf(getHighestFrequency(group, statistics), documentCount);
+        long frequency = getHighestFrequency(group, statistics);
+        // A synonym that no document has adds nothing to the weight of a phrase.
+        if (frequency > 0 || keys.get(group[0]).kind() != StatisticsKey.Kind.EXACT_FREQUENCY) {
+          idf += Bm25.computeIdf(frequency, documentCount);
+        }
       }
       float weight = Math.min(entry.boost * (float) idf, MAX_WEIGHT);
       weights[i] = new TermWeight(weight, functionsByFieldIndex[entry.fieldIndex]);
@@ -129,10 +133,14 @@ public final class WeightTable {
   }
 
   /** Adds the weight of a phrase, which sums over its terms, and returns its index. */
-  int addPhraseWeight(String field, List<String> terms, float boost) {
+  int addPhraseWeight(String field, List<String> terms, boolean hasAlternatives, float boost) {
+    StatisticsKey.Kind kind =
+        hasAlternatives
+            ? StatisticsKey.Kind.EXACT_FREQUENCY
+            : StatisticsKey.Kind.DOCUMENT_FREQUENCY;
     int[][] groups = new int[terms.size()][];
     for (int i = 0; i < groups.length; i++) {
-      groups[i] = new int[] {addFrequencyKey(field, terms.get(i))};
+      groups[i] = new int[] {addKey(new StatisticsKey(kind, field, terms.get(i)))};
     }
     return addEntry(field, groups, boost);
   }

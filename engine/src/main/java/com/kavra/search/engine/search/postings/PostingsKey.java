@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.postings;
 
+import com.google.common.collect.Iterators;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.search.cache.LeafContext;
@@ -69,17 +70,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   record TermSum(String field, TermPattern pattern) implements PostingsKey {
     @Override
     public Loader<Postings> createLoader(LeafContext context) {
-      Leaf leaf = context.getLeaf();
-      FieldTerms terms = leaf.getTerms(field);
-      if (terms == null) {
-        return _ -> getEmptyValue();
-      }
-      FrequencyReader reader =
-          new SummingReader(
-              pattern.openCursor(terms),
-              (term, _) -> FrequencyReader.forPostings(new IndexedPostings(term)),
-              leaf.getMaxDocument());
-      return new PostingsLoader(reader, context, field);
+      return createFrequencyLoader(this, context);
     }
 
     @Override
@@ -119,11 +110,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
 
     @Override
     public Loader<Postings> createLoader(LeafContext context) {
-      Leaf leaf = context.getLeaf();
-      FieldTerms terms = leaf.getTerms(field);
-      return terms == null
-          ? _ -> getEmptyValue()
-          : new PostingsLoader(PhraseReader.open(this, terms, context), context, field);
+      return createFrequencyLoader(this, context);
     }
 
     @Override
@@ -138,5 +125,51 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     public Kind getKind() {
       return Kind.PHRASE;
     }
+  }
+
+  /** Phrases and sums of terms in a text field, scored as one: their frequencies are added. */
+  record Alternatives(String field, List<PostingsKey> keys) implements PostingsKey {
+    @Override
+    public Loader<Postings> createLoader(LeafContext context) {
+      return createFrequencyLoader(this, context);
+    }
+
+    @Override
+    public long getMemoryBytes() {
+      return keys.stream().mapToLong(PostingsKey::getMemoryBytes).sum();
+    }
+
+    @Override
+    public Kind getKind() {
+      return Kind.PHRASE;
+    }
+  }
+
+  private static Loader<Postings> createFrequencyLoader(PostingsKey key, LeafContext context) {
+    FieldTerms terms = context.getLeaf().getTerms(key.field());
+    return terms == null
+        ? _ -> Postings.EMPTY
+        : new PostingsLoader(openFrequencies(key, terms, context), context, key.field());
+  }
+
+  private static FrequencyReader openFrequencies(
+      PostingsKey key, FieldTerms terms, LeafContext context) {
+    int maxDocument = context.getLeaf().getMaxDocument();
+    return switch (key) {
+      case Phrase phrase -> PhraseReader.open(phrase, terms, context);
+      case TermSum sum ->
+          new SummingReader(
+              sum.pattern().openCursor(terms),
+              (term, _) -> FrequencyReader.forPostings(new IndexedPostings(term)),
+              maxDocument);
+      case Alternatives alternatives ->
+          new SummingReader(
+              Iterators.transform(
+                  alternatives.keys().iterator(),
+                  alternative -> openFrequencies(alternative, terms, context)),
+              maxDocument);
+      case SingleTerm _, TermUnion _ ->
+          throw new IllegalArgumentException("key has no computed frequencies: " + key);
+    };
   }
 }

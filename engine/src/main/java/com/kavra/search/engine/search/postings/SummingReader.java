@@ -3,20 +3,25 @@ package com.kavra.search.engine.search.postings;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.scheduler.CurrentTask;
+import java.util.Iterator;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds up the frequencies of one reader for each term of a pattern. It reads one term at a time, so
- * its memory is at most four bytes a document however many terms there are.
+ * Adds up the frequencies of several readers. It reads one at a time, so its memory is at most four
+ * bytes a document however many there are.
  */
 final class SummingReader implements FrequencyReader {
   private static final int PAGE_SHIFT = 6;
   private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
 
-  private final TermCursor cursor;
-  private final BiFunction<TermPostings, Scratch, FrequencyReader> readerFactory;
+  private interface ReaderSource {
+    /** Returns null after the last reader. */
+    @Nullable FrequencyReader openNextReader(Scratch scratch);
+  }
+
+  private final ReaderSource source;
   private final float[][] pages;
 
   /** For each page, the documents that have a frequency. */
@@ -26,12 +31,30 @@ final class SummingReader implements FrequencyReader {
   private boolean isSumComplete;
   private int nextPageIndex;
 
+  /** Sums over the terms of {@code cursor}. */
   SummingReader(
       TermCursor cursor,
       BiFunction<TermPostings, Scratch, FrequencyReader> readerFactory,
       int maxDocument) {
-    this.cursor = cursor;
-    this.readerFactory = readerFactory;
+    this(
+        scratch -> {
+          TermCursor.Step step = cursor.advance();
+          if (step == TermCursor.Step.END) {
+            return null;
+          }
+          return step == TermCursor.Step.MATCH
+              ? readerFactory.apply(cursor.openPostings(), scratch)
+              : EMPTY;
+        },
+        maxDocument);
+  }
+
+  SummingReader(Iterator<FrequencyReader> readers, int maxDocument) {
+    this(_ -> readers.hasNext() ? readers.next() : null, maxDocument);
+  }
+
+  private SummingReader(ReaderSource source, int maxDocument) {
+    this.source = source;
     CurrentTask.reserveMemory((long) (maxDocument >>> PAGE_SHIFT) * (Integer.BYTES + Long.BYTES));
     this.pages = new float[(maxDocument >>> PAGE_SHIFT) + 1][];
     this.pageMasks = new long[pages.length];
@@ -44,12 +67,8 @@ final class SummingReader implements FrequencyReader {
     } else if (termReader != null) {
       termReader = termReader.readSome(this::addBatch, scratch) ? termReader : null;
     } else {
-      TermCursor.Step step = cursor.advance();
-      isSumComplete = step == TermCursor.Step.END;
-      termReader =
-          step == TermCursor.Step.MATCH
-              ? readerFactory.apply(cursor.openPostings(), scratch)
-              : null;
+      termReader = source.openNextReader(scratch);
+      isSumComplete = termReader == null;
     }
     return nextPageIndex < pages.length;
   }

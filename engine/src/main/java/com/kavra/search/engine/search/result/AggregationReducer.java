@@ -169,7 +169,7 @@ final class AggregationReducer {
     for (PartialBucket bucket :
         selectHistogramBuckets(
             histogram,
-            partial,
+            removeUnusedBound(histogram.extendedBounds(), partial),
             histogram.minDocCount(),
             histogram.order(),
             filled -> listKeys(histogram.rounding(), filled))) {
@@ -180,6 +180,21 @@ final class AggregationReducer {
           new Bucket(bucket.key(), key, bucket.docCount(), reduceChildren(histogram, bucket)));
     }
     return new HistogramResult(histogram.name(), "date_histogram", histogram.keyed(), buckets);
+  }
+
+  /** Removes the empty bucket of a lone {@code min} after the data, or {@code max} before it. */
+  private static Buckets removeUnusedBound(Aggregation.DateBounds bounds, Buckets partial) {
+    if ((bounds.min() == null) == (bounds.max() == null)) {
+      return partial;
+    }
+    List<PartialBucket> buckets = new ArrayList<>(partial.buckets());
+    int keyCount =
+        (int) buckets.stream().filter(bucket -> bucket.key() instanceof SortValue.OfLong).count();
+    int outerIndex = bounds.min() == null ? 0 : keyCount - 1;
+    if (keyCount > 0 && buckets.get(outerIndex).docCount() == 0) {
+      buckets.remove(outerIndex);
+    }
+    return new Buckets(partial.format(), partial.omittedDocCount(), buckets);
   }
 
   /** The shards have added a bucket for each of the extended bounds. */
@@ -239,20 +254,24 @@ final class AggregationReducer {
     List<RangeBucket> buckets = new ArrayList<>(partialBuckets.size());
     for (int i = 0; i < partialBuckets.size(); i++) {
       Aggregation.Interval interval = range.ranges().get(i);
+      double from = format.parseBound(interval.from());
+      double to = format.parseBound(interval.to());
       String key = interval.key();
       if (key == null) {
-        key = formatBound(format, interval.from()) + "-" + formatBound(format, interval.to());
+        key = formatBound(format, from) + "-" + formatBound(format, to);
       }
       buckets.add(
           new RangeBucket(
               key,
-              interval.from(),
-              format.formatValue(interval.from()),
-              interval.to(),
-              format.formatValue(interval.to()),
+              from,
+              format.formatValue(from),
+              to,
+              format.formatValue(to),
               partialBuckets.get(i).docCount(),
               reduceChildren(range, partialBuckets.get(i))));
     }
+    buckets.sort(
+        Comparator.comparingDouble(RangeBucket::from).thenComparingDouble(RangeBucket::to));
     return new RangeResult(range.name(), range.keyed(), buckets);
   }
 

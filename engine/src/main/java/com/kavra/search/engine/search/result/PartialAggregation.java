@@ -50,6 +50,26 @@ public sealed interface PartialAggregation
       this(format, omittedDocCount, buckets, MissingBuckets.NONE);
     }
 
+    /** Gives the only key of an unmapped field, its {@code missing}, the type of {@code target}. */
+    private Buckets convertKeys(ValueFormat target) {
+      if (!format.equals(ValueFormat.UNMAPPED)
+          || buckets.size() != 1
+          || !(buckets.getFirst().key() instanceof SortValue.OfString(String text))) {
+        return this;
+      }
+      PartialBucket bucket = buckets.getFirst();
+      return new Buckets(
+          target,
+          omittedDocCount,
+          List.of(
+              new PartialBucket(
+                  target.parseKey(text),
+                  bucket.docCount(),
+                  bucket.maxMissingDocCount(),
+                  bucket.subAggregations())),
+          missing);
+    }
+
     /** Returns the sum of the counts of all buckets, listed or not. */
     long sumDocCounts() {
       long docCount = omittedDocCount;
@@ -100,7 +120,7 @@ public sealed interface PartialAggregation
         yield new Buckets(
             mergedFormat,
             left.omittedDocCount() + right.omittedDocCount(),
-            mergeBuckets(left, right),
+            mergeBuckets(left.convertKeys(mergedFormat), right.convertKeys(mergedFormat)),
             left.missing().add(right.missing()));
       }
     };

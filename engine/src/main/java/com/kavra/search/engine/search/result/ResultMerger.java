@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.result;
 
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.search.Rescore;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
@@ -84,6 +85,8 @@ public final class ResultMerger {
         List<SortValue> queryScores = new ArrayList<>(hit.sortValues());
         if (rank >= stage.windowSize()) {
           queryScores.set(stageIndex, new SortValue.Missing());
+        } else if (queryScores.get(stageIndex) instanceof SortValue.OfString(String reason)) {
+          throw ErrorType.ILLEGAL_ARGUMENT.createException("%s", reason);
         }
         float score =
             stage.combineScores(hit.score(), (float) queryScores.get(stageIndex).toDouble());
@@ -125,7 +128,23 @@ public final class ResultMerger {
     boolean hasMissing = left instanceof SortValue.Missing || right instanceof SortValue.Missing;
     boolean isReversed =
         hasMissing && key instanceof SortKey.Field field ? field.missingFirst() : key.descending();
-    return isReversed ? right.compareTo(left) : left.compareTo(right);
+    return isReversed ? compareAsShown(right, left) : compareAsShown(left, right);
+  }
+
+  /**
+   * Compares a float with another type by the digits that a response shows, since {@code
+   * search_after} has only those.
+   */
+  private static int compareAsShown(SortValue left, SortValue right) {
+    return left.getClass() == right.getClass()
+        ? left.compareTo(right)
+        : widenAsShown(left).compareTo(widenAsShown(right));
+  }
+
+  private static SortValue widenAsShown(SortValue value) {
+    return value instanceof SortValue.OfFloat single
+        ? new SortValue.OfDouble(single.getShownValue())
+        : value;
   }
 
   /**

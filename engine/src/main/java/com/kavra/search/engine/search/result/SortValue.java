@@ -18,7 +18,12 @@ public sealed interface SortValue extends Comparable<SortValue> {
   record OfLong(long value) implements SortValue {}
 
   /** The value of a float field, or a score. */
-  record OfFloat(float value) implements SortValue {}
+  record OfFloat(float value) implements SortValue {
+    /** Returns the number with the digits that a response shows. */
+    public double getShownValue() {
+      return Double.parseDouble(Float.toString(value));
+    }
+  }
 
   /** The value of a double or scaled_float field. */
   record OfDouble(double value) implements SortValue {}

@@ -85,7 +85,15 @@ public final class TermsResolver {
     for (int depth = 1; depth < pass.selection().path().size(); depth++) {
       buckets = (Buckets) buckets.buckets().getFirst().subAggregations().getFirst();
     }
-    finishPass(pass, buckets);
+    // An index that does not map the field returns its missing value in every pass.
+    List<PartialBucket> selected =
+        buckets.buckets().stream()
+            .filter(
+                bucket -> pass.selection().selectsHash(TermsSelection.computeHash(bucket.key())))
+            .toList();
+    finishPass(
+        pass,
+        new Buckets(buckets.format(), buckets.omittedDocCount(), selected, buckets.missing()));
   }
 
   public List<PartialAggregation> getAggregations() {

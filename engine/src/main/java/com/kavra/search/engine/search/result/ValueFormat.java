@@ -3,6 +3,9 @@ package com.kavra.search.engine.search.result;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.search.Aggregation;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +53,34 @@ public record ValueFormat(Kind kind, String datePattern) {
     }
     return switch (kind) {
       case BOOLEAN -> Boolean.toString(value != 0);
-      case DATE -> DateFormat.forPattern(datePattern).formatMillis((long) value);
+      case DATE -> DateFormat.forPattern(datePattern).formatMillis((long) value, ZoneOffset.UTC);
       case UNMAPPED, INTEGRAL, DECIMAL, KEYWORD -> null;
     };
+  }
+
+  /** Returns the bucket key of {@code text}, which a field of this format has accepted. */
+  SortValue parseKey(String text) {
+    return switch (kind) {
+      case UNMAPPED, KEYWORD -> new SortValue.OfString(text);
+      case BOOLEAN -> new SortValue.OfLong(Boolean.parseBoolean(text) ? 1 : 0);
+      case DATE ->
+          new SortValue.OfLong(
+              DateFormat.withWeekDates(datePattern).parseMillis(text, /* roundUp= */ false));
+      case INTEGRAL -> new SortValue.OfLong(new BigDecimal(text.trim()).longValue());
+      case DECIMAL -> new SortValue.OfDouble(Double.parseDouble(text));
+    };
+  }
+
+  /** Returns the value of a range's bound, or throws a 400. */
+  public double parseBound(Aggregation.Bound bound) {
+    String text = bound.quotedText();
+    if (text == null || kind != Kind.DATE) {
+      return bound.number();
+    }
+    DateFormat format = DateFormat.withWeekDates(datePattern);
+    return format.matches(text)
+        ? (double) format.parseMillis(text, /* roundUp= */ false)
+        : bound.number();
   }
 
   ValueFormat merge(ValueFormat other) {

@@ -82,6 +82,11 @@ public record FunctionSet(List<LeafFunction> functions, SearchQuery.FunctionScor
     return (isAlwaysApplied ? result : Math.max(result, 1)) * ROUNDING_FACTOR;
   }
 
+  /** Returns whether a document of the leaf may fail the search. */
+  public boolean mayFail() {
+    return Double.isInfinite(computeMaxResult(null, Long.MAX_VALUE));
+  }
+
   /** Returns the final score, which never falls as either argument rises. */
   float combineWithQuery(float queryScore, double functionResult) {
     double capped = Math.min(functionResult, definition.maxBoost());

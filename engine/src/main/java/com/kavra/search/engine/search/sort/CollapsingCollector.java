@@ -120,11 +120,18 @@ public final class CollapsingCollector implements HitCollector {
   @Override
   public void collectHits(int[] documents, long[] keys, float[] scores, int count) {
     for (int i = 0; i < count; i++) {
-      if (keys[i] <= threshold && (keys[i] > afterKey || plan.searchAfter().isEmpty())) {
+      if (keys[i] <= threshold && isAfterStart(documents[i], keys[i], scores[i])) {
         collectHit(
             requireNonNull(reader), requireNonNull(groups), documents[i], keys[i], scores[i]);
       }
     }
+  }
+
+  private boolean isAfterStart(int document, long key, float score) {
+    return key > afterKey
+        || plan.searchAfter().isEmpty()
+        || (key == afterKey
+            && requireNonNull(reader).isAfter(document, score, plan.searchAfter().getFirst()));
   }
 
   @Override

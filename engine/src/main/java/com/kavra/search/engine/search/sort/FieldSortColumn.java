@@ -28,7 +28,7 @@ interface FieldSortColumn extends SortColumn {
   static FieldSortColumn create(FieldMapping field, SortKey.Field key) {
     return field.type().isNumeric()
         ? new NumericSortColumn(field, key)
-        : new KeywordSortColumn(key);
+        : new KeywordSortColumn(field.name(), key);
   }
 
   FieldReader openFieldReader(LeafContext context);

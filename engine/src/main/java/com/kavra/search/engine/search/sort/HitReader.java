@@ -53,6 +53,13 @@ public final class HitReader {
     return keyReader.encodeValue(firstValue);
   }
 
+  /** Returns whether a document that has the key of {@code firstValue} ranks after that value. */
+  boolean isAfter(int document, float score, SortValue firstValue) {
+    return ResultMerger.compareSortValues(
+            plan.keys().getFirst(), keyReader.getValue(document, score), firstValue)
+        > 0;
+  }
+
   /** Returns whether a document that has the key of {@code hit} ranks before it. */
   public boolean winsTie(int document, float score, RankedHit hit) {
     for (int i = plan.columns().getFirst().hasExactKeys() ? 1 : 0; i < columns.size(); i++) {

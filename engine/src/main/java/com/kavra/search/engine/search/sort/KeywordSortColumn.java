@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
  * Sorts by a keyword field. A term's key is 4 times its ordinal plus 3, which leaves three keys
  * between two terms: for the {@code missing} value, and for other strings below and above it.
  */
-record KeywordSortColumn(SortKey.Field key) implements FieldSortColumn {
+record KeywordSortColumn(String fieldName, SortKey.Field key) implements FieldSortColumn {
   @Override
   public FieldReader openFieldReader(LeafContext context) {
-    return new OrdinalReader(key, context.getValue(new KeywordOrdinals.Key(key.field())));
+    return new OrdinalReader(key, context.getValue(new KeywordOrdinals.Key(fieldName)));
   }
 
   @Override
   public Values openValues(LeafContext context) {
-    TermIds termIds = context.getLeaf().findTermIds(key.field());
+    TermIds termIds = context.getLeaf().findTermIds(fieldName);
     if (termIds == null) {
       return openReader(context);
     }

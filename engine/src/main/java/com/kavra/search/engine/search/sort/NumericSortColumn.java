@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.sort;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Longs;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.result.SortValue;
@@ -29,7 +30,14 @@ public final class NumericSortColumn implements FieldSortColumn {
     this.inversion = key.descending() ? -1 : 0;
     boolean isMissingHighest = key.missingFirst() == key.descending();
     if (key.missingValue() != null) {
-      missingValue = field.encodeValue(key.missingValue().asText());
+      String text = key.missingValue().asText();
+      // An integer is the sort value itself, whatever the field's range or date format is.
+      Long integer =
+          switch (field.type()) {
+            case FLOAT, DOUBLE, SCALED_FLOAT -> null;
+            default -> Longs.tryParse(text);
+          };
+      missingValue = integer != null ? integer : field.encodeValue(text);
     } else {
       missingValue =
           switch (field.type()) {
@@ -68,7 +76,20 @@ public final class NumericSortColumn implements FieldSortColumn {
     checkArgument(value != null, "expected a value of type %s", field.type());
     String text = value.asText();
     return switch (field.type()) {
-      case FLOAT -> new SortValue.OfFloat(Float.parseFloat(text));
+      // The value may come from an index in which the field is more precise, so it is not rounded.
+      case FLOAT -> {
+        double number = Double.parseDouble(text);
+        SortValue.OfFloat rounded = new SortValue.OfFloat(Float.parseFloat(text));
+        yield rounded.getShownValue() == number || rounded.value() == number
+            ? rounded
+            : new SortValue.OfDouble(number);
+      }
+      case LONG, INTEGER, SHORT, BYTE -> {
+        Long integer = Longs.tryParse(text);
+        yield integer != null
+            ? new SortValue.OfLong(integer)
+            : new SortValue.OfDouble(Double.parseDouble(text));
+      }
       case DOUBLE, SCALED_FLOAT -> new SortValue.OfDouble(Double.parseDouble(text));
       default ->
           new SortValue.OfLong(

@@ -57,7 +57,8 @@ public final class CountTable {
     return switch (key.kind()) {
       case DOCUMENT_COUNT -> field.documentCount();
       case TOKEN_COUNT -> field.tokenCount();
-      case DOCUMENT_FREQUENCY -> field.terms().getFrequency(new BytesRef(key.term()));
+      case DOCUMENT_FREQUENCY -> field.terms().getFrequency(new BytesRef(key.term()), 1);
+      case EXACT_FREQUENCY -> field.terms().getFrequency(new BytesRef(key.term()), 0);
       case FUZZY_FREQUENCY ->
           field.terms().findHighestFrequency(requireNonNull(key.fuzzyPattern()));
     };
@@ -204,7 +205,8 @@ public final class CountTable {
       switch (key.kind()) {
         case DOCUMENT_COUNT -> getField(key.field()).documentCount = count;
         case TOKEN_COUNT -> getField(key.field()).tokenCount = count;
-        case DOCUMENT_FREQUENCY -> addTerm(key.field(), new BytesRef(key.term()), count);
+        case DOCUMENT_FREQUENCY, EXACT_FREQUENCY ->
+            addTerm(key.field(), new BytesRef(key.term()), count);
         case FUZZY_FREQUENCY ->
             throw new IllegalArgumentException(
                 "key " + key + " is derived from terms and has no count");

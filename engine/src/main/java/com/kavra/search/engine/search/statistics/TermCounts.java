@@ -56,14 +56,17 @@ final class TermCounts implements FieldTerms {
         new int[Integer.highestOneBit(Math.clamp(counts.length, 1, MAX_CACHED_INDEX_COUNT))];
   }
 
-  /** Returns the frequency of {@code term} but at least 1, or {@link CountTable#UNKNOWN}. */
-  long getFrequency(BytesRef term) {
+  /**
+   * Returns the frequency of {@code term} but at least {@code minFrequency}, or {@link
+   * CountTable#UNKNOWN}.
+   */
+  long getFrequency(BytesRef term, long minFrequency) {
     int slot = term.hashCode() & (cachedIndexes.length - 1);
     int index = cachedIndexes[slot];
     if (!hasTermAt(index, term)) {
       index = findCeilingIndex(term);
       if (!hasTermAt(index, term)) {
-        return unlistedLimit <= 1 ? 1 : CountTable.UNKNOWN;
+        return unlistedLimit <= minFrequency ? minFrequency : CountTable.UNKNOWN;
       }
       cachedIndexes[slot] = index;
     }
@@ -88,7 +91,7 @@ final class TermCounts implements FieldTerms {
         step != TermCursor.Step.END;
         step = cursor.advance()) {
       if (step == TermCursor.Step.MATCH) {
-        visitor.accept(cursor.getTerm(), getFrequency(cursor.getTerm()));
+        visitor.accept(cursor.getTerm(), getFrequency(cursor.getTerm(), 1));
       }
       CurrentTask.pollPreemption();
     }

@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.search.suggest.SuggestionEntry.Correction;
+import com.kavra.search.model.search.Highlight;
 import com.kavra.search.model.search.Suggestion;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
@@ -165,11 +166,14 @@ record PhraseCorrector(
     }
     IntPredicate isChanged =
         i -> i >= 0 && i < words.size() && !variant.words.get(i).equals(words.get(i));
+    boolean escapesHtml = Highlight.hasHtmlTags(options.preTag(), options.postTag());
     StringJoiner text = new StringJoiner(" ");
     for (int i = 0; i < words.size(); i++) {
       text.add(
           (isChanged.test(i) && !isChanged.test(i - 1) ? options.preTag() : "")
-              + variant.words.get(i)
+              + (escapesHtml
+                  ? Highlight.escapeHtmlText(variant.words.get(i))
+                  : variant.words.get(i))
               + (isChanged.test(i) && !isChanged.test(i + 1) ? options.postTag() : ""));
     }
     return text.toString();

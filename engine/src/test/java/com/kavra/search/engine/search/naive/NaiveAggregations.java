@@ -93,9 +93,10 @@ public final class NaiveAggregations {
                               listValues(document, range.field(), range.missing())
                                   .anyMatch(
                                       value ->
-                                          value.toDouble() >= roundBound(range, interval.from())
+                                          value.toDouble()
+                                                  >= roundBound(range, interval.from().number())
                                               && value.toDouble()
-                                                  < roundBound(range, interval.to()))))
+                                                  < roundBound(range, interval.to().number()))))
               .toList()
               .toString();
       case Aggregation.Filter filter ->

@@ -69,7 +69,10 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
     if (keys.size() < page.hits().size()) {
       groupFilters.add(lacksKey);
     }
-    original.optional("post_filter").ifPresent(body.withArray("/query/bool/filter")::add);
+    // Negated twice, so that its terms are not highlighted.
+    original
+        .optional("post_filter")
+        .ifPresent(filter -> body.withObject("/query/bool/must_not/bool").set("must_not", filter));
     body.withObject("/aggs/keys")
         .set("aggs", topHits)
         .putObject("terms")

@@ -157,6 +157,10 @@ final class MultiSearch {
     List<Item> items = new ArrayList<>();
 
     while (lines.advance()) {
+      // As in OpenSearch, a leading newline is not an empty header.
+      if (lines.getOffset() == 0 && body[0] == '\n') {
+        continue;
+      }
       boolean hasHeader = !lines.isBlank();
       IndexSelector selector =
           hasHeader

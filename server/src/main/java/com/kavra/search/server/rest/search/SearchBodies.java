@@ -15,6 +15,7 @@ import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.rest.common.Parameters;
 import java.util.List;
 import java.util.Map;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -43,6 +44,9 @@ final class SearchBodies {
 
   static final List<String> LIST_PARAMETERS = List.of("docvalue_fields", "stored_fields");
 
+  /** URL parameters whose entries follow those of the body. */
+  private static final List<String> APPENDED_PARAMETERS = List.of("sort", "docvalue_fields");
+
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
   private static final byte[] MATCH_ALL = "{\"match_all\":{}}".getBytes(UTF_8);
   private static final byte[] COUNT_PREFIX =
@@ -68,6 +72,15 @@ final class SearchBodies {
       merged.put("track_total_hits", true);
     }
     merged.setAll(RequestTrees.parseObject(json));
+    for (String name : APPENDED_PARAMETERS) {
+      if (merged.hasNonNull(name) && overrides.get(name) instanceof ArrayNode appended) {
+        JsonNode own = merged.get(name);
+        overrides.set(
+            name,
+            (own instanceof ArrayNode array ? array : merged.arrayNode().add(own))
+                .addAll(appended));
+      }
+    }
     ParsedSearch search =
         ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(merged.setAll(overrides)));
     int countLimit = search.request().trackTotalHitsUpTo();

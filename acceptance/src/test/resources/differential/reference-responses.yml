@@ -1,0 +1,430 @@
+# The cases of ReferenceResponsesIT. Each expected response is that of OpenSearch 3.5, or status 400
+# for any error. The documents of a case have the ids 1, 2 and so on.
+
+token graph with removed tokens:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text}}}
+        settings: {analysis: {filter: {brands: {type: synonym_graph, synonyms: ['tnf, the north face']}, parts: {type: word_delimiter_graph, preserve_original: true}, joined: {type: word_delimiter_graph, preserve_original: true, catenate_all: true}, long: {type: length, min: 2}}, analyzer: {brands: {tokenizer: standard, filter: [lowercase, brands, stop]}, parts: {tokenizer: whitespace, filter: [lowercase, parts, stop]}, long: {tokenizer: whitespace, filter: [lowercase, joined, long]}, joined: {tokenizer: whitespace, filter: [lowercase, joined, stop]}}}}
+      documents: [{title: tnf jacket}, {title: a4 paper}, {title: 4k monitor}, {title: as-is sofa}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {match: {title: {query: tnf jacket, analyzer: brands, operator: and}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {match: {title: {query: a4 paper, analyzer: parts, operator: and}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {match: {title: {query: 4k monitor, analyzer: long}}}, sort: [_id]}
+      expected: {}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {match: {title: {query: as-is sofa, analyzer: joined}}}, sort: [_id]}
+      expected: {}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {match_phrase: {title: {query: tnf jacket, analyzer: brands}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+
+query string options:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text, analyzer: standard, search_analyzer: shop}, body: {type: text}, brand: {type: keyword}}}
+        settings: {analysis: {filter: {aliases: {type: synonym_graph, synonyms: ['futon, sofa bed', 'cam, webcam']}, folding: {type: asciifolding, preserve_original: true}}, analyzer: {shop: {tokenizer: standard, filter: [lowercase, aliases]}, folded: {tokenizer: standard, filter: [lowercase, folding]}}}}
+      documents: [{title: futon, brand: Oak Tree}, {title: wi-fi lamp, body: soft lamp, brand: Oak}, {title: lamp, body: oak leg}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: sofa bed, fields: [title], minimum_should_match: 75%}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: Oak Tree, fields: [brand], minimum_should_match: 1}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: router wi-fi, fields: [title], minimum_should_match: 2}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: wi lamp, fields: [title^2], minimum_should_match: 2}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: wi-lamp, fields: [title], minimum_should_match: 2}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id,hits.hits._score
+      body: {query: {query_string: {query: '"lamp"', fields: [title, body], type: most_fields}}, sort: [_score, _id]}
+      expected: {hits: {hits: [{_id: '2', _score: 0.476027}, {_id: '3', _score: 0.25543672}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: '>Oak', default_field: brand}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: '>Oak', fields: [brand]}}, sort: [_id]}
+      expected: {}
+
+analyzed prefix:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text, analyzer: folded, search_analyzer: shop}}}
+        settings: {analysis: {filter: {aliases: {type: synonym_graph, synonyms: ['futon, sofa bed', 'cam, webcam']}, folding: {type: asciifolding, preserve_original: true}}, analyzer: {shop: {tokenizer: standard, filter: [lowercase, aliases]}, folded: {tokenizer: standard, filter: [lowercase, folding]}}}}
+      documents: [{title: Möbelgriff}, {title: camera}, {title: wireless mouse}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: möb*, fields: [title], analyze_wildcard: true, analyzer: folded}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: cam*, fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: wi-*, fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '3'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: oak-mou*, fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '3'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: möb*, fields: [title], analyze_wildcard: true, analyzer: folded}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: cam*, fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: wi-*, fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '3'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: oak-mou*, fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '3'}]}}
+
+quoted stop words:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text, analyzer: standard, search_analyzer: stop, search_quote_analyzer: standard}}}
+      documents: [{title: The The vinyl}, {title: Beatles vinyl}, {title: This Is It poster}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: '"this is it"', fields: [title], default_operator: and}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '3'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: '"the the" vinyl', fields: [title], default_operator: and}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: vinyl -"the the", fields: [title], default_operator: and}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: '"this is it"', fields: [title], default_operator: and}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '3'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: '"the the" vinyl', fields: [title], default_operator: and}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: vinyl -"the the", fields: [title], default_operator: and}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+
+id in a field list:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text}}}
+      documents: [{title: red sofa}, {title: oak table}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: '2', fields: [title, _id]}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: '2', fields: [title, _id]}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {multi_match: {query: '2', fields: [title, _id]}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: '2', default_field: _id}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: so* 2, fields: [title, _id], lenient: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}, {_id: '2'}]}}
+
+analyzed numbers:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text}, size: {type: long}}}
+      documents: [{title: red shoes, size: 42}, {title: red shoes, size: 43}, {title: red shoes, size: 44}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {multi_match: {query: shoes 42, fields: [title, size], type: cross_fields, operator: and, analyzer: standard, lenient: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {match: {size: {query: 42 43, analyzer: whitespace}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}, {_id: '2'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {multi_match: {query: '42', fields: [size], type: bool_prefix}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+
+phrase with synonyms:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text, analyzer: standard, search_analyzer: shop}}}
+        settings: {analysis: {filter: {aliases: {type: synonym_graph, synonyms: ['futon, sofa bed', 'cam, webcam']}, folding: {type: asciifolding, preserve_original: true}}, analyzer: {shop: {tokenizer: standard, filter: [lowercase, aliases]}, folded: {tokenizer: standard, filter: [lowercase, folding]}}}}
+      documents: [{title: red futon}, {title: new red sofa bed}, {title: blue futon}, {title: red futon or red sofa bed}, {title: red cam}]
+  requests:
+    - path: _search?filter_path=hits.hits._id,hits.hits._score
+      body: {query: {match_phrase: {title: {query: red futon}}}, sort: [_score, _id]}
+      expected: {hits: {hits: [{_id: '1', _score: 1.3839549}, {_id: '4', _score: 1.2928481}, {_id: '2', _score: 1.0629344}]}}
+    - path: _search?filter_path=hits.hits._id,hits.hits._score
+      body: {query: {query_string: {query: '"futon"', fields: [title]}}, sort: [_score, _id]}
+      expected: {hits: {hits: [{_id: '1', _score: 1.2294947}, {_id: '3', _score: 1.2294947}, {_id: '4', _score: 1.1485561}, {_id: '2', _score: 0.94430256}]}}
+    - path: _search?filter_path=hits.hits._id,hits.hits._score
+      body: {query: {match_phrase: {title: {query: red cam}}}, sort: [_score, _id]}
+      expected: {hits: {hits: [{_id: '5', _score: 0.8987793}]}}
+    - path: _search?filter_path=hits.hits._id,hits.hits._score
+      body: {query: {match_phrase: {title: {query: red futon, slop: 1}}}, sort: [_score, _id]}
+      expected: {hits: {hits: [{_id: '4', _score: 0.95909554}, {_id: '2', _score: 0.84066784}, {_id: '1', _score: 0.4438543}]}}
+
+default quote analyzer:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text}}}
+        settings: {analysis: {analyzer: {default: {type: standard}, default_search: {type: stop}, default_search_quoted: {type: standard}}}}
+      documents: [{title: lord of the rings}, {title: lord with two rings}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {match_phrase: {title: {query: lord of the rings}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+
+functions on excluded documents:
+  indices:
+    - definition:
+        mappings: {properties: {rank: {type: long}, margin: {type: long}}}
+      documents: [{rank: 100, margin: 10}, {rank: 99, margin: 20}, {rank: 98, margin: 30}, {rank: 97}, {rank: 96}, {rank: 95}, {rank: 94}, {rank: 93}]
+  requests:
+    - path: _search?filter_path=hits.hits._id,status
+      body: {size: 3, query: {function_score: {field_value_factor: {field: rank}}}, rescore: {window_size: 3, query: {rescore_query: {function_score: {field_value_factor: {field: margin}}}}}}
+      expected: {hits: {hits: [{_id: '3'}, {_id: '2'}, {_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id,status
+      body: {size: 3, query: {function_score: {field_value_factor: {field: rank}}}, rescore: {window_size: 4, query: {rescore_query: {function_score: {field_value_factor: {field: margin}}}}}}
+      expected: {status: 400}
+    - path: _search?filter_path=hits.hits._id,hits.hits._score
+      body: {query: {function_score: {field_value_factor: {field: margin}}}, sort: [_score, _id], post_filter: {exists: {field: margin}}}
+      expected: {hits: {hits: [{_id: '3', _score: 30.0}, {_id: '2', _score: 20.0}, {_id: '1', _score: 10.0}]}}
+    - path: _search?filter_path=hits.hits._id,hits.hits._score
+      body: {query: {bool: {should: [{bool: {must: [{function_score: {field_value_factor: {field: margin}}}, {exists: {field: margin}}]}}, {term: {rank: 95}}]}}, sort: [_score, _id]}
+      expected: {hits: {hits: [{_id: '3', _score: 31.0}, {_id: '2', _score: 21.0}, {_id: '1', _score: 11.0}, {_id: '6', _score: 1.0}]}}
+    - path: _search?filter_path=hits.hits._id,hits.hits._score
+      body: {query: {bool: {must: {boosting: {positive: {function_score: {field_value_factor: {field: rank}, boost_mode: replace}}, negative: {exists: {field: margin}}, negative_boost: 0.5}}, boost: 2}}, sort: [_score, _id], size: 2}
+      expected: {hits: {hits: [{_id: '4', _score: 194.0}, {_id: '5', _score: 192.0}]}}
+
+collapse over integer and long:
+  indices:
+    - definition:
+        mappings: {properties: {price: {type: integer}}}
+      documents: [{price: 7}]
+    - definition:
+        mappings: {properties: {price: {type: long}}}
+      documents: [{price: 5000000000}]
+  requests:
+    - path: _search?filter_path=**._id
+      body: {sort: [_id], collapse: {field: price, inner_hits: {name: offers}}}
+      expected: {hits: {hits: [{_id: '1', inner_hits: {offers: {hits: {hits: [{_id: '1'}]}}}}, {_id: '2', inner_hits: {offers: {hits: {hits: [{_id: '2'}]}}}}]}}
+
+missing bucket over keyword and unmapped:
+  indices:
+    - definition:
+        mappings: {properties: {price: {type: keyword}}}
+      documents: [{}]
+    - definition:
+        mappings: {properties: {}}
+      documents: [{}]
+  requests:
+    - path: _search?filter_path=aggregations
+      body: {aggs: {a: {terms: {field: price, missing: 0}}}}
+      expected: {aggregations: {a: {doc_count_error_upper_bound: 0, sum_other_doc_count: 0, buckets: [{key: '0', doc_count: 2}]}}}
+
+date histogram bounds:
+  indices:
+    - definition:
+        mappings: {properties: {sold: {type: date}}}
+      documents: [{sold: '2026-01-15T03:00:00Z'}, {sold: '2026-01-15T12:00:00Z'}, {sold: '2026-01-16T12:00:00Z'}]
+  requests:
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, calendar_interval: day, offset: +6h, format: yyyy-MM-dd, hard_bounds: {min: '2026-01-15', max: '2026-01-17'}}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: '2026-01-15', doc_count: 1}, {key_as_string: '2026-01-16', doc_count: 1}]}}}
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, calendar_interval: day, offset: +6h, format: yyyy-MM-dd, extended_bounds: {min: '2026-01-15', max: '2026-01-17'}}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: '2026-01-14', doc_count: 1}, {key_as_string: '2026-01-15', doc_count: 1}, {key_as_string: '2026-01-16', doc_count: 1}, {key_as_string: '2026-01-17', doc_count: 0}]}}}
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, calendar_interval: week, format: YYYY-ww, hard_bounds: {min: 2026-02, max: 2026-04}}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: 2026-03, doc_count: 3}]}}}
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, calendar_interval: week, format: YYYY-ww, extended_bounds: {min: 2026-02, max: 2026-04}}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: 2026-02, doc_count: 0}, {key_as_string: 2026-03, doc_count: 3}, {key_as_string: 2026-04, doc_count: 0}]}}}
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, calendar_interval: year, extended_bounds: {min: '2025'}}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: '2025-01-01T00:00:00.000Z', doc_count: 0}, {key_as_string: '2026-01-01T00:00:00.000Z', doc_count: 3}]}}}
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, calendar_interval: year, extended_bounds: {min: '2027'}}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: '2026-01-01T00:00:00.000Z', doc_count: 3}]}}}
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, calendar_interval: year, extended_bounds: {max: '2025'}}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: '2026-01-01T00:00:00.000Z', doc_count: 3}]}}}
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, calendar_interval: year, extended_bounds: {max: '2027'}}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: '2026-01-01T00:00:00.000Z', doc_count: 3}, {key_as_string: '2027-01-01T00:00:00.000Z', doc_count: 0}]}}}
+
+week dates:
+  indices:
+    - definition:
+        mappings: {properties: {sold: {type: date, format: YYYY-'W'ww-e||YYYY-'W'ww}}}
+      documents: [{sold: 2026-W01}, {sold: 2026-W53-7}, {sold: 2024-W10-3}]
+  requests:
+    - path: _search?filter_path=**.fields,**._source
+      body: {sort: [sold], docvalue_fields: [sold, {field: sold, format: date}]}
+      expected: {hits: {hits: [{_source: {sold: 2024-W10-3}, fields: {sold: [2024-W10-3, '2024-03-06']}}, {_source: {sold: 2026-W01}, fields: {sold: [2026-W01-1, '2025-12-29']}}, {_source: {sold: 2026-W53-7}, fields: {sold: [2026-W53-7, '2027-01-03']}}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {range: {sold: {gte: 2026-02, format: YYYY-ww}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+
+daylight saving gap:
+  indices:
+    - definition:
+        mappings: {properties: {sold: {type: date}}}
+      documents: [{sold: '2026-03-29T01:30:00+01:00'}, {sold: '2026-03-29T03:30:00+02:00'}, {sold: '2026-09-05T12:00:00-04:00'}, {sold: '2026-09-06T12:00:00-03:00'}, {sold: '2026-10-04T02:45:00+11:00'}, {sold: '1960-07-01'}]
+  requests:
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, fixed_interval: 1d, time_zone: America/Santiago, min_doc_count: 1}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: '1960-06-30T00:00:00.000-04:00', doc_count: 1}, {key_as_string: '2026-03-28T00:00:00.000-03:00', doc_count: 2}, {key_as_string: '2026-09-05T00:00:00.000-04:00', doc_count: 1}, {key_as_string: '2026-09-06T01:00:00.000-03:00', doc_count: 1}, {key_as_string: '2026-10-03T00:00:00.000-03:00', doc_count: 1}]}}}
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, fixed_interval: 2h, time_zone: Europe/Berlin, min_doc_count: 1}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: '1960-07-01T00:00:00.000+01:00', doc_count: 1}, {key_as_string: '2026-03-29T00:00:00.000+01:00', doc_count: 1}, {key_as_string: '2026-03-29T03:00:00.000+02:00', doc_count: 1}, {key_as_string: '2026-09-05T18:00:00.000+02:00', doc_count: 1}, {key_as_string: '2026-09-06T16:00:00.000+02:00', doc_count: 1}, {key_as_string: '2026-10-03T16:00:00.000+02:00', doc_count: 1}]}}}
+    - path: _search?filter_path=**.key_as_string,**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, calendar_interval: hour, time_zone: Australia/Lord_Howe, min_doc_count: 1}}}}
+      expected: {aggregations: {a: {buckets: [{key_as_string: '1960-07-01T10:00:00.000+10:00', doc_count: 1}, {key_as_string: '2026-03-29T11:00:00.000+11:00', doc_count: 1}, {key_as_string: '2026-03-29T12:00:00.000+11:00', doc_count: 1}, {key_as_string: '2026-09-06T02:00:00.000+10:30', doc_count: 1}, {key_as_string: '2026-09-07T01:00:00.000+10:30', doc_count: 1}, {key_as_string: '2026-10-04T01:00:00.000+10:30', doc_count: 1}]}}}
+    - path: _search?filter_path=**.doc_count
+      body: {aggs: {a: {date_histogram: {field: sold, fixed_interval: 100000000d, time_zone: Europe/Berlin}}}}
+      expected: {aggregations: {a: {buckets: [{doc_count: 1}, {doc_count: 5}]}}}
+
+source excludes:
+  indices:
+    - definition:
+        mappings: {properties: {}}
+      documents: [{variants: [{cost: 1}, {}, {cost: 2, size: M}], seller: {cost: 1}, price: 1}]
+  requests:
+    - path: _search?filter_path=**._source
+      body: {_source: {excludes: ['*.cost']}}
+      expected: {hits: {hits: [{_source: {seller: {}, price: 1, variants: [{size: M}]}}]}}
+    - path: _search?filter_path=**._source
+      body: {_source: {excludes: [price]}}
+      expected: {hits: {hits: [{_source: {seller: {cost: 1}, variants: [{cost: 1}, {}, {cost: 2, size: M}]}}]}}
+
+month detection:
+  indices:
+    - definition:
+        mappings: {properties: {}}
+      documents: [{released: 2026-01}, {released: 2026-07}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {range: {released: {gte: 2026-06}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}
+
+request options:
+  indices:
+    - definition:
+        mappings: {properties: {brand: {type: keyword}, stock: {type: integer}, added: {type: date, format: yyyyMMdd}, note: {type: text, index: false}}}
+      documents: [{brand: a, stock: 1, added: '20250601', note: x, seller.rating: 1}, {brand: b, stock: 2, added: '20260601'}, {brand: c}]
+  requests:
+    - path: _search?filter_path=**.sort
+      body: {sort: [{added: {missing: 0}}]}
+      expected: {hits: {hits: [{sort: [0]}, {sort: [1748736000000]}, {sort: [1780272000000]}]}}
+    - path: _search?filter_path=aggregations
+      body: {aggs: {a: {avg: {field: rating, missing: '0'}}}}
+      expected: {aggregations: {a: {value: 0.0}}}
+    - path: _search?filter_path=aggregations
+      body: {aggs: {a: {terms: {field: stock, exclude: [5000000000, 1]}}}}
+      expected: {aggregations: {a: {doc_count_error_upper_bound: 0, sum_other_doc_count: 0, buckets: [{key: 2, doc_count: 1}]}}}
+    - path: _search?filter_path=aggregations
+      body: {aggs: {a: {terms: {field: _color, missing: 0}}}}
+      expected: {aggregations: {a: {doc_count_error_upper_bound: 0, sum_other_doc_count: 0, buckets: [{key: '0', doc_count: 3}]}}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {range: {added: {lt: 20250601||+d}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=aggregations
+      body: {aggs: {a: {range: {field: added, ranges: [{from: '20260101'}, {from: 1000000000000}]}}}}
+      expected: {aggregations: {a: {buckets: [{key: 20010909-*, from: 1000000000000.0, from_as_string: '20010909', doc_count: 2}, {key: 20260101-*, from: 1767225600000.0, from_as_string: '20260101', doc_count: 1}]}}}
+    - path: _search?sort=stock:desc&filter_path=**._id
+      body: {sort: [brand]}
+      expected: {hits: {hits: [{_id: '1'}, {_id: '2'}, {_id: '3'}]}}
+    - path: _search?docvalue_fields=brand&filter_path=**.fields
+      body: {docvalue_fields: [stock], sort: [brand]}
+      expected: {hits: {hits: [{fields: {stock: [1], brand: [a]}}, {fields: {stock: [2], brand: [b]}}, {fields: {brand: [c]}}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {exists: {field: note}}, sort: [_id]}
+      expected: {}
+    - path: _search?filter_path=hits.total.value,%20hits.hits._source.seller%5C.rating
+      body: {sort: [brand]}
+      expected: {hits: {total: {value: 3}, hits: [{_source: {seller.rating: 1}}]}}
+    - path: _search?filter_path=hits.total.value
+      body: {size: 0, docvalue_fields: [note]}
+      expected: {hits: {total: {value: 3}}}
+    - path: _msearch?filter_path=**.total.value
+      body: "\n{}\n{}\n"
+      expected: {responses: [{hits: {total: {value: 3}}}]}
+    - path: _mapping
+      body: {properties: {color: {type: keyword}, brand: {type: keyword, index: true, doc_values: true}, stock: {type: integer, coerce: true}}}
+      expected: {acknowledged: true}
+    - path: _mapping?filter_path=status
+      body: {properties: {brand: {type: keyword, index: false}}}
+      expected: {status: 400}
+    - path: _analyze?filter_path=tokens.token
+      body: {text: maentel, tokenizer: standard, filter: [{type: stemmer, language: german2}]}
+      expected: {tokens: [{token: mantel}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {text: gutane, tokenizer: standard, filter: [{type: stemmer, language: light_nynorsk}]}
+      expected: {tokens: [{token: gut}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {text: gutane, tokenizer: standard, filter: [{type: stemmer, language: minimal_nynorsk}]}
+      expected: {tokens: [{token: gut}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {text: ladies ties boxes axes shoes heroes toes dresses dishes watches caches bus glass cats is, tokenizer: standard, filter: [{type: stemmer, language: plural_english}]}
+      expected: {tokens: [{token: lady}, {token: tie}, {token: box}, {token: axe}, {token: shoe}, {token: hero}, {token: to}, {token: dress}, {token: dish}, {token: watch}, {token: cache}, {token: bus}, {token: glass}, {token: cat}, {token: is}]}
+
+highlights:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text, copy_to: all, fields: {edges: {type: text, analyzer: edges}, grams: {type: text, analyzer: grams}}}, all: {type: text, store: true}, product: {type: keyword}, variants: {type: nested, properties: {color: {type: keyword}}}}}
+        settings: {analysis: {tokenizer: {edges: {type: edge_ngram, min_gram: 2, max_gram: 10, token_chars: [letter]}, grams: {type: ngram, min_gram: 3, max_gram: 3}}, analyzer: {edges: {tokenizer: edges, filter: [lowercase]}, grams: {tokenizer: grams, filter: [lowercase]}}}}
+      documents: [{title: Oak table, product: p1, variants: [{color: red}]}]
+  requests:
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {title.edges: {query: table}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title.edges: {}}}}
+      expected: {hits: {hits: [{highlight: {title.edges: ['Oak [table]']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {title.grams: {query: table}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title.grams: {}}}}
+      expected: {hits: {hits: [{highlight: {title.grams: ['Oak [table]']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {all: {query: table}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {all: {}}}}
+      expected: {hits: {hits: [{highlight: {all: ['Oak [table]']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {title: {query: table}}}, post_filter: {match: {title: {query: oak}}}, collapse: {field: product, inner_hits: {name: best, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {}}}}}}
+      expected: {hits: {hits: [{inner_hits: {best: {hits: {hits: [{highlight: {title: ['Oak [table]']}}]}}}}]}}
+    - path: _search?filter_path=**.highlight,**._id
+      body: {query: {nested: {path: variants, query: {exists: {field: variants.color}}, inner_hits: {highlight: {pre_tags: ['['], post_tags: [']'], fields: {variants.color: {}}}}}}}
+      expected: {hits: {hits: [{_id: '1', inner_hits: {variants: {hits: {hits: [{_id: '1'}]}}}}]}}
+
+explain with nested top hits:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text}, variants: {type: nested, properties: {color: {type: keyword}}}}}
+      documents: [{title: sofa, variants: [{}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {color: red}]}]
+  requests:
+    - path: _search?filter_path=aggregations.**._source,aggregations.**._explanation
+      body: {explain: true, query: {match: {title: {query: sofa}}}, aggs: {a: {nested: {path: variants}, aggs: {b: {top_hits: {size: 1, sort: [variants.color]}}}}}}
+      expected: {aggregations: {a: {b: {hits: {hits: [{_source: {color: red}}]}}}}}
+
+fragment selection:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text}}}
+      documents: [{title: 'Oak bed with a soft red cover and one more sofa for guests. A lamp. Soft sofa, soft sofas. Red oak.'}]
+  requests:
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {title: {query: sofa}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {fragment_size: 30}}}}
+      expected: {hits: {hits: [{highlight: {title: ['a soft red cover and one more [sofa]', 'Soft [sofa], soft sofas.']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {title: {query: soft lamp}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {fragment_size: 20, number_of_fragments: 1}}}}
+      expected: {hits: {hits: [{highlight: {title: ['A [lamp].']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {title: {query: oak sofa}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {fragment_size: 36}}}}
+      expected: {hits: {hits: [{highlight: {title: ['[Oak] bed with a soft red cover and one', 'more [sofa] for guests.', 'Soft [sofa], soft sofas. Red [oak].']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {prefix: {title: so}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {fragment_size: 9, order: score}}}}
+      expected: {hits: {hits: [{highlight: {title: ['[Soft] [sofa],', '[soft] [sofas]', 'one more [sofa]', 'bed with a [soft]']}}]}}

@@ -1,0 +1,14 @@
+# Highlights split n-gram matches and marked the terms of filters
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** N-grams gave `[ta][b][l][e]`. Inner hits marked the terms of `post_filter`, and every value for `exists`. Long
+texts gave other fragments than in OpenSearch, and a stored `copy_to` target gave none.
+
+**Cause.** Overlapping tokens got their own tags. Both filters reached the highlighter as positive term clauses. Fragments
+were ranked by their distinct terms alone, and only the field's own path was read.
+
+**Fix.** Overlapping tokens share their tags, and neither filter is collected. Fragments are ranked by BM25, and the rest of
+a cut sentence ends its fragment. Then all 2,912 highlights of 200 random searches in long texts equalled OpenSearch's.
+
+**Test.** `ReferenceResponsesIT`: "highlights", "fragment selection".

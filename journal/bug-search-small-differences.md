@@ -1,0 +1,18 @@
+# Seven unlisted differences from OpenSearch
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** A phrase ranked its rare synonym first. `default_search_quoted` was ignored. `_source.excludes` left `{}` in
+arrays. `_msearch` refused a leading newline. `2026-01` was inferred as text. A sort by `brand.` did not sort. A very long
+`fixed_interval` got 500.
+
+**Cause.** Each path of a phrase had its own weight. The sort used the name as typed. `DateRounding` recursed once for each
+transition. The others were missing or different rules.
+
+**Fix.** The paths of a phrase are one `PostingsKey.Alternatives` with one weight, and are evaluated whole and cached, no
+longer lazily. A first attempt skipped synonyms with frequency 0, but statistics gave 1 for an absent term; `EXACT_FREQUENCY`
+gives 0, and needs an extra round if the version has dropped rare terms. Date detection follows the entry version, because
+the inferred type selects a template. The rounding is a loop.
+
+**Test.** `ReferenceResponsesIT`: "phrase with synonyms", "default quote analyzer", "source excludes", "month detection",
+"request options", "daylight saving gap". Also `sortIgnoresTrailingDotOfFieldName`.

@@ -1,0 +1,14 @@
+# Ten searches got another answer than from OpenSearch
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** Numbers ignored `analyzer`, also in `cross_fields`. A `range` aggregation read `"20260101"` as milliseconds.
+`?sort` and `?docvalue_fields` replaced those of the body. `>b` in the default field was a term. `exists` matched a field
+that is not indexed. `filter_path` knew neither spaces nor `\.`. A lone extended bound added buckets on the wrong side.
+
+**Cause.** Each was a rule of OpenSearch that no comparison had covered.
+
+**Fix.** Each follows OpenSearch now. Since a date format can reorder ranges, a `range` aggregation with sub-aggregations or
+several values tests every range.
+
+**Test.** `ReferenceResponsesIT`: "analyzed numbers", "request options", "query string options", "date histogram bounds".
