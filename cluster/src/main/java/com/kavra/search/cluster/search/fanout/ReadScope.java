@@ -178,6 +178,13 @@ public final class ReadScope implements Executor {
     return scheduled.result();
   }
 
+  /** Like {@link #submitTask}, once {@code prerequisite} has completed on any thread. */
+  public <T> CompletableFuture<T> submitTaskAfter(
+      CompletableFuture<?> prerequisite, ResumableTask<T> task) {
+    // A task that finished at once would otherwise continue the read on the prerequisite's thread.
+    return prerequisite.thenComposeAsync(_ -> submitTask(task), this);
+  }
+
   /** Exempts the read from early hedging. */
   public void markExpensive() {
     expensive = true;

@@ -57,10 +57,7 @@ final class SearchCompiler {
         () -> compileForEachIndex(scope, search, indices, nowMillis);
     CompletableFuture<Void> pendingBuild = startAnalyzerBuilds(indices);
     if (pendingBuild != null) {
-      // On the build's thread, a task that finished at once would continue the search outside its
-      // scope.
-      return pendingBuild.thenComposeAsync(
-          _ -> scope.submitTask(ResumableTask.fromStep(step)), scope);
+      return scope.submitTaskAfter(pendingBuild, ResumableTask.fromStep(step));
     }
     if (CurrentTask.isChargedTo(scope.getMemoryAccount())) {
       // The request's task knows nothing of this search's deadline.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.cluster.search.fanout.ReadNode.Finding;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
@@ -61,6 +62,21 @@ class FanOutTest {
     cluster.simulator.runFor(Duration.ofSeconds(20));
     readAndCheck(blockedNode);
     assertThat(blockedNode.sliceCount).isPositive();
+  }
+
+  @Test
+  void taskAfterAPrerequisiteContinuesTheReadInItsScope() {
+    coordinator.completesTasksAtOnce = true;
+    CompletableFuture<Void> prerequisite = new CompletableFuture<>();
+    CompletableFuture<Void> read =
+        coordinator.dispatcher.runRead(
+            TIMEOUT,
+            (scope, _) ->
+                scope
+                    .submitTaskAfter(prerequisite, ResumableTask.fromStep(() -> 1))
+                    .thenRun(scope::checkOwnership));
+    prerequisite.complete(null);
+    assertThat(read).isCompleted();
   }
 
   @Test

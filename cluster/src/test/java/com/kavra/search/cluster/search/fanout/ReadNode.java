@@ -56,6 +56,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   Duration barrierDelay = Duration.ofMillis(1);
   Duration sliceDelay = Duration.ofMillis(1);
   boolean overloaded;
+  boolean completesTasksAtOnce;
   Duration overloadDelay = Duration.ofMillis(40);
   boolean coordinatesExpensiveReads;
   boolean requiresPromptRelease;
@@ -132,6 +133,11 @@ final class ReadNode implements ClusterMapSource, Scheduler {
 
   @Override
   public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {
+    if (completesTasksAtOnce) {
+      task.runSlice(TimeSlice.UNLIMITED);
+      task.complete();
+      return;
+    }
     executor.schedule(
         sliceDelay,
         () -> {
