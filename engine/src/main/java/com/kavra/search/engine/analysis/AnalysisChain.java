@@ -12,23 +12,15 @@ import org.apache.lucene.analysis.Tokenizer;
  * Character filters, a tokenizer and token filters, within the limits of an {@link ExpansionMeter}.
  */
 final class AnalysisChain extends Analyzer {
-  /** Lucene selects a normalization by field name. This one leaves {@code trim} out. */
-  private static final String LITERAL_FIELD_NAME = "literal";
 
   private final List<UnaryOperator<Reader>> charFilters;
   private final Supplier<Tokenizer> tokenizerFactory;
   private final List<UnaryOperator<TokenStream>> filters;
   private final Normalization normalization;
 
-  /**
-   * The filters that suit a part of a word.
-   *
-   * @param literalFilters {@code filters} without {@code trim}
-   */
+  /** The filters that suit a part of a word. */
   record Normalization(
-      List<UnaryOperator<Reader>> charFilters,
-      List<UnaryOperator<TokenStream>> filters,
-      List<UnaryOperator<TokenStream>> literalFilters) {}
+      List<UnaryOperator<Reader>> charFilters, List<UnaryOperator<TokenStream>> filters) {}
 
   /**
    * @param normalizingFilters those of {@code filters} that suit a part of a word
@@ -38,11 +30,7 @@ final class AnalysisChain extends Analyzer {
       Supplier<Tokenizer> tokenizerFactory,
       List<UnaryOperator<TokenStream>> filters,
       List<UnaryOperator<TokenStream>> normalizingFilters) {
-    this(
-        charFilters,
-        tokenizerFactory,
-        filters,
-        new Normalization(List.of(), normalizingFilters, normalizingFilters));
+    this(charFilters, tokenizerFactory, filters, new Normalization(List.of(), normalizingFilters));
   }
 
   AnalysisChain(
@@ -54,14 +42,6 @@ final class AnalysisChain extends Analyzer {
     this.charFilters = List.copyOf(charFilters);
     this.tokenizerFactory = tokenizerFactory;
     this.filters = List.copyOf(filters);
-  }
-
-  /** Normalizes a literal of a pattern, of which {@code trim} changes only the two ends. */
-  String normalizeLiteral(String literal, boolean isFirst, boolean isLast) {
-    String normalized = normalize(LITERAL_FIELD_NAME, literal).utf8ToString();
-    boolean hasTrimFilter = normalization.filters().size() > normalization.literalFilters().size();
-    normalized = hasTrimFilter && isFirst ? normalized.stripLeading() : normalized;
-    return hasTrimFilter && isLast ? normalized.stripTrailing() : normalized;
   }
 
   @Override
@@ -82,11 +62,7 @@ final class AnalysisChain extends Analyzer {
 
   @Override
   protected TokenStream normalize(String fieldName, TokenStream stream) {
-    return applyFilters(
-        fieldName.equals(LITERAL_FIELD_NAME)
-            ? normalization.literalFilters()
-            : normalization.filters(),
-        stream);
+    return applyFilters(normalization.filters(), stream);
   }
 
   private static Reader applyCharFilters(List<UnaryOperator<Reader>> charFilters, Reader text) {

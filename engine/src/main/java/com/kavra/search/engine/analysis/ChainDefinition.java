@@ -70,7 +70,6 @@ record ChainDefinition(
     // Synonym rules pass through the earlier filters, but cannot have two tokens at one position.
     List<UnaryOperator<TokenStream>> ruleStages = new ArrayList<>();
     List<UnaryOperator<TokenStream>> normalizingStages = new ArrayList<>();
-    List<UnaryOperator<TokenStream>> literalStages = new ArrayList<>();
     boolean hasShingles = false;
     for (ComponentParameters filter : filters) {
       UnaryOperator<TokenStream> stage =
@@ -85,9 +84,6 @@ record ChainDefinition(
       }
       if (TokenFilters.isNormalizing(type) && (isNormalizer || !type.equals("pattern_replace"))) {
         normalizingStages.add(singleTokenStage);
-        if (!type.equals("trim")) {
-          literalStages.add(singleTokenStage);
-        }
       }
       hasShingles |= type.equals("shingle") || type.equals("cjk_bigram");
     }
@@ -96,8 +92,7 @@ record ChainDefinition(
             .filter(index -> isNormalizer || !charFilters.get(index).getType().equals("html_strip"))
             .mapToObj(readers::get)
             .toList();
-    var normalization =
-        new AnalysisChain.Normalization(normalizingReaders, normalizingStages, literalStages);
+    var normalization = new AnalysisChain.Normalization(normalizingReaders, normalizingStages);
     TextAnalyzer analyzer =
         new TextAnalyzer(
             new AnalysisChain(readers, tokenizerFactory, stages, normalization),

@@ -1,12 +1,11 @@
 package com.kavra.search.engine.analysis;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Applies the filters of an analyzer that suit a part of a word to the literals of a pattern. Its
@@ -21,22 +20,28 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
   /** An escaped letter is a predefined class. */
   private static final Pattern REGEXP_CHARACTER = Pattern.compile("\\\\[^a-zA-Z]|[^\\\\]");
 
+  /** A digit and a letter, since a filter may remove either kind. */
+  private static final List<String> PLACEHOLDERS = List.of("7", "q");
+
   private static final String QUANTIFIERS = "?*+{";
   private static final String OPERATORS = QUANTIFIERS + ".|()[\"";
   private static final String ALL_OPERATORS = OPERATORS + "#@&<";
 
   public String normalizeWildcard(String pattern) {
-    return WILDCARD_LITERAL
-        .matcher(pattern)
-        .replaceAll(
-            literal -> {
-              String normalized =
-                  analyzer.normalizeLiteral(
-                      removeEscapes(literal.group()),
-                      literal.start() == 0,
-                      literal.end() == pattern.length());
-              return Matcher.quoteReplacement(addEscapes(normalized, WILDCARD_OPERATOR));
-            });
+    String result =
+        WILDCARD_LITERAL
+            .matcher(pattern)
+            .replaceAll(
+                literal -> {
+                  String normalized =
+                      normalizeLiteral(
+                          removeEscapes(literal.group()),
+                          literal.start() == 0,
+                          literal.end() == pattern.length());
+                  return Matcher.quoteReplacement(addEscapes(normalized, WILDCARD_OPERATOR));
+                });
+    // If the filters remove every literal, the pattern must not match every value.
+    return result.matches("\\*+") ? pattern : result;
   }
 
   public String normalizeRegexp(String expression, boolean hasOptionalOperators) {
@@ -60,9 +65,11 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
       boolean isQuoted = text.length() > 1 && text.startsWith("\"");
       if (isQuoted || isCharacter.test(start)) {
         String literal = isQuoted ? text.substring(1, text.length() - 1) : removeEscapes(text);
-        String normalized = analyzer.normalizeLiteral(literal, start == 0, end == tokens.size());
+        String normalized = normalizeLiteral(literal, start == 0, end == tokens.size());
         result.append(
-            normalized.equals(literal) ? text : formatLiteral(normalized, isQuantifier.test(end)));
+            normalized.isEmpty() || normalized.equals(literal)
+                ? text
+                : formatLiteral(normalized, isQuantifier.test(end)));
       } else {
         result.append(text.length() > 1 && text.startsWith("[") ? normalizeClass(text) : text);
       }
@@ -70,14 +77,38 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
     return result.toString();
   }
 
-  private static String formatLiteral(String literal, boolean isQuantified) {
-    String escaped = addEscapes(literal, PUNCTUATION);
-    return literal.isEmpty() || (isQuantified && literal.length() > 1)
-        ? "(" + escaped + ")"
-        : escaped;
+  /**
+   * Filters {@code literal} with a placeholder on each side on which the pattern continues, so that
+   * {@code trim} or an anchored replacement does not take that side for an end of the value.
+   */
+  private String normalizeLiteral(String literal, boolean isFirst, boolean isLast) {
+    String isolated = analyzer.normalizeTerm(literal);
+    List<String> embeddedResults = new ArrayList<>();
+    for (String placeholder : PLACEHOLDERS) {
+      String marker = analyzer.normalizeTerm(placeholder);
+      String prefix = isFirst ? "" : marker;
+      String suffix = isLast ? "" : marker;
+      String text =
+          analyzer.normalizeTerm(
+              (isFirst ? "" : placeholder) + literal + (isLast ? "" : placeholder));
+      if (!marker.isEmpty()
+          && text.startsWith(prefix)
+          && text.substring(prefix.length()).endsWith(suffix)) {
+        embeddedResults.add(text.substring(prefix.length(), text.length() - suffix.length()));
+      }
+    }
+    if (embeddedResults.isEmpty()) {
+      // A filter such as truncate has removed the placeholders.
+      return isFirst ? isolated : literal;
+    }
+    return embeddedResults.contains(isolated) ? isolated : embeddedResults.getFirst();
   }
 
-  /** Keeps an item whose bounds do not become single characters in ascending order. */
+  private static String formatLiteral(String literal, boolean isQuantified) {
+    String escaped = addEscapes(literal, PUNCTUATION);
+    return isQuantified && literal.length() > 1 ? "(" + escaped + ")" : escaped;
+  }
+
   private String normalizeClass(String characterClass) {
     String opening = characterClass.startsWith("[^") ? "[^" : "[";
     String items = characterClass.substring(opening.length(), characterClass.length() - 1);
@@ -88,23 +119,30 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
         + "]";
   }
 
+  /**
+   * Keeps an item unless it becomes one character, or a range of letters or digits of equal size.
+   */
   private String normalizeClassItem(MatchResult item) {
+    if (item.group(2) == null) {
+      int character = normalizeCharacter(item.group());
+      return character < 0 || Character.toString(character).equals(item.group())
+          ? item.group()
+          : addEscapes(Character.toString(character), PUNCTUATION);
+    }
     int lower = normalizeCharacter(item.group(1));
-    int upper = item.group(2) == null ? lower : normalizeCharacter(item.group(2));
-    return lower < 0 || upper < lower
-        ? item.group()
-        : IntStream.of(lower, upper)
-            .distinct()
-            .mapToObj(bound -> addEscapes(Character.toString(bound), PUNCTUATION))
-            .collect(Collectors.joining("-"));
+    int upper = normalizeCharacter(item.group(2));
+    return Character.isLetterOrDigit(lower)
+            && Character.isLetterOrDigit(upper)
+            && upper - lower == item.group(2).codePointAt(0) - item.group(1).codePointAt(0)
+        ? Character.toString(lower) + "-" + Character.toString(upper)
+        : item.group();
   }
 
   /** Returns the code point that {@code token} becomes, or -1 unless it becomes exactly one. */
   private int normalizeCharacter(String token) {
     String normalized =
         REGEXP_CHARACTER.matcher(token).matches()
-            ? analyzer.normalizeLiteral(
-                removeEscapes(token), /* isFirst= */ false, /* isLast= */ false)
+            ? normalizeLiteral(removeEscapes(token), /* isFirst= */ false, /* isLast= */ false)
             : "";
     return normalized.codePoints().count() == 1 ? normalized.codePointAt(0) : -1;
   }

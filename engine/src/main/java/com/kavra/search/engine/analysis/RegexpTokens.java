@@ -6,8 +6,11 @@ import java.util.regex.Pattern;
 
 /** Splits a regular expression in Lucene's syntax, whose parser gives no editable tree. */
 public final class RegexpTokens {
-  /** A character or a range of a character class. The groups are its bounds. */
-  static final Pattern CLASS_ITEM = Pattern.compile("(?s)(\\\\.|.)(?:-(\\\\.|.))?+");
+  /**
+   * A character or a range of a character class. The groups are the bounds of a range, which an
+   * escape cannot start.
+   */
+  static final Pattern CLASS_ITEM = Pattern.compile("(?s)(?:\\\\.|(.)(?:-(\\\\.|.))?+)");
 
   private static final String TOKEN_SYNTAX =
       "\\\\.|\"[^\"]*+\"|\\{[\\d,]*+}|\\[\\^?+%1$s(?:(?!])%1$s)*+]|.".formatted(CLASS_ITEM);

@@ -20,7 +20,6 @@ import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.QueryBuilder;
-import org.jspecify.annotations.Nullable;
 
 /** One analyzer of an index. Thread-safe. */
 public final class TextAnalyzer {
@@ -41,7 +40,7 @@ public final class TextAnalyzer {
 
   private final TokenStreamCache streams = new TokenStreamCache();
   private final Analyzer analyzer;
-  private final @Nullable AnalysisChain chain;
+
   private final Kind kind;
 
   /** The analyzers that need special treatment. */
@@ -57,7 +56,7 @@ public final class TextAnalyzer {
 
   TextAnalyzer(Analyzer analyzer, Kind kind) {
     this.analyzer = streams.wrapAnalyzer(analyzer);
-    this.chain = analyzer instanceof AnalysisChain custom ? custom : null;
+
     this.kind = kind;
   }
 
@@ -161,13 +160,6 @@ public final class TextAnalyzer {
   /** Applies the filters that suit a part of a word, such as {@code lowercase}, to {@code text}. */
   public String normalizeTerm(String text) {
     return analyzer.normalize(FIELD_NAME, text).utf8ToString();
-  }
-
-  /** Like {@link #normalizeTerm}, for one literal of a pattern. */
-  String normalizeLiteral(String literal, boolean isFirst, boolean isLast) {
-    return chain == null
-        ? normalizeTerm(literal)
-        : chain.normalizeLiteral(literal, isFirst, isLast);
   }
 
   /** Returns a builder of Lucene queries from this analyzer's tokens. */

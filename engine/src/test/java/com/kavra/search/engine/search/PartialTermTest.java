@@ -25,6 +25,7 @@ final class PartialTermTest {
             """
             {"sku": {"type": "keyword", "normalizer": "sku"},
              "brand": {"type": "keyword", "normalizer": "trimmed"},
+             "number": {"type": "keyword", "normalizer": "number"},
              "doubled": {"type": "keyword", "normalizer": "doubled"},
              "code": {"type": "text", "analyzer": "code"},
              "title": {"type": "text", "analyzer": "title"}}""",
@@ -32,12 +33,14 @@ final class PartialTermTest {
             {"char_filter": {
                "alphanumeric": {"type": "pattern_replace", "pattern": "[^A-Za-z0-9]", "replacement": ""},
                "umlauts": {"type": "mapping", "mappings": ["ö => oe", "ü => ue", "ß => ss"]},
+               "zeros": {"type": "pattern_replace", "pattern": "^0+", "replacement": ""},
                "doubled": {"type": "mapping", "mappings": ["a => aa", "x => *"]}},
              "filter": {
                "alphanumeric": {"type": "pattern_replace", "pattern": "[^a-z0-9]", "replacement": ""}},
              "normalizer": {
                "sku": {"char_filter": ["alphanumeric"], "filter": ["lowercase"]},
                "trimmed": {"filter": ["trim", "lowercase"]},
+               "number": {"char_filter": ["zeros"], "filter": ["asciifolding"]},
                "doubled": {"char_filter": ["doubled"]}},
              "analyzer": {
                "code": {"tokenizer": "whitespace", "filter": ["lowercase", "alphanumeric"]},
@@ -46,8 +49,8 @@ final class PartialTermTest {
     fixture.addDocuments(
         """
         {"sku": "AB-12", "code": "AB-12", "brand": "Red Oak", "doubled": "abx", "title": "Möbel Füße"}
-        {"sku": "AB-1234", "code": "AB-1234", "brand": "Redoak", "doubled": "abc", "title": "Mobel"}
-        {"sku": "XY-77", "code": "XY-77", "brand": "123", "title": "Mbel"}
+        {"sku": "AB-1234", "code": "AB-1234", "brand": "Redoak", "doubled": "abc", "title": "Mobel", "number": "1007"}
+        {"sku": "XY-77", "code": "XY-77", "brand": "123", "title": "Mbel", "number": "017a"}
         """
             .lines()
             .toArray(String[]::new));
@@ -70,12 +73,21 @@ final class PartialTermTest {
           {"wildcard": {"brand": "Red\\\\*"}}; ''
           {"wildcard": {"doubled": "abx"}}; 0
           {"regexp": {"sku": "AB-?1.*"}}; 0 1
-          {"regexp": {"sku": "[A-Z]{2}-<70-80>"}}; 2
+          {"regexp": {"sku": "[A-Z]{2}-?<70-80>"}}; 2
           {"regexp": {"sku": "\\"AB-\\"\\\\d{4}"}}; 1
           {"regexp": {"brand": "Red .*"}}; 0
           {"regexp": {"brand": "\\\\D+"}}; 0 1
           {"regexp": {"brand": "[^A-Z]+"}}; 2
           {"regexp": {"doubled": "abx"}}; 0
+          {"regexp": {"brand": ".*[^!-~].*"}}; 0
+          {"regexp": {"sku": ".*-.*"}}; ''
+          {"wildcard": {"sku": "*-*"}}; ''
+          {"regexp": {"number": ".*00.*"}}; 1
+          {"regexp": {"number": "10+7.*"}}; 1
+          {"regexp": {"number": "0017.*"}}; 2
+          {"regexp": {"number": ".*[à-ÿ]"}}; ''
+          {"wildcard": {"number": "*07*"}}; 1
+          {"query_string": {"query": "brand:/[!-_]+/"}}; 2
           {"query_string": {"query": "sku:*12*"}}; 0 1
           {"query_string": {"query": "sku:AB\\\\-1?"}}; 0
           {"query_string": {"query": "code:*12*"}}; 0 1
