@@ -1,10 +1,8 @@
 package com.kavra.search.engine.search.highlight;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.PeekingIterator;
 import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.model.search.Highlight;
 import com.kavra.search.scheduler.CurrentTask;
@@ -160,13 +158,13 @@ final class Fragmenter {
     reserveChars(fragment.matches().size() * tagLength);
     StringBuilder text = new StringBuilder();
     int position = fragment.start();
-    PeekingIterator<Token> matches = Iterators.peekingIterator(fragment.matches().iterator());
-    while (matches.hasNext()) {
-      int start = matches.peek().startOffset();
-      int end = matches.next().endOffset();
+    List<Token> matches = fragment.matches();
+    for (int index = 0; index < matches.size(); ) {
+      int start = matches.get(index).startOffset();
+      int end = matches.get(index++).endOffset();
       // Overlapping tokens, such as n-grams, share one pair of tags.
-      while (matches.hasNext() && matches.peek().startOffset() < end) {
-        end = Math.max(end, matches.next().endOffset());
+      while (index < matches.size() && matches.get(index).startOffset() < end) {
+        end = Math.max(end, matches.get(index++).endOffset());
       }
       if (end > start) {
         text.append(escape(fragment.value().substring(position, start)))
