@@ -428,3 +428,13 @@ fragment selection:
     - path: _search?filter_path=**.highlight
       body: {query: {prefix: {title: so}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {fragment_size: 9, order: score}}}}
       expected: {hits: {hits: [{highlight: {title: ['[Soft] [sofa],', '[soft] [sofas]', 'one more [sofa]', 'bed with a [soft]']}}]}}
+
+order of highlighted values:
+  indices:
+    - definition:
+        mappings: {properties: {}}
+      documents: [{variants: [{label: [red sofa]}, {label: oak sofa}]}]
+  requests:
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {variants.label: {query: sofa}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {variants.label: {}}}}
+      expected: {hits: {hits: [{highlight: {variants.label: ['oak [sofa]', 'red [sofa]']}}]}}
