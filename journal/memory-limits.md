@@ -60,4 +60,11 @@ reported case had passed. Heap dumps showed these holders:
 | Repeated error messages in sessions | 10 | `RetainedResult` compresses them. |
 | Finished batches in retry timers | 5 | A timer holds only the batch's number. |
 
+Two further loads ended nodes after ten seeds had passed:
+
+| Load | Cause | Change |
+|---|---|---|
+| Bulks of 300 listings to 500 indices, on 512 MB | A growing chunk was last measured before helper threads had added its tokens. Arrays of 512 KB took a whole G1 region each. | It is measured again at the snapshot, and `ArraySizes` counts regions. |
+| Eight clients with documents of 14 MB, on three nodes of 256 MB | Each node admitted its own requests, and then had to apply those of the others. | A leader reserves the copies of a large batch, and coordinators stop at H/6. |
+
 A pool of 107 MB was too large there: the nodes exited with 211 to 224 MB of live objects.

@@ -2,6 +2,7 @@ package com.kavra.search.scheduler;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -17,8 +18,10 @@ public final class HeapReservation implements AutoCloseable {
   /** The collections that reservations start take at most a tenth of the time. */
   private static final int COLLECTION_INTERVAL_FACTOR = 9;
 
-  private static final HeapReservation NONE = new HeapReservation(0);
+  private static final HeapReservation NONE = new HeapReservation(0, /* isRequest= */ false);
   private static final AtomicLong RESERVED_BYTES = new AtomicLong();
+  private static final AtomicLong REQUEST_BYTES = new AtomicLong();
+  private static final long MAX_REQUEST_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
   @GuardedBy("HeapReservation.class")
   private static long nextCollectionNanos = System.nanoTime();
@@ -27,8 +30,10 @@ public final class HeapReservation implements AutoCloseable {
   private static long lastLiveBytes;
 
   private final long byteCount;
+  private final boolean isRequest;
 
-  private HeapReservation(long byteCount) {
+  private HeapReservation(long byteCount, boolean isRequest) {
+    this.isRequest = isRequest;
     this.byteCount = byteCount;
   }
 
@@ -52,13 +57,34 @@ public final class HeapReservation implements AutoCloseable {
     return reservation;
   }
 
+  /**
+   * Like {@link #reserveBytes}, but also fails while other requests hold a sixth of the heap. That
+   * leaves room for the log entries that a follower cannot refuse.
+   */
+  public static HeapReservation reserveForRequest(long byteCount) {
+    if (byteCount < MIN_RESERVED_BYTES) {
+      return NONE;
+    }
+    try {
+      if (REQUEST_BYTES.getAndAdd(byteCount) >= MAX_REQUEST_BYTES) {
+        throw ErrorType.BUSY.createException(
+            "the large writes in flight on the node have reached their memory limit of %d bytes; retry later",
+            MAX_REQUEST_BYTES);
+      }
+      return new HeapReservation(reserveBytes(byteCount).byteCount, /* isRequest= */ true);
+    } catch (KavraException e) {
+      REQUEST_BYTES.addAndGet(-byteCount);
+      throw e;
+    }
+  }
+
   /** Reserves {@code byteCount} for work that cannot be refused, so that other work is. */
   public static HeapReservation reserveUnconditionally(long byteCount) {
     if (byteCount < MIN_RESERVED_BYTES) {
       return NONE;
     }
     RESERVED_BYTES.addAndGet(byteCount);
-    return new HeapReservation(byteCount);
+    return new HeapReservation(byteCount, /* isRequest= */ false);
   }
 
   public static long getReservedBytes() {
@@ -69,6 +95,7 @@ public final class HeapReservation implements AutoCloseable {
   public void close() {
     if (this != NONE) {
       RESERVED_BYTES.addAndGet(-byteCount);
+      REQUEST_BYTES.addAndGet(isRequest ? -byteCount : 0);
     }
   }
 

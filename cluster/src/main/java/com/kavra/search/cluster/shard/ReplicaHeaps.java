@@ -21,7 +21,7 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
   private static final int REPLICA_COPY_COUNT = 6;
 
   /** Twice a coordinator's chunk of ordinary documents, which is never refused for its size. */
-  private static final int MIN_BATCH_LIMIT_BYTES = 2 << 20;
+  static final int MIN_BATCH_LIMIT_BYTES = 2 << 20;
 
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 

@@ -8,7 +8,9 @@ import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.scheduler.HeapReservation;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,6 +43,9 @@ final class WriteBatcher {
    * twice. In a wide cluster each has a few writes for every shard, so entries are small.
    */
   private static final int SESSIONS_PER_INTERVAL = 6;
+
+  /** The copies that a leader makes of a batch, beside one for each follower. */
+  private static final int LEADER_COPY_COUNT = 5;
 
   private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 
@@ -128,9 +133,26 @@ final class WriteBatcher {
     } else if (heapRefusalReason != null) {
       reply.complete(new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, heapRefusalReason));
     } else {
-      queue.add(arrival);
-      queuedBytes += batch.getSizeBytes();
+      enqueueBatch(arrival);
     }
+  }
+
+  /** Several coordinators may send large batches at once, which none of them can account for. */
+  private void enqueueBatch(QueuedBatch arrival) {
+    long sizeBytes = arrival.batch().getSizeBytes();
+    try {
+      if (sizeBytes > ReplicaHeaps.MIN_BATCH_LIMIT_BYTES) {
+        HeapReservation reservation =
+            HeapReservation.reserveBytes(
+                (LEADER_COPY_COUNT + group.getFollowerProgress().size()) * sizeBytes);
+        arrival.reply().thenRun(reservation::close);
+      }
+    } catch (KavraException e) {
+      arrival.reply().complete(new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, e.getMessage()));
+      return;
+    }
+    queue.add(arrival);
+    queuedBytes += sizeBytes;
   }
 
   private void appendEntries() {

@@ -33,11 +33,8 @@ public final class WriteCoordinator {
   /** A pending write exists as its source and in encoded form. */
   private static final int PENDING_COPY_COUNT = 2;
 
-  /**
-   * The chunk in flight also exists in a batch, a log entry, their decoded forms and the write
-   * buffer.
-   */
-  private static final int IN_FLIGHT_COPY_COUNT = 7;
+  /** The chunk in flight also exists in a batch and in a message. */
+  private static final int IN_FLIGHT_COPY_COUNT = 2;
 
   private final ClusterMapSource mapSource;
   private final SerialExecutor executor;

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.io.ArraySizes;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
@@ -36,7 +37,7 @@ final class BufferTermIds implements TermIds {
   }
 
   long getMemoryBytes() {
-    return (long) entries.length * Integer.BYTES;
+    return ArraySizes.estimateHeapBytes((long) entries.length * Integer.BYTES);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.buffer;
 
+import com.kavra.search.engine.io.ArraySizes;
 import com.kavra.search.engine.io.Prefetch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -137,7 +138,7 @@ final class PostingsLists {
   }
 
   long getMemoryBytes() {
-    return (long) headers.length * Integer.BYTES;
+    return ArraySizes.estimateHeapBytes((long) headers.length * Integer.BYTES);
   }
 
   /** Copies one header field of a range of terms to {@code values}, and returns their number. */

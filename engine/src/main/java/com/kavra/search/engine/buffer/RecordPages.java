@@ -1,5 +1,6 @@
 package com.kavra.search.engine.buffer;
 
+import com.kavra.search.engine.io.ArraySizes;
 import java.util.Arrays;
 
 /**
@@ -63,7 +64,7 @@ final class RecordPages {
     byte[][] grown = Arrays.copyOf(pages, pages.length + 1);
     grown[grown.length - 1] = page;
     pages = grown;
-    memoryBytes += page.length;
+    memoryBytes += ArraySizes.estimateHeapBytes(page.length);
     return (grown.length - 1L) << Integer.SIZE;
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.column;
 
+import com.kavra.search.engine.io.ArraySizes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -128,8 +129,9 @@ public final class VersionedArray {
 
   public long getMemoryBytes() {
     Storage current = storage;
-    return (long) current.narrow.length * Integer.BYTES
-        + ((long) current.wide.length + current.heads.length) * Long.BYTES;
+    return ArraySizes.estimateHeapBytes((long) current.narrow.length * Integer.BYTES)
+        + ArraySizes.estimateHeapBytes((long) current.wide.length * Long.BYTES)
+        + (long) current.heads.length * Long.BYTES;
   }
 
   private Storage reserve(int index, long value) {

@@ -2,6 +2,7 @@ package com.kavra.search.engine.leaf;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.kavra.search.engine.io.ArraySizes;
 import com.kavra.search.engine.io.Prefetch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -122,7 +123,9 @@ public final class ByteStringTable {
   }
 
   public long getMemoryBytes() {
-    return (long) slots.length * Long.BYTES + bytes.length + (long) offsets.length * Integer.BYTES;
+    return ArraySizes.estimateHeapBytes((long) slots.length * Long.BYTES)
+        + ArraySizes.estimateHeapBytes(bytes.length)
+        + ArraySizes.estimateHeapBytes((long) offsets.length * Integer.BYTES);
   }
 
   /** Loads the slots of a range of {@code batch} into the cache. The result has no meaning. */

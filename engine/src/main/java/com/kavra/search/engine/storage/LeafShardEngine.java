@@ -173,6 +173,7 @@ final class LeafShardEngine implements ShardEngine {
     }
     verifier.checkUndamaged();
     context.tokenPipeline().finishTasks();
+    leaves.recordFinishedTokens();
     mergeScheduler.getWriterActivity().recordPublish();
     long version = context.undoLog().getPosition();
     List<LeafView> views = new ArrayList<>(leaves.getLeaves().size());
@@ -233,7 +234,7 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public boolean isBufferOverrun() {
-    return context.memory().isBufferOverLimitBy(2);
+    return context.memory().isBufferOverrun();
   }
 
   @Override
@@ -420,7 +421,7 @@ final class LeafShardEngine implements ShardEngine {
 
   /** The leader's refusals cannot bound the buffer of a replica that replays or catches up. */
   private boolean isFlushRequired() {
-    return mergeScheduler.hasUnfinishedFlush() && context.memory().isBufferOverLimitBy(1);
+    return mergeScheduler.hasUnfinishedFlush() && context.memory().isFlushRequired();
   }
 
   private void flushExcess() {

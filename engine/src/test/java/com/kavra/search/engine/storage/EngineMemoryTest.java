@@ -166,6 +166,32 @@ final class EngineMemoryTest {
   }
 
   @Test
+  void tokensThatFollowTheLastDocumentOfAnEntryAreCounted() throws IOException {
+    // Helper tasks never run, so all tokens wait for the snapshot.
+    factory =
+        new LeafEngineFactory(_ -> {}, tasks::add, Runnable::run, EngineSettings.createDefault());
+    ShardEngine engine = openEngine(null);
+    long initialFreeBytes = engine.getFreeHeapBytes();
+    List<WriteOperation> writes =
+        IntStream.range(0, 300)
+            .mapToObj(
+                number ->
+                    EngineHarness.createIndex(
+                        Integer.toString(number),
+                        IntStream.range(0, 100)
+                            .mapToObj(word -> "w" + (100 * number + word))
+                            .collect(Collectors.joining(" ", "{\"title\":\"", "\"}"))))
+            .toList();
+
+    try (WriteSequence sequence = engine.startWrites(writes, 1, EngineHarness.BUDGET)) {
+      IntStream.range(0, writes.size()).forEach(index -> sequence.apply(index, PARTITION));
+    }
+
+    assertThat(measureBufferBytes(engine))
+        .isLessThanOrEqualTo(initialFreeBytes - engine.getFreeHeapBytes());
+  }
+
+  @Test
   void importHoldsNoBufferChunk() throws IOException {
     Path checkpoint = writeCheckpoint(3_000, TEXT_SOURCE);
     ShardEngine target = openEngine(null);

@@ -23,7 +23,11 @@ final class HeapReservationTest {
     private static final List<byte[]> UNCOUNTED_ARRAYS = new ArrayList<>();
 
     public static void main(String[] arguments) {
-      HeapReservation.reserveBytes(128 << 20).close();
+      try (var _ = HeapReservation.reserveForRequest(64 << 20)) {
+        assertThatThrownBy(() -> HeapReservation.reserveForRequest(8 << 20))
+            .hasMessageContaining("large writes in flight");
+      }
+      HeapReservation.reserveForRequest(128 << 20).close();
 
       Stream.generate(() -> new byte[16 << 10]).limit(8 << 10).forEach(UNCOUNTED_ARRAYS::add);
       assertThatThrownBy(() -> HeapReservation.reserveBytes(128 << 20))

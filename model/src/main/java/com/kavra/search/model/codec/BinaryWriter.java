@@ -21,6 +21,9 @@ public final class BinaryWriter {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_VAR_LONG_BYTES = 10;
 
+  /** Keeps the few bytes that follow a large array from doubling the buffer. */
+  private static final int SPARE_BYTES = 64;
+
   private byte[] buffer;
   private int size;
 
@@ -150,7 +153,9 @@ public final class BinaryWriter {
   /** Grows the array, so that {@code byteCount} more bytes fit without another copy. */
   public void reserveBytes(int byteCount) {
     if (byteCount > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+      buffer =
+          Arrays.copyOf(
+              buffer, Math.max(Math.addExact(size + SPARE_BYTES, byteCount), buffer.length * 2));
     }
   }
 }

@@ -100,7 +100,11 @@ public final class EngineMemory {
 
   /** Returns the current limit of {@link #getBacklogBytes}. */
   public long getBufferLimitBytes() {
-    long freeBytes = computePoolBytes() - getUsedBytes() + backlogBytes.get();
+    return computeBufferLimitBytes(poolBytes);
+  }
+
+  private long computeBufferLimitBytes(long currentPoolBytes) {
+    long freeBytes = currentPoolBytes - getUsedBytes() + backlogBytes.get();
     return Math.clamp(freeBytes, settings.bufferLimitBytes() / 4, settings.bufferLimitBytes());
   }
 
@@ -113,9 +117,14 @@ public final class EngineMemory {
     return getBacklogBytes() >= getBufferLimitBytes();
   }
 
-  /** Returns whether the backlog is more than {@code chunkCount} chunks past its limit. */
-  public boolean isBufferOverLimitBy(int chunkCount) {
-    return getBacklogBytes() - chunkCount * settings.chunkBytes() > getBufferLimitBytes();
+  /** Returns whether the backlog is a chunk past its limit, or in the way of large writes. */
+  public boolean isFlushRequired() {
+    return getBacklogBytes() - settings.chunkBytes() > computeBufferLimitBytes(computePoolBytes());
+  }
+
+  /** Returns whether the backlog is two chunks past its limit. */
+  public boolean isBufferOverrun() {
+    return getBacklogBytes() - 2 * settings.chunkBytes() > getBufferLimitBytes();
   }
 
   /**

@@ -62,6 +62,7 @@ public final class LeafSet {
   private int[] denseEntryCounts = {};
 
   private long denseBytes;
+  private boolean isMeasurementOutdated;
 
   public LeafSet(EngineContext context) {
     this.context = context;
@@ -115,9 +116,9 @@ public final class LeafSet {
    */
   public boolean recordAddedDocument(long addedBytes) {
     uncheckedBytes += Math.max(MIN_DOCUMENT_BYTES, addedBytes);
-    if (growingLeaf != null && uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
-      uncheckedBytes = 0;
-      growingBytes = Math.max(growingLeaf.getMemoryBytes(), denseBytes);
+    isMeasurementOutdated = true;
+    if (uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
+      measureGrowingChunk();
     }
     return freezeIfFull();
   }
@@ -176,6 +177,22 @@ public final class LeafSet {
           && growingLeaf.getColumns().getMemoryBytes() >= MIN_RELEASED_COLUMN_BYTES) {
         freezeEarly(growingLeaf);
       }
+    }
+  }
+
+  /** Counts the tokens that helper threads have added since the last document. */
+  public void recordFinishedTokens() {
+    if (isMeasurementOutdated) {
+      isMeasurementOutdated = false;
+      measureGrowingChunk();
+      updateAccount();
+    }
+  }
+
+  private void measureGrowingChunk() {
+    if (growingLeaf != null) {
+      uncheckedBytes = 0;
+      growingBytes = Math.max(growingLeaf.getMemoryBytes(), denseBytes);
     }
   }
 
