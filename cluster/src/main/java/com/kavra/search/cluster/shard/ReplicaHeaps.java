@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.ShardEngine;
@@ -64,13 +65,15 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
   }
 
   /**
-   * Returns a budget that fits the replica with the smallest heap, and the one with the fullest.
+   * Returns a budget that fits the replica with the smallest heap, and the voter with the fullest.
    */
   WriteBudget createBudget() {
     long heapBytes = MAX_HEAP_BYTES;
     long columnLimitBytes = engine.getReachedColumnLimitBytes();
     for (FollowerProgress follower : followers) {
       heapBytes = Math.min(heapBytes, follower.maxHeapBytes());
+    }
+    for (FollowerProgress follower : filterVotingFollowers()) {
       columnLimitBytes = Math.max(columnLimitBytes, follower.reachedMemoryLimitBytes());
     }
     return WriteBudget.createForHeap(heapBytes)
@@ -81,9 +84,14 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
     return computeFreeHeapBytes() / REPLICA_COPY_COUNT;
   }
 
+  /** A search replica never stops writes. It stops applying them instead. */
+  private Iterable<FollowerProgress> filterVotingFollowers() {
+    return Iterables.filter(followers, follower -> voters.contains(follower.node()));
+  }
+
   private long computeFreeHeapBytes() {
     long freeBytes = engine.getFreeHeapBytes();
-    for (FollowerProgress follower : followers) {
+    for (FollowerProgress follower : filterVotingFollowers()) {
       freeBytes = Math.min(freeBytes, follower.freeHeapBytes());
     }
     return freeBytes;

@@ -79,6 +79,18 @@ final class ReplicaHeapsTest {
         .contains("limits a write to 4194304 bytes");
   }
 
+  @Test
+  void fullSearchReplicaRefusesNoWrite() {
+    FollowerProgress searchReplica =
+        new FollowerProgress(new NodeId(3), 1, 0, false, 56 << 20, 1, HEAP_BYTES);
+
+    assertThat(
+            new ReplicaHeaps(engine, VOTERS, List.of(createProgress(1, "idle"), searchReplica))
+                .createBudget()
+                .heapState())
+        .isEqualTo(new WriteBudget.HeapState(0, HEAP_BYTES));
+  }
+
   private static FollowerProgress createProgress(int nodeNumber, String state) {
     return new FollowerProgress(
         VOTERS.get(nodeNumber),

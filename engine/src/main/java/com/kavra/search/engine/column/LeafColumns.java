@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -220,6 +221,26 @@ public final class LeafColumns {
         }
       }
     }
+  }
+
+  /** Returns the part of {@link #getMemoryBytes} that {@link #discardIndexes} frees. */
+  public long getIndexBytes() {
+    long totalBytes = 0;
+    for (MutableColumn column : columnsByOrdinal) {
+      totalBytes += column == null ? 0 : column.getIndexBytes();
+    }
+    return totalBytes;
+  }
+
+  /** Returns the heap that values of 8 bytes would add to the revisions and the accepted fields. */
+  public long getWideningBytes(IntPredicate fieldOrdinalFilter) {
+    long totalBytes = revisions.getWideningBytes();
+    for (int ordinal = 0; ordinal < getOrdinalLimit(); ordinal++) {
+      MutableColumn column = getColumn(ordinal);
+      totalBytes +=
+          column != null && fieldOrdinalFilter.test(ordinal) ? column.getWideningBytes() : 0;
+    }
+    return totalBytes;
   }
 
   public long getMemoryBytes() {

@@ -238,10 +238,17 @@ public final class MutableColumn {
     return rangeIndex;
   }
 
+  long getIndexBytes() {
+    return valueIndex.getMemoryBytes() + rangeIndex.getMemoryBytes();
+  }
+
+  long getWideningBytes() {
+    return flatValues.getWideningBytes();
+  }
+
   public long getMemoryBytes() {
     return OVERHEAD_BYTES
-        + valueIndex.getMemoryBytes()
-        + rangeIndex.getMemoryBytes()
+        + getIndexBytes()
         + flatValues.getMemoryBytes()
         + literalFormats.getMemoryBytes()
         + overflow.getMemoryBytes()

@@ -134,6 +134,13 @@ public final class VersionedArray {
         + (long) current.heads.length * Long.BYTES;
   }
 
+  /** Returns the heap that the first value of 8 bytes would add. */
+  long getWideningBytes() {
+    long entryCount = storage.narrow.length;
+    return ArraySizes.estimateHeapBytes(entryCount * Long.BYTES)
+        - ArraySizes.estimateHeapBytes(entryCount * Integer.BYTES);
+  }
+
   private Storage reserve(int index, long value) {
     Storage current = storage;
     int capacity = current.getCapacity();

@@ -59,8 +59,6 @@ final class LeafShardEngine implements ShardEngine {
   /** Enough to know when a snapshot is closed, without keeping its leaves reachable. */
   private record OpenVersion(long version, ReferenceCount references) {}
 
-  private static final double COLUMN_OVERRUN_RATIO = 1.4;
-
   private final EngineContext context;
   private final LeafSet leaves;
   private final PartitionTotals totals;
@@ -125,7 +123,8 @@ final class LeafShardEngine implements ShardEngine {
             prepareWrites(
                 operations.subList(firstIndex, operations.size()), timestampMillis, budgetMeter),
         this::isFlushRequired,
-        this::flushExcess);
+        this::flushExcess,
+        this::finishEntry);
   }
 
   private WriteSequence prepareWrites(
@@ -249,7 +248,7 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public boolean isColumnLimitOverrun() {
-    return context.memory().hasReachedColumnLimit(COLUMN_OVERRUN_RATIO);
+    return context.memory().isColumnLimitOverrun();
   }
 
   @Override
@@ -422,6 +421,19 @@ final class LeafShardEngine implements ShardEngine {
   /** The leader's refusals cannot bound the buffer of a replica that replays or catches up. */
   private boolean isFlushRequired() {
     return mergeScheduler.hasUnfinishedFlush() && context.memory().isFlushRequired();
+  }
+
+  /**
+   * Without this, each of hundreds of replaying shards would keep its entry's tokens until its next
+   * tick.
+   */
+  private void finishEntry() {
+    context.tokenPipeline().finishTasks();
+    leaves.recordFinishedTokens();
+    if (leaves.freezeIfFull()) {
+      onLayoutChange();
+    }
+    flushExcess();
   }
 
   private void flushExcess() {

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.storage;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
@@ -8,8 +10,11 @@ import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionTotals;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -25,6 +30,10 @@ final class ResourceMeter {
 
   /** The rest of an undo log is freed when a slow checkpoint, export or search ends. */
   private static final long NORMAL_UNDO_BYTES = 256 << 10;
+
+  private static final ImmutableSet<FieldType> LONG_TYPES =
+      Sets.immutableEnumSet(
+          FieldType.LONG, FieldType.DOUBLE, FieldType.SCALED_FLOAT, FieldType.DATE);
 
   private final EngineContext context;
   private final Supplier<Mapping> mappingSupplier;
@@ -79,6 +88,8 @@ final class ResourceMeter {
 
   void measure() {
     long bufferedColumnBytes = 0;
+    long columnIndexBytes = 0;
+    long wideningBytes = 0;
     SourceDictionary countedDictionary = null;
     long bufferDocumentCount = 0;
     long bufferBytes = 0;
@@ -88,6 +99,8 @@ final class ResourceMeter {
     OpenLeaf oldestFrozen = null;
     for (OpenLeaf leaf : leaves.getLeaves()) {
       diskBytes += leaf.getContent().getDiskBytes();
+      columnIndexBytes += leaf.getColumns().getIndexBytes();
+      wideningBytes += leaf.getColumns().getWideningBytes(this::hasLongValues);
       if (leaf.getContent() instanceof Segment segment) {
         segmentCount++;
         columnBytes += leaf.getMemoryBytes();
@@ -109,6 +122,8 @@ final class ResourceMeter {
       account.setMapping(mappingSupplier.get());
       long excessUndoBytes = Math.max(0, context.undoLog().getMemoryBytes() - NORMAL_UNDO_BYTES);
       account.setUndoBytes(excessUndoBytes);
+      account.setColumnIndexBytes(columnIndexBytes);
+      account.setWideningBytes(wideningBytes);
       account.setColumnBytes(
           columnBytes - excessUndoBytes + totals.getMemoryBytes(), bufferedColumnBytes);
     }
@@ -122,6 +137,11 @@ final class ResourceMeter {
 
   void close() {
     account.close();
+  }
+
+  private boolean hasLongValues(int fieldOrdinal) {
+    List<FieldMapping> fields = mappingSupplier.get().getFields();
+    return fieldOrdinal >= fields.size() || LONG_TYPES.contains(fields.get(fieldOrdinal).type());
   }
 
   private Map<Object, Long> listSegmentFileSizes() {

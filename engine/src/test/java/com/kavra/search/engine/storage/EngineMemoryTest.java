@@ -11,7 +11,10 @@ import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.engine.column.VersionedArray;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.engine.storage.state.LeafSnapshot;
+import com.kavra.search.engine.storage.state.LeafView;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
@@ -46,6 +49,8 @@ final class EngineMemoryTest {
   /** Takes 8,000 bytes of columns. */
   private static final String ARRAY_SOURCE =
       "{\"stock\":1,\"sizes\":[%s7]}".formatted("7,".repeat(999));
+
+  private static final String FLOAT_SOURCE = createSparseSource(0, 600);
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<ShardEngine> engines = new ArrayList<>();
@@ -189,6 +194,57 @@ final class EngineMemoryTest {
 
     assertThat(measureBufferBytes(engine))
         .isLessThanOrEqualTo(initialFreeBytes - engine.getFreeHeapBytes());
+  }
+
+  @Test
+  void columnLimitLeavesRoomForUpdatesThatWidenEveryColumn() throws IOException {
+    ShardEngine engine = openEngine(null);
+    IndexSchema schema = createSparseSchema("long");
+    engine.setSchema(schema);
+    String source = createSparseSource(0, 600).replace("1.1", "1");
+    int documentCount = 0;
+    while (engine.getReachedColumnLimitBytes() == 0) {
+      applyWrite(engine, EngineHarness.createIndex(Integer.toString(documentCount++), source));
+      runTasks();
+    }
+
+    for (int number = 0; number < documentCount; number += 50) {
+      applyWrite(
+          engine,
+          EngineHarness.createUpdate(
+              schema, Integer.toString(number), source.replace(":1", ":" + (1L << 40))));
+    }
+    engine.createSnapshot().release();
+
+    assertThat(engine.getStatistics().columnBytes()).isBetween(18L << 20, 27L << 20);
+  }
+
+  @Test
+  void columnIndexesRefuseNoWriteAndAreDroppedAtTheLimit() throws IOException {
+    ShardEngine engine = openEngine(null);
+    engine.setSchema(createSparseSchema("float"));
+    for (int number = 0; number < 4_000; number++) {
+      applyWrite(engine, EngineHarness.createIndex(Integer.toString(number), FLOAT_SOURCE));
+      runTasks();
+    }
+    EngineSnapshot snapshot = engine.createSnapshot();
+    for (LeafView view : ((LeafSnapshot) snapshot).getViews()) {
+      for (int ordinal = 0; ordinal < 600; ordinal++) {
+        var _ =
+            view.getOpenLeaf()
+                .getColumns()
+                .getColumn(ordinal)
+                .openReader(VersionedArray.LATEST, 0)
+                .findValueIndex(view.getMaxDocument(), 0);
+      }
+    }
+    snapshot.release();
+    engine.createSnapshot().release();
+
+    assertThat(engine.getStatistics().columnBytes()).isGreaterThan(18 << 20);
+    assertThat(engine.getReachedColumnLimitBytes()).isZero();
+    engine.runPeriodicChecks(System.nanoTime());
+    assertThat(engine.getStatistics().columnBytes()).isLessThan(18 << 20);
   }
 
   @Test

@@ -31,6 +31,11 @@ public final class EngineMemory {
   /** Leaves room for the writes that were in flight when a node reached the column limit. */
   private static final double MAX_IMPORT_COLUMN_RATIO = 1.2;
 
+  /** Updates in place are never refused, and one may take a column from 4 to 8 bytes a document. */
+  private static final double MAX_WIDENED_COLUMN_RATIO = 1.3;
+
+  private static final double COLUMN_OVERRUN_RATIO = 1.5;
+
   /** Leaves room for searches and deletes. */
   private static final double MAX_STORED_SHARE = 0.9;
 
@@ -57,6 +62,8 @@ public final class EngineMemory {
   private final AtomicLong segmentBytes = new AtomicLong();
   private final AtomicLong bufferedColumnBytes = new AtomicLong();
   private final AtomicLong removedLeafBytes = new AtomicLong();
+  private final AtomicLong columnIndexBytes = new AtomicLong();
+  private final AtomicLong wideningBytes = new AtomicLong();
   private final AtomicLong undoBytes = new AtomicLong();
   private final AtomicLong preparedBytes = new AtomicLong();
   private final AtomicInteger failingEngineCount = new AtomicInteger();
@@ -171,7 +178,19 @@ public final class EngineMemory {
 
   /** Returns whether columns and segments have reached {@code ratio} times their limit. */
   public boolean hasReachedColumnLimit(double ratio) {
-    return (double) getColumnBytes() >= ratio * (double) getColumnLimitBytes();
+    double widenedBytes = (double) (getColumnBytes() + wideningBytes.get());
+    return Math.max((double) getColumnBytes(), widenedBytes / MAX_WIDENED_COLUMN_RATIO)
+        >= ratio * (double) columnLimitBytes;
+  }
+
+  /** Returns whether the columns are further past their limit than refusals let them grow. */
+  public boolean isColumnLimitOverrun() {
+    return !hasRoomForColumns(0, COLUMN_OVERRUN_RATIO * (double) columnLimitBytes);
+  }
+
+  /** Returns whether the indexes that searches have built fit beside the columns. */
+  boolean hasRoomForColumnIndexes() {
+    return getColumnBytes() + columnIndexBytes.get() <= columnLimitBytes;
   }
 
   /**
@@ -270,7 +289,7 @@ public final class EngineMemory {
   }
 
   private long getColumnBytes() {
-    return segmentBytes.get() + bufferedColumnBytes.get();
+    return segmentBytes.get() + bufferedColumnBytes.get() - columnIndexBytes.get();
   }
 
   private long getMergeLimitBytes() {
@@ -285,6 +304,8 @@ public final class EngineMemory {
     private long ownBacklogBytes;
     private long ownGrowingBytes;
     private long ownUndoBytes;
+    private long ownColumnIndexBytes;
+    private long ownWideningBytes;
     private long ownSegmentBytes;
     private long ownBufferedColumnBytes;
     private boolean isFlushFailing;
@@ -331,6 +352,16 @@ public final class EngineMemory {
       ownMapping = mapping;
     }
 
+    /** Sets the part of the columns' heap that their indexes take, which can be dropped. */
+    public void setColumnIndexBytes(long byteCount) {
+      ownColumnIndexBytes = replacePart(columnIndexBytes, ownColumnIndexBytes, byteCount);
+    }
+
+    /** Sets the heap that updates in place could add to the columns. */
+    public void setWideningBytes(long byteCount) {
+      ownWideningBytes = replacePart(wideningBytes, ownWideningBytes, byteCount);
+    }
+
     public void setFlushFailing(boolean isFailing) {
       if (isFailing != isFlushFailing) {
         failingEngineCount.addAndGet(isFailing ? 1 : -1);
@@ -343,6 +374,8 @@ public final class EngineMemory {
       setUndoBytes(0);
       setGrowingBytes(0);
       setColumnBytes(0, 0);
+      setColumnIndexBytes(0);
+      setWideningBytes(0);
       setFlushFailing(false);
       setMapping(null);
     }

@@ -171,12 +171,13 @@ public final class LeafSet {
    * has the growing chunk flushed, which drops its dead documents.
    */
   public void releaseColumnMemoryIfFull() {
-    if (context.memory().hasReachedColumnLimit(1)) {
+    if (!context.memory().hasRoomForColumnIndexes()) {
       leaves.forEach(leaf -> leaf.getColumns().discardIndexes());
-      if (growingLeaf != null
-          && growingLeaf.getColumns().getMemoryBytes() >= MIN_RELEASED_COLUMN_BYTES) {
-        freezeEarly(growingLeaf);
-      }
+    }
+    if (context.memory().hasReachedColumnLimit(1)
+        && growingLeaf != null
+        && growingLeaf.getColumns().getMemoryBytes() >= MIN_RELEASED_COLUMN_BYTES) {
+      freezeEarly(growingLeaf);
     }
   }
 

@@ -16,6 +16,7 @@ public final class BoundedWriteSequence implements WriteSequence {
   private final IntFunction<WriteSequence> sequenceFactory;
   private final BooleanSupplier isFlushRequired;
   private final Runnable flushAction;
+  private final Runnable closeAction;
   private @Nullable WriteSequence remainingWrites;
   private int firstIndex;
 
@@ -24,11 +25,14 @@ public final class BoundedWriteSequence implements WriteSequence {
    *
    * @param sequenceFactory starts the writes from a given index on
    * @param flushAction flushes on the writer thread, which invalidates every prepared write
+   * @param closeAction runs after the last write
    */
   public BoundedWriteSequence(
       IntFunction<WriteSequence> sequenceFactory,
       BooleanSupplier isFlushRequired,
-      Runnable flushAction) {
+      Runnable flushAction,
+      Runnable closeAction) {
+    this.closeAction = closeAction;
     this.sequenceFactory = sequenceFactory;
     this.isFlushRequired = isFlushRequired;
     this.flushAction = flushAction;
@@ -49,7 +53,7 @@ public final class BoundedWriteSequence implements WriteSequence {
     try {
       OperationOutcome outcome = getRemainingWrites().apply(index - firstIndex, partition);
       if (isFlushRequired.getAsBoolean()) {
-        close();
+        closeRemainingWrites();
         firstIndex = index + 1;
         flushAction.run();
       }
@@ -61,6 +65,11 @@ public final class BoundedWriteSequence implements WriteSequence {
 
   @Override
   public void close() {
+    closeRemainingWrites();
+    closeAction.run();
+  }
+
+  private void closeRemainingWrites() {
     if (remainingWrites != null) {
       remainingWrites.close();
       remainingWrites = null;

@@ -60,6 +60,9 @@ final class BulkParser {
     if (items.isEmpty()) {
       throw ErrorType.VALIDATION.createException("the bulk request has no action");
     }
+    // The items hold copies of their sources. Counted last, so that only other requests are
+    // refused.
+    memoryAccount.reserveUnconditionally(body.length);
     return items;
   }
 
