@@ -80,8 +80,9 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
         .withHeapState(new WriteBudget.HeapState(columnLimitBytes, computeFreeHeapBytes()));
   }
 
+  /** A follower may get a batch while it coordinates one of the same size, and cannot refuse it. */
   private long computeMaxBatchBytes() {
-    return computeFreeHeapBytes() / REPLICA_COPY_COUNT;
+    return computeFreeHeapBytes() / REPLICA_COPY_COUNT / (voters.size() > 1 ? 2 : 1);
   }
 
   /** A search replica never stops writes. It stops applying them instead. */

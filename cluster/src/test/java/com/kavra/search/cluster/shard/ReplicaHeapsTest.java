@@ -69,11 +69,11 @@ final class ReplicaHeapsTest {
             VOTERS,
             List.of(
                 createProgress(1, "idle"),
-                new FollowerProgress(VOTERS.get(2), 1, 0, false, 56 << 20, 24 << 20, HEAP_BYTES)));
+                new FollowerProgress(VOTERS.get(2), 1, 0, false, 56 << 20, 48 << 20, HEAP_BYTES)));
     byte[] entry = new ShardEntry.Writes(1, false, heaps.createBudget(), List.of()).encode();
 
     assertThat(((ShardEntry.Writes) ShardEntry.decode(entry)).budget().heapState())
-        .isEqualTo(new WriteBudget.HeapState(56 << 20, 24 << 20));
+        .isEqualTo(new WriteBudget.HeapState(56 << 20, 48 << 20));
     assertThat(heaps.findRefusalReason(createBatch(3 << 20))).isNull();
     assertThat(heaps.findRefusalReason(createBatch(5 << 20)))
         .contains("limits a write to 4194304 bytes");

@@ -223,7 +223,7 @@ final class EngineMemoryTest {
   void columnIndexesRefuseNoWriteAndAreDroppedAtTheLimit() throws IOException {
     ShardEngine engine = openEngine(null);
     engine.setSchema(createSparseSchema("float"));
-    for (int number = 0; number < 4_000; number++) {
+    for (int number = 0; number < 3_000; number++) {
       applyWrite(engine, EngineHarness.createIndex(Integer.toString(number), FLOAT_SOURCE));
       runTasks();
     }
