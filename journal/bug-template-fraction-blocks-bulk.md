@@ -8,7 +8,8 @@ item of the bulk 503.
 **Cause.** Validation matched the template and asked for a new field. Inference saw the fraction, looked for a
 template for `double`, found none and added nothing.
 
-**Fix.** Inference first looks for the template of the value's own type. If validation and inference ever disagree
+**Fix.** Where only templates add fields, inference falls back to the one for `long`.
+If validation and inference ever disagree
 again, that write alone fails at once.
 
 **Cost.** None.

@@ -122,6 +122,34 @@ final class MatchAgreementIT {
   }
 
   @Test
+  void deletesDoNotRaiseTheScoreOfTheSameIdInAnotherIndex() {
+    List<String> words = List.of("red", "reed", "blue", "green", "sofa", "bed", "tv");
+    SplittableRandom random = new SplittableRandom(2);
+    for (String index : List.of("tied-a", "tied-b")) {
+      createIndex(
+          index,
+          Stream.generate(
+                  () ->
+                      random
+                          .ints(random.nextInt(1, 10), 0, words.size())
+                          .mapToObj(words::get)
+                          .collect(Collectors.joining(" ", "{\"title\": \"", "\"}")))
+              .limit(100)
+              .toList());
+    }
+    String match = "{\"match\": {\"title\": \"red tv\"}}";
+    JsonNode hits =
+        post(0, "/tied-*/_search?size=200", "{\"query\": %s}".formatted(match)).at("/hits/hits");
+    String body =
+        "{\"query\": {\"function_score\": {\"query\": %s, \"min_score\": %s}}}"
+            .formatted(match, hits.get(hits.size() / 2).get("_score").asDouble() * 0.999);
+    int matchCount = post(0, "/tied-*/_count", body).get("count").asInt();
+
+    assertThat(post(0, "/tied-*/_delete_by_query?scroll_size=2", body).get("deleted").asInt())
+        .isEqualTo(matchCount);
+  }
+
+  @Test
   void unquotedNumberKeepsItsText() {
     List<String> numbers = List.of("1.10", "1.1", "92001901755477000000", "1e3");
     createIndex("numbers", numbers.stream().map("{\"tag\": %s}"::formatted).toList());

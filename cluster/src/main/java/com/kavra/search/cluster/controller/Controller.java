@@ -278,6 +278,7 @@ final class Controller {
       moves.reconcile(map);
       snapshots.reconcile(map);
       voterChanges.reconcile(map);
+      new LeaderHandover(context).checkLinksOfController(map);
     }
     return completedFuture(null);
   }

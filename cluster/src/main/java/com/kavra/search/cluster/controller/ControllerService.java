@@ -58,6 +58,7 @@ public final class ControllerService {
   }
 
   public void start() {
+    LeaderHandover.registerHandlers(environment);
     metadataReplica.setStatusListener(this::followLeadership);
     localMap.addListener(
         _ -> {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,11 @@ final class VoterChangeCoordinator {
 
   /** Covers the opening of a replica and an election, whatever the repair delay. */
   private static final Duration MIN_IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * A leader that is cut from the joiner can never add it, so that link is checked after this long.
+   */
+  private static final Duration LINK_CHECK_IDLE_TIME = Duration.ofSeconds(4);
 
   private final ControllerContext context;
   private final NodePoller poller;
@@ -109,6 +115,8 @@ final class VoterChangeCoordinator {
   void reconcile(ClusterMap map) {
     GroupMembership metadataGroup = map.getMetadataGroup();
     if (metadataGroup.isChanging()) {
+      checkLinkToJoiner(
+          MetadataReplica.GROUP_ID, metadataGroup, context.metadataGroup()::transferLeadership);
       startChange(
           MetadataReplica.GROUP_ID,
           metadataGroup,
@@ -121,12 +129,36 @@ final class VoterChangeCoordinator {
     }
     for (ShardInfo shard : map.getShards()) {
       if (shard.membership().isChanging()) {
+        checkLinkToJoiner(
+            ShardService.toGroupId(shard.id()),
+            shard.membership(),
+            target -> context.shardClient().transferLeadership(shard, target));
         startChange(
             ShardService.toGroupId(shard.id()),
             shard.membership(),
             (number, voters) -> context.shardClient().changeVoters(shard, number, voters),
             (current, voters) -> planShardVoters(current, shard, voters));
       }
+    }
+  }
+
+  /** Transfers the leadership to a voter that reaches an idle joiner, if the leader does not. */
+  private void checkLinkToJoiner(
+      GroupId groupId,
+      GroupMembership membership,
+      Function<NodeId, CompletableFuture<Void>> transferLeadership) {
+    NodeId joiner = findJoiner(membership).orElse(null);
+    NodeId leader = membership.leader();
+    if (joiner != null
+        && leader != null
+        && getProgress(groupId, membership).idleTime().compareTo(LINK_CHECK_IDLE_TIME) >= 0) {
+      new LeaderHandover(context)
+          .startCheck(
+              groupId,
+              leader,
+              membership.voters(),
+              List.of(context.getMap().getNode(joiner)),
+              transferLeadership);
     }
   }
 

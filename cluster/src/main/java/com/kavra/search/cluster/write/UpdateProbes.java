@@ -26,33 +26,51 @@ final class UpdateProbes {
 
   /**
    * Executes, for each id of {@code writes}, its valid writes up to the first that needs new
-   * fields, and then the probe of that write if it is an update. A probe's failure becomes the
+   * fields, and then the probes of the updates that directly follow. A probe's failure becomes the
    * update's.
    */
   static CompletableFuture<Void> probeUpdates(PendingBulk bulk, List<PendingWrite> writes) {
     List<PendingWrite> nestedWrites = new ArrayList<>();
+    Map<WriteRequest, PendingWrite> distinctProbes = new LinkedHashMap<>();
     Map<PendingWrite, PendingWrite> probesByUpdate = new LinkedHashMap<>();
+    Set<@Nullable String> probedIds = new HashSet<>();
     Set<@Nullable String> blockedIds = new HashSet<>();
     for (PendingWrite write : writes) {
       WriteRequest request = write.request;
-      if (write.validated != null && !blockedIds.contains(request.id())) {
+      if (blockedIds.contains(request.id())) {
+        continue;
+      }
+      if (write.validated != null && !probedIds.contains(request.id())) {
         nestedWrites.add(write);
-      } else if (blockedIds.add(request.id()) && write.isUnprobedUpdate()) {
-        PendingWrite probe =
-            new PendingWrite(
-                new WriteRequest(request.index(), request.id(), EMPTY_UPDATE, request.condition()));
-        probesByUpdate.put(write, probe);
-        nestedWrites.add(probe);
+      } else if (write.isUnprobedUpdate()) {
+        probedIds.add(request.id());
+        probesByUpdate.put(
+            write,
+            distinctProbes.computeIfAbsent(
+                new WriteRequest(request.index(), request.id(), EMPTY_UPDATE, request.condition()),
+                PendingWrite::new));
+      } else {
+        blockedIds.add(request.id());
       }
     }
-    return bulk.executeNested(nestedWrites)
-        .thenRun(() -> probesByUpdate.forEach(UpdateProbes::recordProbe));
+    nestedWrites.addAll(distinctProbes.values());
+    return bulk.executeNested(nestedWrites).thenRun(() -> recordProbes(probesByUpdate));
   }
 
-  private static void recordProbe(PendingWrite update, PendingWrite probe) {
-    update.isProbed = true;
-    if (probe.outcome instanceof WriteOutcome.Failure) {
-      update.outcome = probe.outcome;
+  /** A probe says nothing about an update that follows a successful one to the same id. */
+  private static void recordProbes(Map<PendingWrite, PendingWrite> probesByUpdate) {
+    Set<@Nullable String> changingIds = new HashSet<>();
+    for (Map.Entry<PendingWrite, PendingWrite> entry : probesByUpdate.entrySet()) {
+      PendingWrite update = entry.getKey();
+      if (changingIds.contains(update.request.id())) {
+        continue;
+      }
+      update.isProbed = true;
+      if (entry.getValue().outcome instanceof WriteOutcome.Failure failure) {
+        update.outcome = failure;
+      } else {
+        changingIds.add(update.request.id());
+      }
     }
   }
 }

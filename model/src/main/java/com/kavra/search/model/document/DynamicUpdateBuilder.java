@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -94,18 +93,7 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
       boolean hasFractions = inference != null && inference.hasFractions(path);
       List<FieldMapping> fields =
           DynamicMapper.inferFields(options, path, token, text, hasFractions, version);
-      // The value's own type comes first, so that a parse without inference finds the same
-      // template.
-      FieldType ownType =
-          (hasFractions
-                  ? DynamicMapper.inferFields(options, path, token, text, /* hasFractions= */ false)
-                  : fields)
-              .getFirst()
-              .type();
-      DynamicTemplate template =
-          Optional.ofNullable(options.findTemplate(path, ownType))
-              .or(() -> Optional.ofNullable(options.findTemplate(path, fields.getFirst().type())))
-              .orElse(null);
+      DynamicTemplate template = findTemplate(path, fields.getFirst().type(), token, text);
       if (template != null) {
         changeUpdate(builder -> builder.addAll(template.createMapping(path, fields.getFirst())));
       } else if (allowsMemberWithoutTemplate(path)) {
@@ -127,6 +115,21 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
   @Override
   public @Nullable Mapping build() {
     return update == null ? null : update.build();
+  }
+
+  /**
+   * Where only a template adds a field, an integer beside a fraction falls back to the template for
+   * integers, because a parse without inference has asked for the field by that one.
+   */
+  private @Nullable DynamicTemplate findTemplate(
+      String path, FieldType type, JsonToken token, String text) {
+    MappingOptions options = mapping.getOptions();
+    DynamicTemplate template = options.findTemplate(path, type);
+    return template == null
+            && mapping.getDynamicMode(path) != DynamicMode.TRUE
+            && DynamicMapper.detectToken(options, token, text) == JsonToken.VALUE_NUMBER_INT
+        ? options.findTemplate(path, FieldType.LONG)
+        : template;
   }
 
   private void checkNewField(String path) {

@@ -9,6 +9,7 @@ import com.kavra.search.simulation.cluster.ClusterObserver;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.workload.ClientObserver;
+import com.kavra.search.simulation.workload.ClientObserver.Write;
 import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Checkers {
   private final Workload workload;
   private final History history = new History();
   private final List<Checker> checkers;
+  private boolean isCheckingReplicas = true;
 
   private Checkers(SimulatedCluster cluster, Workload workload) {
     this.cluster = cluster;
@@ -69,7 +71,15 @@ public final class Checkers {
     }
   }
 
+  /** Ends the periodic checks of all replicas, which assume that there is one index. */
+  public void stopCheckingReplicas() {
+    isCheckingReplicas = false;
+  }
+
   private void checkStatePeriodically() {
+    if (!isCheckingReplicas) {
+      return;
+    }
     checkers.forEach(Checker::checkState);
     cluster.getSimulator().schedule(STATE_CHECK_INTERVAL, this::checkStatePeriodically);
   }

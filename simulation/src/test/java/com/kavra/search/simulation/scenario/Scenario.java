@@ -39,7 +39,7 @@ final class Scenario {
   final Workload workload;
   final ShardId source;
   final ShardId target;
-  private final Checkers checkers;
+  final Checkers checkers;
   private final Set<String> sentMessageKinds = new HashSet<>();
 
   Scenario(long seed) {

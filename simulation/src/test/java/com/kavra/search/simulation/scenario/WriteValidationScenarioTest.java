@@ -19,6 +19,7 @@ import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -218,6 +219,23 @@ final class WriteValidationScenarioTest {
                 createIndexRequest("live", "1", "{'price':19.9,'size':'XL','value':1}"),
                 createIndexRequest("live", "2", "{'size':42,'value':1}")))
         .containsOnly(200);
+  }
+
+  @Test
+  void templateForFractionsWinsIfTheRequestHasOne() {
+    putMapping(
+        "{'dynamic_templates': [{'integers': {'match_mapping_type': 'long', 'mapping': {'type': 'integer'}}}, {'fractions': {'match_mapping_type': 'double', 'mapping': {'type': 'float'}}}]}");
+
+    assertThat(indexDocument("{'prices':[5,0.99],'value':1}")).isEqualTo(200);
+    assertThat(findField("prices").type()).isEqualTo(FieldType.FLOAT);
+  }
+
+  @Test
+  void updatesOfOneMissingIdShareAProbe() {
+    WriteRequest[] updates = new WriteRequest[3000];
+    Arrays.fill(updates, createUpdateRequest(INDEX, "missing", "{'size':1}", WriteCondition.NONE));
+
+    assertThat(client.executeBulk(updates)).containsOnly(404);
   }
 
   private int indexDocument(String json) {

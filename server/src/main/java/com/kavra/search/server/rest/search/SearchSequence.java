@@ -75,7 +75,10 @@ final class SearchSequence {
 
   /** Returns a sequence over {@code selectedIndices}. */
   SearchSequence selectIndices(List<IndexMetadata> selectedIndices) {
-    return new SearchSequence(searcher, PinnedIndices.fromMetadata(selectedIndices));
+    return new SearchSequence(
+        searcher,
+        new PinnedIndices(
+            PinnedIndices.fromMetadata(selectedIndices).indices(), target.pinnedStatistics()));
   }
 
   /** Returns the indices that the last search has read, always in the same order. */

@@ -1,0 +1,268 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.planner.VoterPlanner;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.fault.FaultInjector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Gives one of six nodes a fault that does not end, at one step of an operation. Every group keeps
+ * its majority, so the operation must end, and the other nodes must serve requests.
+ */
+final class LastingFaultTest {
+  private static final String INDEX = SimulatedCluster.INDEX_NAME;
+  private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(6);
+
+  /** A step is one of these messages, or a new version of the cluster map. */
+  private static final Pattern STEP_MESSAGE_TYPE =
+      Pattern.compile(
+          "shard\\.(command|change_voters)|move\\..*|files\\.list|group\\.lease_checkpoint");
+
+  enum Operation {
+    MAPPING_CHANGE,
+    CREATION,
+    MOVE,
+    DRAIN,
+    VOTER_CHANGE;
+
+    CompletableFuture<?> start(Scenario scenario, ClusterAdmin admin, SimulatedNode drainedNode) {
+      return switch (this) {
+        case MAPPING_CHANGE ->
+            admin.putMapping(INDEX, parseJson("{'properties': {'color': {'type': 'keyword'}}}"));
+        case CREATION -> {
+          scenario.checkers.stopCheckingReplicas();
+          yield admin.createIndex(
+              "new", parseJson("{'partitions_per_generation': 2}"), parseJson("{}"), List.of());
+        }
+        case MOVE -> admin.startMove(INDEX, Scenario.PARTITION, scenario.target);
+        case DRAIN -> admin.drainNodes(List.of(drainedNode.getName()));
+        case VOTER_CHANGE -> admin.updateSettings(INDEX, parseJson("{'number_of_replicas': 4}"));
+      };
+    }
+  }
+
+  enum Fault {
+    CRASH,
+    ISOLATION,
+    OUTBOUND_CUT,
+    INBOUND_CUT,
+    CUT_FROM_ONE_NODE,
+    CUT_FROM_OTHER_SHARD,
+    HUNG_DISK,
+    SLOW_DISK,
+    /** Every write that needs space fails. */
+    FULL_DISK
+  }
+
+  static LongStream listShortSeeds() {
+    return LongStream.range(0, 45);
+  }
+
+  static LongStream listLongSeeds() {
+    long firstSeed = Long.getLong("kavra.first.seed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seed.count", 900));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listShortSeeds")
+  void operationEndsAndRequestsAreServed(long seed) {
+    SplittableRandom random = new SplittableRandom(seed).split();
+    // The counts are coprime, so 45 consecutive seeds have every combination.
+    Operation operation = Operation.values()[(int) (seed % Operation.values().length)];
+    Fault fault = Fault.values()[(int) (seed % Fault.values().length)];
+    int step = random.nextInt(1, new Run(seed, operation).countSteps() + 1);
+
+    new Run(seed, operation).checkFaultAtStep(fault, step);
+  }
+
+  @Tag("long")
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listLongSeeds")
+  void operationEndsAndRequestsAreServedWithManySeeds(long seed) {
+    operationEndsAndRequestsAreServed(seed);
+  }
+
+  /** A started operation. Two runs of one seed are equal until one of them has a fault. */
+  private static final class Run {
+    private final long seed;
+    private final Operation operation;
+    private final Scenario scenario;
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final SimulatedNode faultyNode;
+    private final List<SimulatedNode> healthyNodes;
+    private final List<SimulatedNode> otherShardNodes;
+    private final long firstMapVersion;
+    private final CompletableFuture<?> request;
+    private int stepMessageCount;
+    private boolean hasEnded;
+
+    Run(long seed, Operation operation) {
+      this.seed = seed;
+      this.operation = operation;
+      scenario = new Scenario(seed);
+      cluster = scenario.cluster;
+      simulator = scenario.simulator;
+      SplittableRandom random = simulator.getRandom();
+      faultyNode =
+          switch (random.nextInt(4)) {
+            case 0 -> cluster.findController().orElseThrow();
+            case 1 -> scenario.getLeader(random.nextBoolean() ? scenario.source : scenario.target);
+            default -> cluster.getNodes().get(random.nextInt(6));
+          };
+      healthyNodes = new ArrayList<>(cluster.getNodes());
+      healthyNodes.remove(faultyNode);
+      Collections.shuffle(healthyNodes, random);
+      ShardId otherShard =
+          faultyNode.findReplica(scenario.source) == null ? scenario.source : scenario.target;
+      otherShardNodes =
+          healthyNodes.stream().filter(node -> node.findReplica(otherShard) != null).toList();
+      firstMapVersion = cluster.getNewestMap().getVersion();
+      cluster
+          .getNetwork()
+          .addListener(
+              message ->
+                  stepMessageCount +=
+                      STEP_MESSAGE_TYPE.matcher(message.typeName()).matches() ? 1 : 0);
+      scenario.workload.start(Duration.ofMillis(500));
+      request =
+          operation.start(
+              scenario,
+              healthyNodes.getLast().getClusterNode().getAdmin(),
+              cluster.getNodes().get(random.nextInt(6)));
+    }
+
+    int countSteps() {
+      waitUntilEnded("%s without a fault".formatted(operation));
+      return getStepCount();
+    }
+
+    void checkFaultAtStep(Fault fault, int step) {
+      String description =
+          "seed %d: %s of %s at step %d of %s".formatted(seed, fault, faultyNode, step, operation);
+      simulator.runUntil(() -> getStepCount() >= step, Duration.ofMinutes(1));
+      injectFault(fault);
+      if (fault == Fault.FULL_DISK || fault == Fault.CUT_FROM_OTHER_SHARD) {
+        simulator.schedule(COMPLETION_TIMEOUT.dividedBy(3), this::drainFaultyJoiner);
+      }
+      simulator.runFor(Duration.ofSeconds(10));
+      waitUntilEnded(description);
+      hasEnded = true;
+
+      assertThat(new NodeClient(cluster, faultyNode).awaitStatus(request))
+          .as(description)
+          .isIn(200, 503);
+      scenario.workload.stop();
+      scenario.workload.getFailures().clear();
+      for (SimulatedNode node : healthyNodes) {
+        scenario.workload.getIds().forEach(id -> scenario.workload.indexDocument(node, id));
+        scenario.workload.searchAll(node);
+      }
+      scenario.workload.stop();
+      assertThat(scenario.workload.getFailures()).as(description).isEmpty();
+
+      new FaultInjector(cluster).endAllFaults();
+      cluster.waitUntilSettled();
+      if (operation != Operation.CREATION) {
+        scenario.assertInvariantsAndNoClientError();
+      }
+    }
+
+    /**
+     * The planner keeps choosing a node that answers polls but cannot become a voter, until an
+     * operator drains it. {@link StalledOperationScenarioTest} has that as an expected failure.
+     */
+    private void drainFaultyJoiner() {
+      ClusterMap map = cluster.getNewestMap();
+      NodeId nodeId = faultyNode.getId();
+      boolean isAwaited =
+          map.getShards().stream()
+                  .anyMatch(
+                      shard ->
+                          shard.plannedVoters().contains(nodeId)
+                              && !shard.getVoters().contains(nodeId))
+              || (VoterPlanner.planMetadataVoters(map).contains(nodeId)
+                  && !map.getMetadataGroup().voters().contains(nodeId));
+      if (isAwaited && !hasEnded) {
+        scenario.getAdmin().drainNodes(List.of(faultyNode.getName()));
+      }
+    }
+
+    private int getStepCount() {
+      return stepMessageCount + (int) (cluster.getNewestMap().getVersion() - firstMapVersion);
+    }
+
+    private void injectFault(Fault fault) {
+      SimulatedNetwork network = cluster.getNetwork();
+      String name = faultyNode.getName();
+      switch (fault) {
+        case CRASH -> faultyNode.crash();
+        case ISOLATION -> cluster.isolateNode(faultyNode);
+        case OUTBOUND_CUT -> healthyNodes.forEach(node -> network.cutOneWay(name, node.getName()));
+        case INBOUND_CUT -> healthyNodes.forEach(node -> network.cutOneWay(node.getName(), name));
+        case CUT_FROM_ONE_NODE -> network.cutBothWays(name, healthyNodes.getFirst().getName());
+        case CUT_FROM_OTHER_SHARD ->
+            otherShardNodes.forEach(node -> network.cutBothWays(name, node.getName()));
+        case HUNG_DISK -> faultyNode.getProcess().blockDisk();
+        case SLOW_DISK -> faultyNode.getProcess().setMaxDiskDelay(Duration.ofSeconds(2));
+        case FULL_DISK -> faultyNode.getMachine().fillDisk(/* freeBytes= */ 0);
+      }
+    }
+
+    /** The planner starts its next step after a delay, so the map must be idle for some time. */
+    private void waitUntilEnded(String description) {
+      long deadlineNanos = simulator.getNowNanos() + COMPLETION_TIMEOUT.toNanos();
+      for (int idleSeconds = 0; idleSeconds < 4; ) {
+        simulator.runFor(Duration.ofSeconds(1));
+        List<?> work = listUnfinishedWork();
+        idleSeconds = work.isEmpty() ? idleSeconds + 1 : 0;
+        if (simulator.getNowNanos() > deadlineNanos) {
+          assertThat(work)
+              .as("%s, with the nodes %s", description, cluster.getNewestMap().getNodes())
+              .isEmpty();
+        }
+      }
+    }
+
+    private List<?> listUnfinishedWork() {
+      ClusterMap map = cluster.getNewestMap();
+      return Stream.of(
+              Stream.of(request).filter(future -> !future.isDone()),
+              map.getSchemaChanges().stream(),
+              map.getMoves().stream(),
+              map.getShards().stream()
+                  .filter(
+                      shard ->
+                          shard.state() == ShardState.CREATING || shard.membership().isChanging()),
+              Stream.of(map.getMetadataGroup()).filter(GroupMembership::isChanging),
+              map.getNodes().stream()
+                  .filter(node -> node.state() == NodeState.DRAINING && !map.isDrained(node.id())))
+          .flatMap(items -> items)
+          .toList();
+    }
+  }
+}
