@@ -36,7 +36,9 @@ public record IndexRepair(
           "the layout of index [%s] changed during its recovery", index.name());
     }
     List<MapChange> allChanges = new ArrayList<>(changes);
-    if (schema.epoch() > map.getNewestDefinition(indexId).schema().epoch()) {
+    boolean isSchemaNewer = schema.epoch() > map.getNewestDefinition(indexId).schema().epoch();
+    // A reopened shard gets the changes that it has missed.
+    if (isSchemaNewer || changes.stream().anyMatch(MapChange.ReopenShard.class::isInstance)) {
       if (map.findSchemaChange(indexId).isPresent()) {
         throw ErrorType.UNAVAILABLE.createException(
             "a change of index [%s] is still pending", index.name());
@@ -44,7 +46,9 @@ public record IndexRepair(
       allChanges.add(
           new MapChange.PutSchemaChange(
               new SchemaChange(
-                  map.getNextOperationId(), List.of(index.withSchema(schema)), List.of())));
+                  map.getNextOperationId(),
+                  List.of(isSchemaNewer ? index.withSchema(schema) : index),
+                  List.of())));
     }
     return allChanges;
   }

@@ -136,7 +136,11 @@ final class IndexRecovery {
   private CompletableFuture<Void> reclaimMoves(ClusterMap map) {
     return awaitAll(
         map.getMoves().stream()
-            .filter(move -> hasNoCopy(move.target()) && !hasNoCopy(move.source()))
+            .filter(
+                move ->
+                    hasNoCopy(move.target())
+                        && !hasNoCopy(move.source())
+                        && IndexSurvey.hasEmptyTarget(map, move))
             .map(move -> reclaimMove(map, move)));
   }
 

@@ -11,6 +11,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.util.ArrayList;
@@ -120,5 +121,10 @@ record IndexSurvey(
 
   private PartitionCopy locateCopy(Copy copy) {
     return new PartitionCopy(copy.content().id(), locateShard.apply(map.getShard(copy.shardId())));
+  }
+
+  /** Only a move into an empty shard is reclaimed. Any other shard is kept, and may be reopened. */
+  static boolean hasEmptyTarget(ClusterMap map, MoveInfo move) {
+    return !map.getRouting(move.indexId()).getPartitionsByShard().containsKey(move.target());
   }
 }

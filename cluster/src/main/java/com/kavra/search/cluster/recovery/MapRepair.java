@@ -87,7 +87,8 @@ final class MapRepair {
       if (hasCompleted(move.get(), copies)) {
         addChange(new MapChange.RemoveMove(move.get().id()));
         mappedOwner = move.get().target();
-      } else if (survey.hasNoCopy(move.get().target())) {
+      } else if (survey.hasNoCopy(move.get().target())
+          && IndexSurvey.hasEmptyTarget(survey.map(), move.get())) {
         // The source has reclaimed the partition before the survey.
         addChange(new MapChange.RemoveMove(move.get().id()));
       } else if (!isSourceStale(move.get(), copies)) {

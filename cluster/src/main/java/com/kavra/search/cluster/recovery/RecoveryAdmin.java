@@ -4,16 +4,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.IndexRepair;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
+import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexRouting;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.ShardInfo;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +29,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Plans and runs a recovery from any member. It needs no controller. Thread-safe. */
 public final class RecoveryAdmin {
   static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Enough for a node to find that a log is still unreadable. */
+  private static final Duration REOPENING_DELAY = Duration.ofSeconds(20);
 
   private final NodeEnvironment environment;
   private final MapExchange mapSource;
@@ -64,10 +74,57 @@ public final class RecoveryAdmin {
                     "[%s] is not the confirmation code of the current plan; request the plan again",
                     confirmationCode);
               }
-              return runPlan(plan, surveys).thenApply(_ -> plan);
+              return runPlan(plan, surveys)
+                  .thenCompose(_ -> retryAbandonedShards(plan, surveys.keySet()))
+                  .thenApply(_ -> plan);
             },
             environment.executor())
         .whenComplete((_, _) -> isRecovering.set(false));
+  }
+
+  /** Reopens the shards that an earlier recovery abandoned, whose files may be readable by now. */
+  private CompletableFuture<Void> retryAbandonedShards(
+      RecoveryPlan plan, Set<NodeId> confirmedSurvivors) {
+    List<IndexId> indexIds =
+        mapSource.getMap().getShards().stream()
+            .filter(shard -> plan.map().isShardAbandoned(shard.id()))
+            .map(ShardInfo::indexId)
+            .distinct()
+            .toList();
+    if (indexIds.isEmpty()) {
+      return completedFuture(null);
+    }
+    GroupRecovery groups = new GroupRecovery(environment, mapSource, admin, plan);
+    return Futures.collectAll(
+            indexIds.stream()
+                .map(indexId -> groups.retryWhileUnavailable(() -> reopenShards(indexId)))
+                .toList())
+        .thenRunAsync(() -> {}, task -> environment.executor().schedule(REOPENING_DELAY, task))
+        .thenCompose(_ -> recoverShardsOfNewMap(confirmedSurvivors));
+  }
+
+  /** An empty shard stays closed, because the moves into it may have been reclaimed. */
+  private CompletableFuture<Boolean> reopenShards(IndexId indexId) {
+    ClusterMap map = mapSource.getMap();
+    IndexRouting routing = map.getRouting(indexId);
+    if (map.findIndex(indexId) == null) {
+      return completedFuture(false);
+    }
+    return admin
+        .repairIndex(
+            new IndexRepair(
+                indexId,
+                routing.getAllGenerations(),
+                map.getShards(indexId).stream()
+                    .map(ShardInfo::id)
+                    .filter(
+                        id ->
+                            map.isShardAbandoned(id)
+                                && routing.getPartitionsByShard().containsKey(id))
+                    .<MapChange>map(MapChange.ReopenShard::new)
+                    .toList(),
+                map.getIndex(indexId).schema()))
+        .thenApply(_ -> true);
   }
 
   /** The metadata log may name nodes and shards that no stored map had. */

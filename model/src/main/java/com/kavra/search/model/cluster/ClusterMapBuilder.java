@@ -81,6 +81,9 @@ final class ClusterMapBuilder {
       case MapChange.AbandonShard(ShardId shardId) ->
           abandonedShards =
               Stream.concat(abandonedShards.stream(), Stream.of(shardId)).distinct().toList();
+      case MapChange.ReopenShard(ShardId shardId) ->
+          abandonedShards =
+              abandonedShards.stream().filter(other -> !other.equals(shardId)).toList();
       case MapChange.RemoveShard(ShardId shardId) -> shards.edit().remove(shardId);
       case MapChange.PutMove(MoveInfo move) -> {
         moves.edit().put(move.id(), move);

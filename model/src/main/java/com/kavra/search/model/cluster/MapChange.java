@@ -45,8 +45,11 @@ public sealed interface MapChange {
 
   record RemoveShard(ShardId shardId) implements MapChange {}
 
-  /** Permanently closes the replicas of a shard that a recovery could not continue. */
+  /** Closes the replicas of a shard that a recovery could not continue. */
   record AbandonShard(ShardId shardId) implements MapChange {}
+
+  /** Reverts {@link AbandonShard}. */
+  record ReopenShard(ShardId shardId) implements MapChange {}
 
   record PutMove(MoveInfo move) implements MapChange {}
 

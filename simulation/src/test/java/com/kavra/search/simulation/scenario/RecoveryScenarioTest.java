@@ -267,6 +267,26 @@ final class RecoveryScenarioTest {
   @ValueSource(strings = {"vote", "content"})
   void indexWhoseOnlyCopyIsDamagedStaysClosedAndCanBeDeleted(String damagedFileName)
       throws IOException {
+    SimulatedNode client = abandonShardAndRepairFile(damagedFileName);
+
+    simulator.waitFor(getAdmin(client).deleteIndices(INDEX_NAME));
+  }
+
+  @Test
+  void anotherRecoveryReopensAnAbandonedShardWhoseFilesAreReadable() throws IOException {
+    SimulatedNode client = abandonShardAndRepairFile("vote");
+    simulator.waitFor(
+        getAdmin(client)
+            .updateSettings(INDEX_NAME, Json.MAPPER.readTree("{\"max_result_window\": 20000}")));
+
+    runRecovery(client);
+
+    assertThat(countDocuments(client)).isEqualTo(DOCUMENT_COUNT);
+    writeIds(client, listIds(0), INDEX_ACTION);
+  }
+
+  /** Returns the node that ran the recovery. */
+  private SimulatedNode abandonShardAndRepairFile(String damagedFileName) throws IOException {
     startCluster(3);
     SimulatedNode client = cluster.getNodes().getFirst();
     simulator.waitFor(
@@ -298,7 +318,7 @@ final class RecoveryScenarioTest {
     host.restart();
     simulator.runFor(Duration.ofSeconds(10));
     assertThat(host.findReplica(source)).isNull();
-    simulator.waitFor(getAdmin(client).deleteIndices(INDEX_NAME));
+    return client;
   }
 
   @Test
