@@ -9,8 +9,10 @@ A changed document is sent whole, and had to fit one log entry.
 
 ## Fix
 
-A batch over 4 MiB is sent in parts. The target keeps them in its replicated state, and applies them with the last one if
+A batch over 1.5 MiB is sent in parts. The target keeps them in its replicated state, and applies them with the last one if
 their checksum matches. Otherwise its position is unchanged, and the source sends them again.
+
+Parts of 4 MiB, the first choice, did not fit one entry together with the largest schema.
 
 ## Cost
 

@@ -58,8 +58,11 @@ final class MoveDriver {
   private static final Logger LOG = LoggerFactory.getLogger(MoveDriver.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  /** A larger batch, which is a single document, is sent in parts of this size. */
-  private static final int MAX_PART_BYTES = 4 << 20;
+  /**
+   * A larger batch, which is a single document, is sent in parts of this size. The largest schema
+   * leaves 2 MiB of a log entry.
+   */
+  private static final int MAX_PART_BYTES = 1536 << 10;
 
   /** So many documents may be sent after the fence, if they never fit one batch. */
   private static final int SMALL_BACKLOG_DOCUMENT_COUNT = 8;
@@ -278,8 +281,11 @@ final class MoveDriver {
     int partCount = Math.ceilDiv(states.length, MAX_PART_BYTES);
     int offset = partIndex * MAX_PART_BYTES;
     ChangeBatch part =
-        changes.withEncodedStates(
-            Arrays.copyOfRange(states, offset, Math.min(states.length, offset + MAX_PART_BYTES)));
+        new ChangeBatch(
+            changes.firstSequenceNumber(),
+            changes.endSequenceNumber(),
+            Arrays.copyOfRange(states, offset, Math.min(states.length, offset + MAX_PART_BYTES)),
+            partIndex + 1 == partCount ? changes.schema() : null);
     continueAfter(
         context
             .shardClient()

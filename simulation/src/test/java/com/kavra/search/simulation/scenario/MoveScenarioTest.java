@@ -7,6 +7,7 @@ import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.model.NodeId;
@@ -19,6 +20,8 @@ import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.MemoryEngine;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -159,6 +162,37 @@ final class MoveScenarioTest {
                 .source())
         .isEqualTo(expectedSource);
     scenario.indexDocument(scenario.getFollower(source), id);
+  }
+
+  /** A batch may carry a schema, which can fill all but 2 MiB of a log entry. */
+  @Test
+  void largeChangeLeavesSpaceForTheLargestSchema() {
+    Hold download = scenario.holdMessages("files.read");
+    scenario.startMove(target);
+    scenario.waitUntilHeld(download);
+
+    SimulatedNode leader = scenario.getLeader(source);
+    scenario.indexDocument(leader, scenario.getExistingId());
+    ((MemoryEngine) leader.findReplica(source).getStateMachine().getEngine())
+        .setSourcePadding(3900 << 10);
+    List<Integer> batchSizes = new ArrayList<>();
+    scenario
+        .cluster
+        .getNetwork()
+        .holdMessages(
+            message -> {
+              if (message.body() instanceof ShardMessages.CommandRequest request
+                  && request.command() instanceof ShardCommand.ChangeCommand command) {
+                batchSizes.add(command.changes().encodedStates().length);
+              }
+              return false;
+            });
+
+    download.release();
+    scenario.waitUntilMovesEnd();
+
+    assertThat(Collections.max(batchSizes)).isLessThan(2 << 20);
+    scenario.indexDocument(leader, scenario.getExistingId());
   }
 
   @Test
