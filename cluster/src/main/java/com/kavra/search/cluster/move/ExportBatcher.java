@@ -1,11 +1,14 @@
 package com.kavra.search.cluster.move;
 
 import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.replication.GroupStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +35,14 @@ final class ExportBatcher {
 
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
   private static final int MAX_PARTITION_COUNT = 24;
+  private static final int MIN_FAILURES_BEFORE_TRANSFER = 4;
 
   private final ShardReplica source;
   private final Queue<Participant> waiting = new ArrayDeque<>();
   private boolean isPassPending;
+
+  /** The failed passes of one partition since the last success. */
+  private int failureCount;
 
   /** Halved after a failure, since a smaller pass needs less disk space. */
   private int partitionLimit = MAX_PARTITION_COUNT;
@@ -72,8 +79,12 @@ final class ExportBatcher {
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) {
+                    failureCount = 0;
                     filesWritten.complete(null);
                   } else {
+                    if (directories.size() == 1) {
+                      recordSinglePartitionFailure();
+                    }
                     partitionLimit = Math.ceilDiv(directories.size(), 2);
                     filesWritten.completeExceptionally(failure);
                   }
@@ -81,5 +92,22 @@ final class ExportBatcher {
                       failure == null ? Duration.ZERO : FAILURE_DELAY, this::startPass);
                 },
                 source.getWriterExecutor());
+  }
+
+  /** A follower may have more disk space. The intervals double, in case none has enough. */
+  private void recordSinglePartitionFailure() {
+    GroupStatus status = source.getGroup().getStatus();
+    List<NodeId> voters = status.voters();
+    if (++failureCount >= MIN_FAILURES_BEFORE_TRANSFER
+        && Integer.bitCount(failureCount) == 1
+        && status.isLeader()
+        && voters.size() > 1) {
+      int distance = 1 + Integer.numberOfTrailingZeros(failureCount) % (voters.size() - 1);
+      var _ =
+          source
+              .getGroup()
+              .transferLeadership(
+                  voters.get((voters.indexOf(status.leader()) + distance) % voters.size()));
+    }
   }
 }

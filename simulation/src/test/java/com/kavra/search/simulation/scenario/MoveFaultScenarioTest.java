@@ -8,6 +8,9 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +98,22 @@ final class MoveFaultScenarioTest {
 
     waitUntilOwnedBy(next, scenario.target);
     commands.release();
+  }
+
+  @Test
+  void followerTakesOverFromALeaderThatCannotWriteAnExport() throws IOException {
+    Path exports =
+        scenario
+            .getLeader(scenario.source)
+            .findReplica(scenario.source)
+            .getDirectory()
+            .getExportsDirectory();
+    Files.delete(exports);
+    Files.createFile(exports);
+
+    scenario.startMove(scenario.target);
+
+    waitUntilOwnedBy(Scenario.PARTITION, scenario.target);
   }
 
   private List<SimulatedNode> getHosts(ShardId shard) {
