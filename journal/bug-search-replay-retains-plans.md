@@ -8,4 +8,4 @@
 
 **Fix.** The replay of a local request is compiled from its JSON. A request whose statistics and encoded plan exceed 2 KB is not recorded, so the ring holds about 6 MB at most. Such searches no longer warm the target of a move.
 
-**Test.** `QueryRequestTest`.
+**Test.** `QueryRequestTest` and `SearchPhasesTest.recordsASearchForReplayOnlyIfItsPlanIsSmall`.

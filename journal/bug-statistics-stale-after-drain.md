@@ -8,4 +8,4 @@
 
 **Fix.** A version counts as changed throughout if one of its shards is no longer read, or if the node has seen any shard of the index lose its last partition. Shards in a move count, and so does the document count alone. Counts for each partition would be exact, but need new stored and logged state. The cost is one build of the statistics for each emptied shard.
 
-**Test.** `CorpusSummaryTest.movesHideNoChange`.
+**Test.** `CorpusSummaryTest.movesHideNoChange` and `VersionSwitchTest.versionIsReplacedIfAShardWasFilledAndEmptiedBetweenTwoSearches`.

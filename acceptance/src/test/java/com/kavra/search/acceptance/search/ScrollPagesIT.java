@@ -87,6 +87,14 @@ final class ScrollPagesIT {
         .isEqualTo(2);
   }
 
+  /** The id has the greatest length that a first page returns, so 413 would end a valid scroll. */
+  @Test
+  void unknownScrollIdOfMaximumLengthGets404() {
+    String body = "{\"scroll_id\": \"%s\"}".formatted("A".repeat((8 << 20) - (256 << 10)));
+
+    assertThat(cluster.getClient(0).post("/_search/scroll", body).status()).isEqualTo(404);
+  }
+
   private static JsonNode post(String path, String body) {
     return cluster.getClient(0).post(path, body).requireSuccess();
   }

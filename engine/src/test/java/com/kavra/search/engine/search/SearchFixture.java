@@ -139,6 +139,16 @@ final class SearchFixture implements AutoCloseable {
     return search(json, drift, searcher);
   }
 
+  /** Returns the query phase of a search that needs no term statistics. */
+  ResumableTask<QueryResult> startUnscoredSearch(String json, EngineSnapshot snapshot) {
+    SearchRequest request = SearchRequestParser.parse(json.getBytes(UTF_8));
+    return searcher.startSearch(
+        CompiledSearch.compile(request, new IndexId(1), schema, 0),
+        new long[0],
+        snapshot,
+        new SearchScope(SearchScope.ALL_PARTITIONS, request.trackTotalHitsUpTo(), true));
+  }
+
   Response searchWithoutCache(String json) {
     return search(json, LongUnaryOperator.identity(), new LeafSearcher(new SearchCache(0)));
   }

@@ -10,6 +10,8 @@ import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafValue;
 import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.postings.KeywordOrdinals;
+import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.TimeSlice;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SharedBuildTest implements CacheKey<LeafValue> {
   private static final int WAITER_COUNT = 20;
@@ -60,6 +63,47 @@ final class SharedBuildTest implements CacheKey<LeafValue> {
       assertThat(buildCount).hasValue(1);
       // A waiter has one slice before the build and one after it.
       await().until(() -> finishedSliceCount.get() == 2 * WAITER_COUNT + 1);
+      snapshot.release();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"collapse\": {\"field\": \"brand\"}}",
+        "{\"aggs\": {\"brands\": {\"terms\": {\"field\": \"brand\"}}}}"
+      })
+  void searchWaitsForARunningBuildOfItsOrdinals(String json, @TempDir Path directory)
+      throws IOException {
+    try (SearchFixture fixture =
+        new SearchFixture(
+            directory,
+            "{\"brand\": {\"type\": \"keyword\"}}",
+            "{}",
+            /* chunkDocumentCount= */ 2,
+            /* mergeFactor= */ 2)) {
+      fixture.addDocuments("{\"brand\": \"acme\"}", "{\"brand\": \"zed\"}");
+      EngineSnapshot snapshot = fixture.createSnapshot();
+      KeywordOrdinals.Key key = new KeywordOrdinals.Key("brand");
+      LeafContext uncachedContext = new CacheSession(cache, snapshot).openLeaf(0);
+      uncachedContext.resumeLoading(TimeSlice.UNLIMITED, Scratch.acquireForThread());
+      KeywordOrdinals ordinals = uncachedContext.getValue(key);
+      ResumableTask<QueryResult> search = fixture.startUnscoredSearch(json, snapshot);
+
+      new CacheSession(fixture.getCache(), snapshot)
+          .openLeaf(0)
+          .buildSharedValue(
+              key,
+              () -> {
+                for (int sliceIndex = 0; sliceIndex < 1000; sliceIndex++) {
+                  assertThat(search.run(() -> true))
+                      .as("the search ended during the build")
+                      .isFalse();
+                }
+                return ordinals;
+              });
+
+      assertThat(search.runToCompletion().hits()).hasSize(2);
       snapshot.release();
     }
   }

@@ -65,6 +65,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   long reservedBytesPerAttempt;
   MemoryBudget memoryBudget = MemoryBudget.createUnlimited();
 
+  private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private final ReadCluster cluster;
   private final SerialExecutor executor;
 
@@ -81,6 +82,12 @@ final class ReadNode implements ClusterMapSource, Scheduler {
     dispatcher = new ReadDispatcher(transport, executor, this, this, cluster.simulator.getRandom());
     server = new ReadServer(transport, executor, this, this::findReplica);
     server.register(READ, ReadNode::serveRead);
+  }
+
+  /** Installs the cluster's newest map, and passes it to the listeners. */
+  void receiveMap() {
+    map = cluster.map;
+    mapListeners.forEach(listener -> listener.accept(map));
   }
 
   /** Reads the whole index. Every result is pinned, as that of a search would be. */
@@ -209,7 +216,9 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   }
 
   @Override
-  public void addListener(Consumer<ClusterMap> listener) {}
+  public void addListener(Consumer<ClusterMap> listener) {
+    mapListeners.add(listener);
+  }
 
   private static final class ScanTask implements ResumableTask<List<Finding>> {
     private final ShardView view;

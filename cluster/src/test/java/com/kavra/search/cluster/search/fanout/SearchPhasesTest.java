@@ -11,6 +11,11 @@ import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.scheduler.MemoryBudget;
@@ -19,12 +24,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Searches 18 shards of one partition each, whose results the coordinator limits and extends. */
 class SearchPhasesTest {
@@ -171,6 +178,37 @@ class SearchPhasesTest {
     pausedNodes.forEach(node -> node.process.resume());
 
     assertThat(cluster.simulator.waitFor(count).totalHits().value() == 0).isEqualTo(expectsRestart);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"text0, true", "text*, false"})
+  void recordsASearchForReplayOnlyIfItsPlanIsSmall(String fieldPattern, boolean expectsRecord) {
+    ObjectNode mapping = Json.MAPPER.createObjectNode();
+    IntStream.range(0, 100)
+        .forEach(i -> mapping.withObject("/properties/text" + i).put("type", "text"));
+    IndexMetadata index =
+        cluster
+            .map
+            .getIndex(ReadCluster.INDEX_ID)
+            .createSuccessor(IndexSettings.DEFAULTS, MappingParser.parse(mapping), List.of());
+    cluster.changeMap(new MapChange.PutIndex(index));
+    cluster.shards.forEach(shard -> shard.schema = index.schema());
+    cluster.nodes.forEach(ReadNode::receiveMap);
+    String json =
+        "{\"query\":{\"multi_match\":{\"query\":\"red oak lamp\",\"fields\":[\"%s\"]}}}"
+            .formatted(fieldPattern);
+
+    cluster.simulator.waitFor(
+        coordinator.search(
+            () -> "listings",
+            ParsedSearch.parse(json.getBytes(UTF_8)),
+            MemoryBudget.createUnlimited().openAccount()));
+
+    boolean isRecorded =
+        cluster.nodes.stream()
+            .map(node -> cluster.simulator.waitFor(coordinator.getReplay().fetchSample(node.id, 1)))
+            .anyMatch(sample -> !sample.searches().isEmpty());
+    assertThat(isRecorded).isEqualTo(expectsRecord);
   }
 
   /** Also runs the search from which the coordinator learns the size. */

@@ -9,6 +9,7 @@ import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.search.statistics.StatisticsVersion;
+import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import java.time.Duration;
@@ -19,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replacement of the statistics of an index that is large enough for the old ones to serve. */
@@ -81,14 +84,38 @@ final class VersionSwitchTest {
     assertThat(resolveTokenCount(lastNode)).isEqualTo(firstPageValue);
   }
 
+  /** Shard 1 keeps other partitions. Shard 3 is in neither the version nor the later search. */
+  @ParameterizedTest
+  @CsvSource({"1, 300", "3, 600"})
+  void versionIsReplacedIfAShardWasFilledAndEmptiedBetweenTwoSearches(
+      int temporaryOwnerIndex, long expectedTokenCount) {
+    cluster.nodes.forEach(ReadNode::receiveMap);
+    for (int ownerIndex : new int[] {temporaryOwnerIndex, 0}) {
+      cluster
+          .startMove(new PartitionId(0, 0), cluster.shards.get(ownerIndex))
+          .forEach(Runnable::run);
+      cluster.nodes.forEach(ReadNode::receiveMap);
+    }
+
+    confirmVersion(/* textChangeCount= */ 0);
+
+    assertThat(cluster.nodes.stream().map(this::resolveTokenCount))
+        .containsOnly(expectedTokenCount);
+  }
+
   /** Does what a search does that finds most documents edited. */
   private void requestNextVersion() {
+    confirmVersion(/* textChangeCount= */ 90_000);
+  }
+
+  private void confirmVersion(long textChangeCount) {
     services
         .get(lastNode)
         .confirmVersion(
             resolveStatistics(lastNode).version(),
             IntStream.range(0, 3)
-                .mapToObj(shard -> new ShardProgress(new ShardId(shard), 90_000, 100_000, true))
+                .mapToObj(
+                    shard -> new ShardProgress(new ShardId(shard), textChangeCount, 100_000, true))
                 .toList());
     cluster.simulator.runFor(Duration.ofSeconds(1));
   }

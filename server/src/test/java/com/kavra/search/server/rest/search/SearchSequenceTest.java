@@ -19,6 +19,7 @@ import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.server.rest.common.IndexSelector;
 import com.kavra.search.server.rest.search.ScrollCursor.HitKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,38 @@ final class SearchSequenceTest {
     assertThat(searchedIndexIds).containsExactly(1L, 2L, 2L, 2L);
     assertThat(page.next().indices().indices())
         .containsExactly(new PinnedIndices.Index("listings", new IndexId(2)));
+  }
+
+  @Test
+  void firstPageWithIgnoreUnavailableOmitsAnIndexThatIsDeletedMeanwhile() {
+    ScrollCursor cursor =
+        ScrollCursor.create(ParsedSearch.parse("{\"sort\":\"price\"}".getBytes(UTF_8)));
+    SearchSequence.Searcher searcher =
+        (target, searchFactory) ->
+            completedFuture(target)
+                .thenApply(
+                    _ ->
+                        searchedIndexIds.isEmpty()
+                            ? runSearch(target, searchFactory.get())
+                            : new SearchResponse(
+                                target.resolveIndices(ClusterMap.EMPTY),
+                                0,
+                                new TotalHits(0, true),
+                                Float.NaN,
+                                List.of(),
+                                List.of(),
+                                Map.of(),
+                                null));
+
+    ScrollCursor.Page page =
+        SearchSequence.runWithRestarts(
+                searcher,
+                new IndexSelector("listings", /* ignoreUnavailable= */ true),
+                cursor::fetchPage)
+            .join();
+
+    assertThat(searchedIndexIds).containsExactly(1L);
+    assertThat(page.response().totalHits()).isEqualTo(new TotalHits(0, true));
   }
 
   @Test
