@@ -1,0 +1,16 @@
+# What the fixes of release 0.3.0 cost
+
+The main job ran on release 0.2.0 (1bc35a2a) and on e2c3b844 alternately, three times each, on an idle 32-core AMD EPYC virtual machine.
+That commit has most fixes of the write path, the memory limits and the scheduler, but is not the final code.
+
+    bin/kavra bench small --cores 0-11 --load-cores 12-19 --heap 8g --warm-up-seconds 30 --rate 12000 --seconds 30 --seed 1
+
+| Measure | 1bc35a2a | e2c3b844 |
+|---|---|---|
+| CPU for a search and its updates, µs | 597, 561, 643 | 576, 628, 655 |
+| Search p99, ms | 5.8, 5.1, 8.9 | 5.1, 6.1, 7.4 |
+| Write p99, ms | 13.1, 12.6, 19.6 | 13.2, 14.5, 16.6 |
+| Bulk load, listings a second | 57,957; 67,957; 67,466 | 63,140; 66,092; 56,380 |
+
+The medians are 5% more CPU and a 6% slower load, both within the range of the earlier release's own runs. The host was contended during
+the third pair. Every answer check passed. Each run of 0.2.0 logged a 429 for a simple search before the measured period, and no later run did.
