@@ -54,7 +54,7 @@ final class EngineMemoryTest {
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<ShardEngine> engines = new ArrayList<>();
-  private LeafEngineFactory factory = createFactory(HEAP_BYTES);
+  private LeafEngineFactory factory = createFactory(HEAP_BYTES, CHUNK_BYTES);
   @TempDir private Path directory;
 
   @AfterEach
@@ -65,6 +65,7 @@ final class EngineMemoryTest {
 
   @Test
   void growingChunksOfManyEnginesShareOneLimit() throws IOException {
+    factory = createFactory(HEAP_BYTES, 4 * CHUNK_BYTES);
     for (int number = 0; number < 30; number++) {
       loadDocuments(openEngine(null), 400, TEXT_SOURCE);
       runPeriodicChecks();
@@ -95,6 +96,7 @@ final class EngineMemoryTest {
 
   @Test
   void segmentDoesNotMultiplyTheColumnsOfItsFirstDocuments() throws IOException {
+    factory = createFactory(1 << 30, CHUNK_BYTES);
     ShardEngine engine = openEngine(null);
     engine.setSchema(createSparseSchema("double"));
     loadDocuments(engine, 1_000, createSparseSource(0, 600));
@@ -103,7 +105,6 @@ final class EngineMemoryTest {
     }
     Path export = directory.resolve("export");
     engine.exportPartitions(Map.of(PARTITION, export)).join();
-    factory = createFactory(1 << 30);
 
     // 600,000 values of 8 bytes. Dense columns for all 7,500 documents would take 36 MB.
     assertThat(openEngine(export).getStatistics().columnBytes()).isBetween(4_800_000L, 12_000_000L);
@@ -351,10 +352,10 @@ final class EngineMemoryTest {
     assertThat(openEngine(null).isFlushStalled()).isFalse();
   }
 
-  private LeafEngineFactory createFactory(long heapBytes) {
+  private LeafEngineFactory createFactory(long heapBytes, long chunkBytes) {
     EngineSettings settings =
         new EngineSettings(
-            32_768, CHUNK_BYTES, Duration.ZERO, heapBytes / 3, 512, 16, 0.3, 1_000_000, 1 << 30);
+            32_768, chunkBytes, Duration.ZERO, heapBytes / 3, 512, 16, 0.3, 1_000_000, 1 << 30);
     return new LeafEngineFactory(
         Runnable::run,
         tasks::add,
