@@ -9,11 +9,12 @@ H is the maximum heap size. Each limit is for the whole node, unless its row say
 | The engines' pool (`EngineMemory`): columns, segments, mappings, write buffers, undo logs, merges, leaves that snapshots retain | 2H/3 − 96 MB | 75 | 4,000 |
 | The minimum limits of the backlog, of growing chunks and of merges, which hold when the pool is full | H/12 + H/24 + H/16, less the quarter of the pool that columns leave | 29 | 152 |
 | Search cache | H/6 | 43 | 1,024 |
+| Term statistics (`VersionStore`) | H/16 | 16 | 384 |
 | Durable log entries (`LogMemory`) | H/16 | 16 | 384 |
 | Token streams (`TokenStreamCache`) | H/64 | 4 | 96 |
 | Compiled patterns and expressions | 2 × 8 MB | 16 | 16 |
 | Recorded searches, and recent updates of the cluster map | 6 MB + 2 MB | 8 | 8 |
-| **Sum** | | **191** | **5,680** |
+| **Sum** | | **207** | **6,064** |
 
 Free buffer pages are held weakly, and date formats softly. Index definitions may take H/4; the fields of those with a local
 replica also count in the pool.
@@ -31,6 +32,7 @@ replica also count in the pool.
 | Clustering | H/6 for each merge; one merge for each GB of heap | 43 | 1,024 a merge |
 | **Sum** | | **268** | **6,432** |
 
+Builds of field data have a budget of their own, in which one may take 3H/16.
 Log recovery holds one record twice for each 512 MB of heap, and merges decompress one large record at a time. A thread keeps
 68 KB for decompressing sources, and the batch arrays of its deepest search.
 
