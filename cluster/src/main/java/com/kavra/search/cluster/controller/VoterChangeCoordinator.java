@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -142,7 +143,10 @@ final class VoterChangeCoordinator {
     }
   }
 
-  /** Transfers the leadership to a voter that reaches an idle joiner, if the leader does not. */
+  /**
+   * Transfers the leadership to a voter that reaches an idle joiner and the leader, if those two
+   * are cut apart.
+   */
   private void checkLinkToJoiner(
       GroupId groupId,
       GroupMembership membership,
@@ -157,7 +161,10 @@ final class VoterChangeCoordinator {
               groupId,
               leader,
               membership.voters(),
-              List.of(context.getMap().getNode(joiner)),
+              Stream.of(joiner, leader)
+                  .map(context.getMap()::findNode)
+                  .filter(Objects::nonNull)
+                  .toList(),
               transferLeadership);
     }
   }

@@ -34,6 +34,7 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource) {
         if (chunkBytes > maxChunkBytes && !candidates.isEmpty()) {
           break;
         }
+        write.isInChunk = true;
         write.isPostponed = false;
         candidates.add(write);
         hasOneName &= write.request.index().equals(candidates.getFirst().request.index());

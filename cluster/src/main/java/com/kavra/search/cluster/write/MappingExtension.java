@@ -26,10 +26,14 @@ record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
   /**
    * Infers the fields of the unvalidated {@code writes} in request order, and records the refusal
    * of those that are invalid under {@code base}. Stops after {@code maxWriteCount} extending
-   * writes, or before an update that may yet get 404 or 409.
+   * writes, or before an update among {@code probeCandidates} that may yet get 404 or 409.
    */
   static MappingExtension infer(
-      Mapping base, IndexSettings settings, List<PendingWrite> writes, int maxWriteCount) {
+      Mapping base,
+      IndexSettings settings,
+      List<PendingWrite> writes,
+      Set<PendingWrite> probeCandidates,
+      int maxWriteCount) {
     InferenceContext inference =
         new InferenceContext(settings.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
     writes.stream()
@@ -58,10 +62,9 @@ record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
               && !(existingIds.contains(id)
                   && write.request.condition().equals(WriteCondition.NONE));
       if (!extended.equals(mapping)) {
-        if (mayFail && write.isPostponed) {
-          continue;
-        }
-        if (mayFail || extendingWrites.size() == maxWriteCount) {
+
+        if ((mayFail && probeCandidates.contains(write))
+            || extendingWrites.size() == maxWriteCount) {
           break;
         }
         extendingWrites.add(write);

@@ -12,9 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,18 +99,11 @@ final class PendingBulk {
     }
   }
 
-  /** Returns {@code group} and the postponed writes to its name, in request order. */
-  List<PendingWrite> addPostponedWrites(List<PendingWrite> group) {
-    String name = group.getFirst().request.index();
-    Set<PendingWrite> members = Set.copyOf(group);
+  /** Returns the unfinished writes of the chunk, postponed ones included, in request order. */
+  Stream<PendingWrite> streamChunk() {
     return writes.stream()
-        .filter(
-            write ->
-                write.outcome == null
-                    && (write.isPostponed
-                        ? write.request.index().equals(name)
-                        : members.contains(write)))
-        .toList();
+        .filter(write -> write.outcome == null)
+        .takeWhile(write -> write.isInChunk);
   }
 
   void markOutcomeUnknown() {

@@ -33,6 +33,9 @@ final class PendingWrite {
    */
   boolean requiresIndexName;
 
+  /** Whether {@link ChunkSelector} has reached this write. */
+  boolean isInChunk;
+
   /** Whether {@link ChunkSelector} has let later writes overtake this one. */
   boolean isPostponed;
 

@@ -200,12 +200,22 @@ final class SchemaResolver {
     }
 
     private CompletableFuture<Void> addFields(ClusterMap map, IndexMetadata index) {
-      // The types of new fields must not depend on which writes were postponed.
-      List<PendingWrite> writes = bulk.addPostponedWrites(waiting);
+      // The types of new fields must not depend on how the chunk was divided.
+      Set<PendingWrite> members = Set.copyOf(waiting);
+      List<PendingWrite> writes =
+          bulk.streamChunk()
+              .filter(
+                  write ->
+                      members.contains(write)
+                          || (write.needsSchemaChange()
+                              && map.getNameResolver()
+                                  .findIndices(write.request.index())
+                                  .equals(List.of(index))))
+              .toList();
       validator.validateAll(writes, map);
       MappingExtension extension =
           MappingExtension.infer(
-              index.schema().mapping(), index.settings(), writes, maxWritesPerChange);
+              index.schema().mapping(), index.settings(), writes, members, maxWritesPerChange);
       List<PendingWrite> extendingWrites = extension.extendingWrites();
       if (extendingWrites.isEmpty()) {
         return waiting.stream().anyMatch(write -> write.refusal != null)

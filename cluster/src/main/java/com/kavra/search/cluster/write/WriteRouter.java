@@ -51,10 +51,11 @@ final class WriteRouter implements ShardChannel.Listener {
         .addListener(map -> context.executor().execute(() -> removeObsoleteChannels(map)));
   }
 
-  /** Starts a group whose writes were validated against one cluster map, or not at all. */
+  /** Routes a group, after validating it unless one cluster map has accepted all its writes. */
   void submitGroup(WriteGroup group) {
     for (PendingWrite write : group.writes()) {
-      if (write.validated == null) {
+      if (write.validated == null
+          || write.validatedMapVersion != group.writes().getFirst().validatedMapVersion) {
         schemaResolver.resolveGroup(group, this::routeGroup);
         return;
       }

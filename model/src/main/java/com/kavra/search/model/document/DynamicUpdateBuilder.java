@@ -90,7 +90,7 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
       if (!enterObject(ObjectMapping.getParentPath(path))) {
         return;
       }
-      boolean hasFractions = inference != null && inference.hasFractions(path);
+      boolean hasFractions = inference != null && inference.mayHaveFractions(options, path, text);
       List<FieldMapping> fields =
           DynamicMapper.inferFields(options, path, token, text, hasFractions, version);
       DynamicTemplate template = findTemplate(path, fields.getFirst().type(), token, text);

@@ -73,6 +73,10 @@ public record IndexSettings(
     }
     merged.keySet().removeAll(Set.copyOf(update.resetKeys));
     merged.putAll(update.values);
+    // Releases up to 0.2.0 stored a null in a new index as an empty list.
+    merged
+        .entrySet()
+        .removeIf(entry -> entry.getValue().isEmpty() && !AnalysisSettings.hasKey(entry.getKey()));
     IndexSettings result = new IndexSettings(merged);
     result.checkVoterCount(update);
     return result;

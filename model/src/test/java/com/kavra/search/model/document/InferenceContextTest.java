@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
@@ -63,6 +64,17 @@ final class InferenceContextTest {
         IntStream.range(0, 101).mapToObj("\"f%d\": 1"::formatted).collect(Collectors.joining(","));
     assertThatThrownBy(() -> inferMapping("{" + members + ", malformed"))
         .hasMessageContaining("total fields [100]");
+  }
+
+  @Test
+  void storedIntegerGivesAFieldThatHoldsTheFractionsOfOtherStoredDocuments() {
+    Mapping additions =
+        InferenceContext.inferStoredFields(
+            Mapping.EMPTY, "{\"price\": 5, \"order\": 9007199254740993}".getBytes(UTF_8));
+
+    assertThat(additions.getFields())
+        .extracting(FieldMapping::type)
+        .containsExactly(FieldType.DOUBLE, FieldType.LONG);
   }
 
   private static Mapping inferMapping(String... documents) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.model.codec.Json;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 final class IndexSettingsTest {
@@ -28,6 +30,14 @@ final class IndexSettingsTest {
 
     assertThat(changed.merge(reset)).isEqualTo(initial);
     assertThat(changed.getAnalysis().merge(reset)).isEqualTo(initial.getAnalysis());
+  }
+
+  @Test
+  void changeRemovesANullThatAnEarlierReleaseStored() {
+    IndexSettings stored =
+        new IndexSettings(new TreeMap<>(Map.of("index.codec", List.<String>of())));
+
+    assertThat(stored.merge(parseSettings(FILTER))).isEqualTo(parseSettings(FILTER));
   }
 
   private static IndexSettings parseSettings(String json) {

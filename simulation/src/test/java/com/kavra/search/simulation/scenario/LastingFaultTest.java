@@ -210,6 +210,7 @@ final class LastingFaultTest {
       if (isAwaited && !hasEnded) {
         scenario.getAdmin().drainNodes(List.of(faultyNode.getName()));
       }
+      simulator.schedule(Duration.ofSeconds(20), this::drainFaultyJoiner);
     }
 
     private int getStepCount() {

@@ -238,6 +238,19 @@ final class WriteValidationScenarioTest {
     assertThat(client.executeBulk(updates)).containsOnly(404);
   }
 
+  @Test
+  void postponedUpdateAndItemsOfAnotherNameTakePartInTheInference() {
+    indexDocument("{'value':1}");
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("sellers", "a", "{'value':1}"),
+                createIndexRequest(INDEX, "b", "{'price':20,'value':1}"),
+                createUpdateRequest("live", "a", "{'size':'XL','value':1}", WriteCondition.NONE),
+                createIndexRequest("live", "c", "{'size':42,'price':19.9,'value':1}")))
+        .containsOnly(200);
+  }
+
   private int indexDocument(String json) {
     return client.executeBulk(createIndexRequest(INDEX, "a", json)).getFirst();
   }

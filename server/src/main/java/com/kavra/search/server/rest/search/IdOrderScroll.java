@@ -40,10 +40,11 @@ record IdOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence se
     }
     ObjectNode body = cursor.body().deepCopy();
     JsonNode postFilter = body.remove("post_filter");
+    body.withArray("/post_filter/bool/must_not/ids/values").add(lastId);
     if (postFilter != null) {
       body.withObject("/post_filter/bool").set("filter", postFilter);
     }
-    body.withArray("/post_filter/bool/must_not/ids/values").add(lastId);
+
     return body;
   }
 

@@ -119,12 +119,15 @@ record ScrollCursor(
   /** Returns the search for every document that has the id of one of {@code keys}. */
   ObjectNode createBodyForKeys(List<HitKey> keys, int indexCount) {
     ObjectNode restricted = createNextBody().put("size", keys.size() * indexCount);
-    Optional.ofNullable(restricted.remove("query"))
+    JsonNode query = restricted.remove("query");
+    // First, so that QueryParser exempts the wrapper from its limits before it reads the query.
+    ArrayNode ids = restricted.withArray("/query/bool/filter/ids/values");
+    keys.forEach(key -> ids.add(key.id));
+    Optional.ofNullable(query)
         .ifPresentOrElse(
             restricted.withArray("/query/bool/must")::add,
             () -> restricted.withObject("/query/bool/must/0/match_all"));
-    ArrayNode ids = restricted.withArray("/query/bool/filter/ids/values");
-    keys.forEach(key -> ids.add(key.id));
+
     return restricted;
   }
 

@@ -17,11 +17,13 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.rest.common.IndexSelector;
 import com.kavra.search.server.rest.search.ScrollCursor.HitKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -122,9 +124,26 @@ final class SearchSequenceTest {
         .hasMessageContaining("the scroll id for 350000 hits");
   }
 
+  @Test
+  void scrollAcceptsAQueryAtTheLimitsOfClausesAndDepth() {
+    String leaf = "{\"match_all\":{}}";
+    int boolCount = QueryParser.MAX_DEPTH - 1;
+    String query =
+        "{\"bool\":{\"must\":[".repeat(boolCount)
+            + String.join(",", Collections.nCopies(QueryParser.MAX_CLAUSE_COUNT - boolCount, leaf))
+            + "]}}".repeat(boolCount);
+
+    assertThat(
+            fetchFirstPage("{\"sort\":\"price\",\"query\":" + query + "}").next().totalHitCount())
+        .isEqualTo(20);
+  }
+
   private ScrollCursor.Page fetchFirstSortedPage() {
-    ScrollCursor cursor =
-        ScrollCursor.create(ParsedSearch.parse("{\"sort\":\"price\"}".getBytes(UTF_8)));
+    return fetchFirstPage("{\"sort\":\"price\"}");
+  }
+
+  private ScrollCursor.Page fetchFirstPage(String body) {
+    ScrollCursor cursor = ScrollCursor.create(ParsedSearch.parse(body.getBytes(UTF_8)));
     return SearchSequence.runWithRestarts(
             (target, searchFactory) ->
                 completedFuture(target).thenApply(_ -> runSearch(target, searchFactory.get())),

@@ -1,0 +1,13 @@
+# A postponed update's field got a later item's type
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A bulk through aliases updated `size` to "XL" and then indexed 42. The update got 400.
+
+**Cause.** Inference skipped a postponed update, which cannot be probed yet. No release had this bug.
+
+**Fix.** Such an update maps its fields without a probe.
+
+**Cost.** It maps them even if it then gets 404.
+
+**Test.** `WriteValidationScenarioTest.postponedUpdateAndItemsOfAnotherNameTakePartInTheInference`.
