@@ -9,6 +9,7 @@ import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteAction;
@@ -176,6 +177,9 @@ final class WriteCoordinatorScenarioTest {
     assertThat(outcomes).isDone();
     boolean isIndexCreatedAgain = !cluster.getNewestMap().getIndices().isEmpty();
     assertThat(getStatuses(outcomes)).containsExactly(isIndexCreatedAgain ? 200 : 500);
+    if (outcomes.join().getFirst() instanceof WriteOutcome.Failure(KavraException error)) {
+      assertThat(error.getType()).isEqualTo(ErrorType.WRITE_OUTCOME_UNKNOWN);
+    }
     assertThat(simulator.waitFor(write(createRequests(1))))
         .extracting(outcome -> ((WriteOutcome.Success) outcome).version())
         .containsExactly(isIndexCreatedAgain ? 2L : 1L);
