@@ -152,15 +152,11 @@ final class MoveScenarioTest {
 
     assertThat(scenario.getMappedOwner()).isEqualTo(target);
     String id = scenario.getExistingId();
-    assertThat(
-            scenario
-                .getLeader(target)
-                .findReplica(target)
-                .getStateMachine()
-                .getEngine()
-                .getDocumentState(PARTITION, id)
-                .source())
-        .isEqualTo(expectedSource);
+    assertThat(readSource(target, id)).isEqualTo(expectedSource);
+    engine.setSourcePadding(0);
+    // This move has the document in its export.
+    scenario.movePartition(source);
+    assertThat(readSource(source, id)).isEqualTo(expectedSource);
     scenario.indexDocument(scenario.getFollower(source), id);
   }
 
@@ -358,5 +354,15 @@ final class MoveScenarioTest {
     scenario.cluster.getNodes().forEach(SimulatedNode::crash);
     scenario.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
     scenario.cluster.waitUntilSettled();
+  }
+
+  private byte[] readSource(ShardId shard, String id) {
+    return scenario
+        .getLeader(shard)
+        .findReplica(shard)
+        .getStateMachine()
+        .getEngine()
+        .getDocumentState(PARTITION, id)
+        .source();
   }
 }
