@@ -55,6 +55,9 @@ query string options:
     - path: _search?filter_path=hits.hits._id
       body: {query: {query_string: {query: '>Oak', fields: [brand]}}, sort: [_id]}
       expected: {}
+    - path: _search?filter_path=hits.hits._id,hits.hits._score
+      body: {query: {query_string: {query: '*', fields: [body^2]}}, sort: [_score, _id]}
+      expected: {hits: {hits: [{_id: '2', _score: 2.0}, {_id: '3', _score: 2.0}]}}
 
 analyzed prefix:
   indices:

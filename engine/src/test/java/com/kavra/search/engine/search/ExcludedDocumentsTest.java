@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Documents that a filter excludes neither fail a function nor give a sort value. */
 final class ExcludedDocumentsTest {
-  private static final int DOCUMENT_COUNT = 5000;
+  private static final int DOCUMENT_COUNT = 20_000;
   private static SearchFixture fixture;
 
   @BeforeAll
@@ -25,17 +25,18 @@ final class ExcludedDocumentsTest {
         new SearchFixture(
             directory,
             """
-            {"rating": {"type": "float"},
+            {"title": {"type": "text"}, "rating": {"type": "float"},
              "variants": {"type": "nested", "properties": {"size": {"type": "long"}}}}""",
-            "{}",
-            1024,
-            2);
+            "{}");
     fixture.addDocuments(
         IntStream.range(0, DOCUMENT_COUNT)
             .mapToObj(
                 number ->
-                    "{\"rating\": %s, \"variants\": {\"size\": %d}}"
-                        .formatted(number % 50 == 0 ? "null" : "4", number))
+                    "{\"title\": \"%s\", \"rating\": %s, \"variants\": {\"size\": %d}}"
+                        .formatted(
+                            number % 49 == 0 ? "sofa" : "lamp",
+                            number % 50 == 0 ? "null" : "4." + number % 9,
+                            number))
             .toArray(String[]::new));
     fixture.finishLoad();
   }
@@ -60,7 +61,7 @@ final class ExcludedDocumentsTest {
   void functionSkipsDocumentsWithoutItsField(String template) {
     // A repeated search builds a range index, which changes the order of evaluation.
     for (int i = 0; i < 40; i++) {
-      assertThat(fixture.search(expandTemplate(template)).totalHits().value()).isEqualTo(4900);
+      assertThat(fixture.search(expandTemplate(template)).totalHits().value()).isEqualTo(400);
     }
   }
 
@@ -86,10 +87,12 @@ final class ExcludedDocumentsTest {
 
   private static String expandTemplate(String template) {
     return template
-        .replace("FUNCTION", "{'function_score': {'field_value_factor': {'field': 'rating'}}}")
+        .replace(
+            "FUNCTION", "{'function_score': {QUERY, 'field_value_factor': {'field': 'rating'}}}")
         .replace(
             "THRESHOLD",
-            "{'function_score': {'field_value_factor': {'field': 'rating'}, 'min_score': 3}}")
+            "{'function_score': {QUERY, 'field_value_factor': {'field': 'rating'}, 'min_score': 3}}")
+        .replace("QUERY", "'query': {'match': {'title': 'sofa'}}")
         .replace("GUARD", "{'exists': {'field': 'rating'}}")
         .replace('\'', '"');
   }

@@ -130,7 +130,9 @@ final class QueryStringExpander extends QueryParser {
                   name, new PatternNormalizer(normalizer).normalizeWildcard(text), false, boost));
     }
     List<BoostedField> patterns = query.words().fields();
-    if (fieldName == null && patterns.size() > 1) {
+    if (fieldName == null
+        && query.hasFieldList()
+        && !patterns.equals(List.of(new BoostedField("*", 1)))) {
       return operands.matchAnyField(
           defaultFields, (name, _, boost) -> new SearchQuery.Exists(name, boost));
     }
