@@ -8,7 +8,8 @@ that is not indexed. `filter_path` knew neither spaces nor `\.`. A lone extended
 
 **Cause.** Each was a rule of OpenSearch that no comparison had covered.
 
-**Fix.** Each follows OpenSearch now. Since a date format can reorder ranges, a `range` aggregation with sub-aggregations or
-several values tests every range.
+**Fix.** Nine follow OpenSearch now. The change to `exists` was undone and the difference listed, because an existing
+deletion by a negated `exists` would delete every document. Since a date format can reorder ranges, a `range` aggregation
+with sub-aggregations or several values tests every range.
 
 **Test.** `ReferenceResponsesIT`: "analyzed numbers", "request options", "query string options", "date histogram bounds".

@@ -309,16 +309,6 @@ source excludes:
       body: {_source: {excludes: [price]}}
       expected: {hits: {hits: [{_source: {seller: {cost: 1}, variants: [{cost: 1}, {}, {cost: 2, size: M}]}}]}}
 
-month detection:
-  indices:
-    - definition:
-        mappings: {properties: {}}
-      documents: [{released: 2026-01}, {released: 2026-07}]
-  requests:
-    - path: _search?filter_path=hits.hits._id
-      body: {query: {range: {released: {gte: 2026-06}}}, sort: [_id]}
-      expected: {hits: {hits: [{_id: '2'}]}}
-
 request options:
   indices:
     - definition:
@@ -349,9 +339,6 @@ request options:
     - path: _search?docvalue_fields=brand&filter_path=**.fields
       body: {docvalue_fields: [stock], sort: [brand]}
       expected: {hits: {hits: [{fields: {stock: [1], brand: [a]}}, {fields: {stock: [2], brand: [b]}}, {fields: {brand: [c]}}]}}
-    - path: _search?filter_path=hits.hits._id
-      body: {query: {exists: {field: note}}, sort: [_id]}
-      expected: {}
     - path: _search?filter_path=hits.total.value,%20hits.hits._source.seller%5C.rating
       body: {sort: [brand]}
       expected: {hits: {total: {value: 3}, hits: [{_source: {seller.rating: 1}}]}}
@@ -441,3 +428,20 @@ order of highlighted values:
     - path: _search?filter_path=**.highlight
       body: {query: {match: {variants.label: {query: sofa}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {variants.label: {}}}}
       expected: {hits: {hits: [{highlight: {variants.label: ['oak [sofa]', 'red [sofa]']}}]}}
+
+analyzer on a normalized keyword:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: keyword, normalizer: folded}}}
+        settings: {analysis: {normalizer: {folded: {filter: [asciifolding]}}}}
+      documents: [{title: café}, {title: tea}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {match: {title: {query: café, analyzer: standard}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: café, fields: [title], analyzer: standard}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {match_bool_prefix: {title: {query: café, analyzer: standard}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}

@@ -165,6 +165,18 @@ class ReferenceResponsesIT {
         .isEqualTo("a");
   }
 
+  @Test
+  void partNumberIsNoDateAndUnindexedFieldExists() {
+    String index =
+        createIndices(
+            """
+        - definition: {mappings: {properties: {note: {type: text, index: false}}}}
+          documents: [{part: 1001-12, note: new}, {part: 1001-AB}]
+        """);
+    assertThat(sendRequest(index + "/_count?q=_exists_:note", "{}").path("count").asInt())
+        .isEqualTo(1);
+  }
+
   private static String createIndices(String yaml) {
     return createIndices(new YAMLMapper().readTree(yaml));
   }

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +86,7 @@ final class PartialTermTest {
           {"regexp": {"brand": ".*[^!-~].*"}}; 0
           {"regexp": {"sku": ".*-.*"}}; ''
           {"wildcard": {"sku": "*-*"}}; ''
+          {"query_string": {"query": "sku:?\\\\-*"}}; ''
           {"regexp": {"number": ".*00.*"}}; 1
           {"regexp": {"number": "10+7.*"}}; 1
           {"regexp": {"number": "0017.*"}}; 2
@@ -113,5 +118,29 @@ final class PartialTermTest {
                 fixture.search(
                     "{\"query\": {\"regexp\": {\"code\": \"%s\"}}}".formatted(group.repeat(240))))
         .hasMessageContaining("groups nest more than 100 levels");
+  }
+
+  /** Without its literal, each of these patterns would match some values. */
+  @ParameterizedTest
+  @CsvSource({"wildcard, * ? ??", "regexp, .* .+ . [a-z]* (.|..)"})
+  void literalThatFiltersRemoveMatchesNothing(String queryType, String operatorList) {
+    Random random = new Random(1);
+    List<String> operators = Splitter.on(' ').splitToList(operatorList);
+    for (int i = 0; i < 300; i++) {
+      List<String> parts =
+          random
+              .ints(random.nextInt(1, 4), 0, operators.size())
+              .mapToObj(operators::get)
+              .collect(Collectors.toCollection(ArrayList::new));
+      parts.add(
+          random.nextInt(parts.size() + 1),
+          random
+              .ints(random.nextInt(1, 3), 0, 4)
+              .mapToObj(index -> "-_ /".substring(index, index + 1))
+              .collect(Collectors.joining()));
+      String search =
+          "{\"query\": {\"%s\": {\"sku\": \"%s\"}}}".formatted(queryType, String.join("", parts));
+      assertThat(fixture.search(search).listIds()).as(search).isEmpty();
+    }
   }
 }

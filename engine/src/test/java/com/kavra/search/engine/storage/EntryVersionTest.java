@@ -113,20 +113,6 @@ final class EntryVersionTest {
     assertThat(List.of("title", "brand")).map(harness::countDocumentsWith).containsExactly(0L, 1L);
   }
 
-  @Test
-  void monthSelectsADateTemplateFromVersion3On() {
-    harness.extendMapping(
-        """
-        {"dynamic": "false_allow_templates", "dynamic_templates":
-          [{"dates": {"match_mapping_type": "date", "mapping": {"type": "date"}}}]}""");
-    WriteOperation operation = EngineHarness.createIndex("a", "{\"released\":\"2026-01\"}");
-
-    assertThat(harness.apply(operation, EntryVersion.V2))
-        .isEqualTo(new OperationOutcome.Success(WriteResult.CREATED, 1, 0));
-    assertThat(harness.apply(operation, EntryVersion.V3))
-        .isInstanceOf(OperationOutcome.Failure.class);
-  }
-
   private void assertAcceptedOnlyInVersion1(String source) {
     WriteOperation operation = EngineHarness.createIndex("a", source);
     assertThat(harness.apply(operation, EntryVersion.V1))

@@ -1,7 +1,6 @@
 package com.kavra.search.model.document;
 
 import com.google.common.primitives.Longs;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
@@ -14,11 +13,8 @@ import tools.jackson.core.io.NumberInput;
 
 /** Infers the mapping of an unmapped field from its first value. */
 public final class DynamicMapper {
-  /** Excludes strings such as "2026", which are numbers. */
-  private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}[-/]\\d\\d");
-
-  private static final Pattern VERSION_2_DATE_PREFIX =
-      Pattern.compile("\\d{4}[-/]\\d\\d[-/]\\d\\d");
+  /** Excludes strings such as "2026" and "2026-01", which are more often not dates. */
+  private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}[-/]\\d\\d[-/]\\d\\d");
 
   private static final String SLASH_DATE_PATTERN = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis";
   private static final FieldOptions SLASH_DATE_OPTIONS =
@@ -35,29 +31,13 @@ public final class DynamicMapper {
    */
   public static List<FieldMapping> inferFields(
       MappingOptions options, String path, JsonToken token, String text, boolean hasFractions) {
-    return inferFields(options, path, token, text, hasFractions, EntryVersion.CURRENT);
-  }
-
-  /** The type decides which template applies, and so whether a logged write needed a new field. */
-  static List<FieldMapping> inferFields(
-      MappingOptions options,
-      String path,
-      JsonToken token,
-      String text,
-      boolean hasFractions,
-      EntryVersion version) {
     return switch (detectToken(options, token, text)) {
       case VALUE_NUMBER_INT ->
           List.of(createNumberField(path, hasFractions ? FieldType.DOUBLE : FieldType.LONG));
       case VALUE_NUMBER_FLOAT ->
           List.of(createNumberField(path, fitsFloat(text) ? FieldType.FLOAT : FieldType.DOUBLE));
       case VALUE_TRUE, VALUE_FALSE -> List.of(createField(path, FieldType.BOOLEAN));
-      default ->
-          options.detectsDates()
-                  && (version.isAtLeast(EntryVersion.V3)
-                      || VERSION_2_DATE_PREFIX.matcher(text).lookingAt())
-              ? inferStringFields(path, text)
-              : createTextFields(path);
+      default -> options.detectsDates() ? inferStringFields(path, text) : createTextFields(path);
     };
   }
 

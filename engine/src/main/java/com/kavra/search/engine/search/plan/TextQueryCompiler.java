@@ -301,13 +301,29 @@ final class TextQueryCompiler {
         checkHasTerms(target.field());
         clauses.addClauses(1);
         TermPattern pattern =
-            new TermPattern.AnyGlob(List.of(Glob.fromLiteral(prefix, true, false)));
+            new TermPattern.AnyGlob(
+                List.of(
+                    Glob.fromLiteral(
+                        normalizeTerms(List.of(prefix), target, matching).getFirst(),
+                        true,
+                        false)));
         yield target
             .boost()
             .scoreConstantly(ValueQueryCompiler.matchPattern(target.field(), pattern));
       }
-      default -> compileWord(((AnalyzedText.Word) part).terms(), target, matching);
+      default ->
+          compileWord(
+              normalizeTerms(((AnalyzedText.Word) part).terms(), target, matching),
+              target,
+              matching);
     };
+  }
+
+  /** A keyword's normalizer also applies to the terms of an analyzer that the query names. */
+  private List<String> normalizeTerms(List<String> terms, Target target, Matching matching) {
+    return matching.options().analyzer() == null
+        ? terms
+        : terms.stream().map(term -> analyzers.normalizeValue(target.field(), term)).toList();
   }
 
   private static TermPattern createWordPattern(List<String> terms, Matching matching) {

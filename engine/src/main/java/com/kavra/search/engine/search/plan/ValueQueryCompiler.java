@@ -165,11 +165,6 @@ final class ValueQueryCompiler {
   }
 
   private QueryPlan matchPresent(FieldMapping field) {
-    // OpenSearch records the presence of a stored field, unless it expects norms to show it.
-    boolean hasNorms = field.type() == FieldType.TEXT && field.options().hasNorms();
-    if (!isSearchable(field) && (!field.isStored() || hasNorms)) {
-      return new QueryPlan.None();
-    }
     if (field.type().isNumeric()) {
       return matchRange(field, new EncodedRange(Long.MIN_VALUE, Long.MAX_VALUE));
     }
