@@ -14,8 +14,7 @@ applies nothing without a leader.
 ## Fix
 
 The request names the entry before the first one of the local log, which is committed. A peer that has this entry commits up to
-it. If the local log starts at the first entry, a checkpoint of the empty state suffices. With `ratis`, only the second part
-applies, because its files do not record that term.
+it. If the local log starts at the first entry, a checkpoint of the empty state suffices. Ratis does not store that entry's term, so the term of the next one is compared.
 
 ## Cost
 
@@ -24,3 +23,4 @@ None known.
 ## Test
 
 `ReplicaRepairScenarioTest.damagedCheckpointsAreRestoredFromARestartedPeerWithoutACheckpoint`, for a shard and the metadata group.
+`LogContract.suppliesACheckpointForATruncatedLogWithoutALeader` covers both logs.

@@ -15,7 +15,8 @@ A group has one voter change at a time, and a change was abandoned only if its j
 
 - A change is abandoned when its joiner is no longer active, or has applied nothing for the repair delay. Time spent copying a
   checkpoint does not count, since verifying a large one shows no progress.
-- Successive changes try the planned joiners in turn, and skip one with a failing disk.
+- Successive changes try the planned joiners in turn, and skip one with a failing disk. If all have failed, another node
+  takes the missing copy until one succeeds.
 - A node whose disk fails for the repair delay becomes `lost`, so that the layout uses other nodes.
 
 ## Cost

@@ -14,7 +14,7 @@ and answered 404 for old documents, also after the third seed returned.
 ## Fix
 
 Every seed must answer before the first index is created. A cluster that has held an index is exempt. If every seed was emptied,
-no evidence remains among them.
+no evidence remains among them. The controller checks its own seeds too, because the requesting node may list fewer.
 
 ## Cost
 

@@ -13,8 +13,8 @@ Only a checksum failure or lack of space led to a replacement.
 ## Fix
 
 Five failed reads in a row count as damage. The controller still removes the replica only from a group with an intact majority. An
-unreadable checkpoint of the metadata group is restored from a peer, and one unreadable epoch file is ignored. An unreadable
-membership file still stops the start with its error, since it may be a matter of permissions.
+unreadable checkpoint of the metadata group is restored from a peer. An unreadable membership or epoch file stops the start
+with an error that names it, since it may be transient or a matter of permissions.
 
 ## Cost
 

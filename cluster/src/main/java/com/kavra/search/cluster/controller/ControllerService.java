@@ -6,6 +6,7 @@ import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.cluster.metadata.UpdateFragments;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.snapshot.JobRunner;
@@ -35,6 +36,7 @@ public final class ControllerService {
   private final ControllerSettings settings;
   private final LocalClusterMap localMap;
   private final MetadataReplica metadataReplica;
+  private final SeedCheck seedCheck;
   private final ShardClient shardClient;
   private final JobRunner snapshotRunner;
   private long leadingTerm = NOT_LEADING;
@@ -47,12 +49,14 @@ public final class ControllerService {
       ControllerSettings settings,
       LocalClusterMap localMap,
       MetadataReplica metadataReplica,
+      SeedCheck seedCheck,
       ShardClient shardClient,
       JobRunner snapshotRunner) {
     this.environment = environment;
     this.settings = settings;
     this.localMap = localMap;
     this.metadataReplica = metadataReplica;
+    this.seedCheck = seedCheck;
     this.shardClient = shardClient;
     this.snapshotRunner = snapshotRunner;
   }
@@ -87,6 +91,17 @@ public final class ControllerService {
   }
 
   private CompletableFuture<ControllerReply> handleRequest(Envelope envelope) {
+    ControllerRequest request = envelope.request();
+    // The sender may have passed the check of a shorter list of seeds.
+    if (controller != null
+        && !seedCheck.isPassed()
+        && (request instanceof ControllerRequest.CreateIndex
+            || request instanceof ControllerRequest.AutoCreateIndex
+            || request instanceof ControllerRequest.StartSnapshotJob)) {
+      return seedCheck
+          .awaitPassed()
+          .thenComposeAsync(_ -> handleRequest(envelope), environment.executor());
+    }
     if (controller != null) {
       return controller.handleRequest(envelope.id(), envelope.request());
     }

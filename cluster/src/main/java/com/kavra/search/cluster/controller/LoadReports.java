@@ -34,6 +34,7 @@ final class LoadReports implements ReplicaStates {
   private final Map<NodeId, Map<GroupId, ReplicaReport>> reportsByNode = new HashMap<>();
   private final Map<NodeId, List<GroupId>> unusableReplicasByNode = new HashMap<>();
   private final Map<NodeId, Integer> maxReplicaCounts = new HashMap<>();
+  private final Set<Replica> failedJoiners = new HashSet<>();
   private final Set<NodeId> nodesWithFailingDisk = new HashSet<>();
 
   /** For how many poll intervals in a row each replica was out of contact with its leader. */
@@ -85,6 +86,7 @@ final class LoadReports implements ReplicaStates {
     reportsByNode.remove(nodeId);
     unusableReplicasByNode.remove(nodeId);
     maxReplicaCounts.remove(nodeId);
+    failedJoiners.removeIf(joiner -> joiner.nodeId().equals(nodeId));
     nodesWithFailingDisk.remove(nodeId);
   }
 
@@ -174,6 +176,19 @@ final class LoadReports implements ReplicaStates {
   @Override
   public int getMaxReplicaCount(NodeId nodeId) {
     return maxReplicaCounts.getOrDefault(nodeId, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public boolean hasFailedToJoin(NodeId nodeId, GroupId groupId) {
+    return failedJoiners.contains(new Replica(nodeId, groupId));
+  }
+
+  void recordJoinOutcome(NodeId nodeId, GroupId groupId, boolean isVoter) {
+    if (isVoter) {
+      failedJoiners.remove(new Replica(nodeId, groupId));
+    } else {
+      failedJoiners.add(new Replica(nodeId, groupId));
+    }
   }
 
   /** Returns whether the node answered its last poll, and can write to its disk. */

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
@@ -29,6 +30,9 @@ final class TaskRunner {
   private final Runnable completionListener;
   private final Set<String> activeKeys = new HashSet<>();
 
+  /** The steps whose last attempt exceeded a limit. Only an operator can resolve that. */
+  private final Set<String> refusedKeys = new HashSet<>();
+
   TaskRunner(SerialExecutor executor, Runnable completionListener) {
     this.executor = executor;
     this.completionListener = completionListener;
@@ -44,11 +48,16 @@ final class TaskRunner {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure == null) {
+                refusedKeys.remove(key);
                 finishTask(key);
                 return;
               }
               Throwable cause = KavraException.unwrap(failure);
-              if (cause instanceof KavraException
+              if (cause instanceof KavraException error
+                  && error.getType() == ErrorType.VALIDATION
+                  && refusedKeys.add(key)) {
+                LOGGER.warn("Step [{}] waits: {}", key, cause.getMessage());
+              } else if (cause instanceof KavraException
                   || cause instanceof RefusedException
                   || cause instanceof OutcomeUnknownException) {
                 LOGGER.debug("Step [{}] failed: {}", key, cause.getMessage());

@@ -189,6 +189,12 @@ final class VoterChangeCoordinator {
               return finalVoters.thenComposeAsync(
                   voters -> {
                     LOGGER.info("The voters of {} are now {}", groupId, voters);
+                    findJoiner(membership)
+                        .ifPresent(
+                            joiner ->
+                                context
+                                    .reports()
+                                    .recordJoinOutcome(joiner, groupId, voters.contains(joiner)));
                     return context
                         .committer()
                         .commitChanges(map -> planCompletion.apply(map, voters));

@@ -263,7 +263,7 @@ public final class DataDirectory {
 
   private StoredEpochs readNewestEpochs(Path member) {
     StoredEpochs newest = null;
-    RuntimeException readFailure = null;
+
     for (int fileNumber = 0; fileNumber < EPOCH_FILE_COUNT; fileNumber++) {
       try {
         StoredEpochs epochs = getEpochFile(member, fileNumber).read();
@@ -274,18 +274,14 @@ public final class DataDirectory {
           newest = epochs;
           nextEpochFile = (fileNumber + 1) % EPOCH_FILE_COUNT;
         }
-      } catch (UncheckedIOException e) {
-        readFailure = e;
-        LOGGER.warn("Ignoring an unreadable epoch file", e);
+
       } catch (CorruptStateException e) {
         LOGGER.info(
             "Ignoring an epoch file, which a crash can leave half written: {}", e.getMessage());
       }
     }
     if (newest == null) {
-      throw readFailure != null
-          ? readFailure
-          : new CorruptStateException(member + " has no readable disk epoch");
+      throw new CorruptStateException(member + " has no readable disk epoch");
     }
     return newest;
   }

@@ -32,7 +32,7 @@ public record StateFile<T>(Path path, Codec<T> codec) {
     } catch (NoSuchFileException _) {
       throw new CorruptStateException(path + " is missing");
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException("cannot read " + path + ": " + e.getMessage(), e);
     }
     if (content.remaining() < HEADER_BYTES) {
       throw new CorruptStateException(path + " is truncated");

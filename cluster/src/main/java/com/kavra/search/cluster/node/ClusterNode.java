@@ -156,6 +156,7 @@ public final class ClusterNode {
             settings.controller(),
             localMap,
             metadataReplica,
+            seedCheck,
             shardClient,
             new JobRunner(snapshotContext, shardClient, settings.shard().tombstoneRetention()));
     membership =

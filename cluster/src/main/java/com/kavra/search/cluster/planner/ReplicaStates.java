@@ -19,4 +19,7 @@ public interface ReplicaStates {
 
   /** Returns how many open replicas the memory of the node holds. */
   int getMaxReplicaCount(NodeId nodeId);
+
+  /** Returns whether the last attempt to make the node a voter of the group was abandoned. */
+  boolean hasFailedToJoin(NodeId nodeId, GroupId groupId);
 }

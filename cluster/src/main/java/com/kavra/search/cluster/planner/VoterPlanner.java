@@ -148,9 +148,9 @@ public final class VoterPlanner {
   }
 
   /**
-   * Adds one planned voter, removes one unplanned voter, or swaps the two. A usable voter leaves
-   * only if as many usable voters and copies remain as are planned. A swap counts its joiner,
-   * because the group removes the old voter only once the joiner has caught up.
+   * Adds one voter, removes one unplanned voter, or swaps the two. A usable voter leaves only if as
+   * many usable voters and copies remain as are planned. A swap counts its joiner, because the
+   * group removes the old voter only once the joiner has caught up.
    */
   private static Optional<GroupMembership> planNextVoters(
       ClusterMap map,
@@ -177,15 +177,21 @@ public final class VoterPlanner {
       nextVoters.remove(damagedVoter.get());
       return Optional.of(membership.withNextVoters(nextVoters));
     }
-    Stream<NodeId> joiners =
-        plannedVoters.stream()
-            .filter(nodeId -> !voters.contains(nodeId) && map.isReachable(nodeId))
-            .filter(
-                nodeId ->
-                    map.getNode(nodeId).state() == NodeState.ACTIVE
-                        && !states.hasFailingDisk(nodeId))
-            .filter(needsReplacement.negate().and(canReceiveCopy));
-    rotateJoiners(joiners, membership).findFirst().ifPresent(nextVoters::add);
+    Predicate<NodeId> canJoin =
+        nodeId ->
+            !voters.contains(nodeId)
+                && map.isReachable(nodeId)
+                && isActive(map, nodeId)
+                && !states.hasFailingDisk(nodeId)
+                && !needsReplacement.test(nodeId)
+                && canReceiveCopy.test(nodeId);
+    selectJoiner(
+            map,
+            membership,
+            plannedVoters,
+            canJoin,
+            nodeId -> states.hasFailedToJoin(nodeId, groupId))
+        .ifPresent(nextVoters::add);
     long spareVoterCount = nextVoters.stream().filter(canVote).count() - plannedVoters.size();
     long missingSearchReplicaCount =
         plannedSearchReplicas.stream().filter(nodeId -> !voters.contains(nodeId)).count()
@@ -204,12 +210,46 @@ public final class VoterPlanner {
         .filter(nodeId -> !plannedVoters.contains(nodeId))
         .min(
             Comparator.comparing(canVote::test)
+                .thenComparing(nodeId -> isActive(map, nodeId))
                 .thenComparing(nodeId -> nodeId.equals(membership.leader())))
         .filter(isSpare)
         .ifPresent(nextVoters::remove);
     return nextVoters.equals(voters)
         ? Optional.empty()
         : Optional.of(membership.withNextVoters(nextVoters));
+  }
+
+  /**
+   * Returns a planned node. If each of those has failed to join, and the group lacks voters on
+   * active nodes, it returns another node, which stays until a planned one succeeds.
+   */
+  private static Optional<NodeId> selectJoiner(
+      ClusterMap map,
+      GroupMembership membership,
+      List<NodeId> plannedVoters,
+      Predicate<NodeId> canJoin,
+      Predicate<NodeId> hasFailedToJoin) {
+    List<NodeId> voters = membership.voters();
+    boolean needsSubstitute =
+        voters.stream()
+                    .filter(nodeId -> plannedVoters.contains(nodeId) || isActive(map, nodeId))
+                    .count()
+                < plannedVoters.size()
+            && plannedVoters.stream().allMatch(hasFailedToJoin.or(voters::contains));
+    Stream<NodeId> substitutes =
+        needsSubstitute
+            ? map.getNodes().stream()
+                .map(NodeInfo::id)
+                .filter(canJoin.and(hasFailedToJoin.negate()))
+            : Stream.empty();
+    return Stream.concat(
+            rotateJoiners(substitutes, membership),
+            rotateJoiners(plannedVoters.stream().filter(canJoin), membership))
+        .findFirst();
+  }
+
+  private static boolean isActive(ClusterMap map, NodeId nodeId) {
+    return map.getNode(nodeId).state() == NodeState.ACTIVE;
   }
 
   /** Starts with another node at each change, so that one whose copies fail blocks no other. */

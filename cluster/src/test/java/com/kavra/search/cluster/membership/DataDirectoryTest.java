@@ -3,12 +3,15 @@ package com.kavra.search.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -87,6 +90,19 @@ class DataDirectoryTest {
     flipByte(root.resolve("member/disk-epoch-0"));
 
     assertThat(open(false).getInitialEpochs().history()).isEqualTo(previous);
+  }
+
+  @Test
+  void readErrorOfAnEpochFileStopsTheStartAndKeepsTheIdentity() throws IOException {
+    NodeId nodeId = open(true).getNodeId();
+    Path file = root.resolve("member/disk-epoch-0");
+    Path hidden = Files.move(file, root.resolve("hidden"));
+    Files.createDirectory(file);
+
+    assertThatThrownBy(() -> open(false)).isInstanceOf(UncheckedIOException.class);
+
+    Files.move(hidden, file, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(open(false).getNodeId()).isEqualTo(nodeId);
   }
 
   private DataDirectory open(boolean bootstrap) throws IOException {

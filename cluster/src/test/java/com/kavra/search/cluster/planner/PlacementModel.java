@@ -77,6 +77,11 @@ final class PlacementModel implements ReplicaStates {
     return Integer.MAX_VALUE;
   }
 
+  @Override
+  public boolean hasFailedToJoin(NodeId nodeId, GroupId groupId) {
+    return false;
+  }
+
   void setIndexBytes(long sizeBytes) {
     indexBytes = sizeBytes;
   }

@@ -29,8 +29,8 @@ public interface LogFactory {
       LogListener listener);
 
   /**
-   * Returns the entry before the first stored one, which is committed. Its term is -1 if the log
-   * does not record it. Blocks.
+   * Returns the entry before the first stored one, which is committed. Ratis does not store its
+   * term, and gives that of the next entry. Blocks.
    */
   LogPosition readBasePosition(Path directory) throws IOException;
 

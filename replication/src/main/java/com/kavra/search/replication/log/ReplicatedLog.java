@@ -73,7 +73,7 @@ public interface ReplicatedLog {
   long getDurableCommitIndex();
 
   /**
-   * Reports that another member knows the entry at {@code position} to be committed. May be called
+   * Reports another member's {@link LogFactory#readBasePosition}, which is committed. May be called
    * on any thread.
    */
   void recordCommittedPosition(LogPosition position);

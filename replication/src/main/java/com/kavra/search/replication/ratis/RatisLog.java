@@ -36,6 +36,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -55,6 +56,10 @@ final class RatisLog implements ReplicatedLog {
   private final TransportRpc rpc;
   private final ExecutorService requestExecutor;
   private final ClientId clientId = ClientId.randomId();
+
+  /** Committed according to a peer. Ratis itself learns of commits only from a leader. */
+  private final AtomicLong reportedCommitIndex = new AtomicLong();
+
   private final AtomicLong lastCallId = new AtomicLong();
   private final CompletableFuture<Void> closeStart = new CompletableFuture<>();
   private final CompletableFuture<Void> closeCompletion = new CompletableFuture<>();
@@ -172,7 +177,7 @@ final class RatisLog implements ReplicatedLog {
   @Override
   public List<LogEntry> readCommitted(long firstIndex, int maxBytes) {
     RaftLog log = division.getRaftLog();
-    long lastIndex = log.getLastCommittedIndex() + 1;
+    long lastIndex = Math.max(log.getLastCommittedIndex() + 1, reportedCommitIndex.get());
     List<LogEntry> entries = new ArrayList<>();
     long readBytes = 0;
     try {
@@ -299,7 +304,19 @@ final class RatisLog implements ReplicatedLog {
   }
 
   @Override
-  public void recordCommittedPosition(LogPosition position) {}
+  public void recordCommittedPosition(LogPosition position) {
+    callRatis(
+        () -> {
+          RaftLog log = division.getRaftLog();
+          TermIndex nextEntry = log.getTermIndex(position.index());
+          if (nextEntry != null
+              && nextEntry.getTerm() == position.term()
+              && nextEntry.getIndex() <= log.getFlushIndex()) {
+            reportedCommitIndex.accumulateAndGet(position.index(), Math::max);
+          }
+          return CompletableFuture.completedFuture(null);
+        });
+  }
 
   @Override
   public void abandonJoiner() {

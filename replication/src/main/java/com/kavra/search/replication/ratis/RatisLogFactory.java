@@ -100,7 +100,9 @@ public final class RatisLogFactory implements LogFactory {
   @Override
   public LogPosition readBasePosition(Path directory) throws IOException {
     List<RatisSegment> segments = RatisSegment.listSegments(directory);
-    return new LogPosition(-1, segments.isEmpty() ? 0 : segments.getFirst().previousIndex());
+    return segments.isEmpty()
+        ? new LogPosition(-1, 0)
+        : new LogPosition(segments.getFirst().readFirstTerm(), segments.getFirst().previousIndex());
   }
 
   /** A quarter of the direct memory is left to the transport, HTTP and file reads. */

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
 /**
@@ -86,6 +87,19 @@ record RatisSegment(Path file, long previousIndex, boolean isOpen) {
       lastIndex++;
     }
     return lastIndex;
+  }
+
+  /** Returns the term of the first entry, or -1 if no intact one is stored. */
+  long readFirstTerm() throws IOException {
+    byte[] content = UnreadableLogException.readFile(file);
+    if (content.length <= HEADER.length
+        || !isIntact(content, HEADER.length, findRecordEnd(content, HEADER.length))) {
+      return -1;
+    }
+    return LogEntryProto.parseFrom(
+            CodedInputStream.newInstance(content, HEADER.length, content.length - HEADER.length)
+                .readByteBuffer())
+        .getTerm();
   }
 
   /** Returns {@code offset} if no valid length is stored there. */

@@ -39,6 +39,22 @@ final class SlowGroupTest {
   }
 
   @Test
+  void electsALeaderAlthoughEveryVoteOutlastsTheFirstTimeout() {
+    leader.process.crash();
+
+    for (int voteCount = 0; voteCount < 10 && group.findLeader().isEmpty(); voteCount++) {
+      SimulatedNetwork.Hold vote =
+          group.network.holdMessages(
+              message -> message.body().toString().contains("isPreVote=false, isGranted=true"));
+      group.simulator.waitUntil(() -> vote.getHeldCount() > 0 || group.findLeader().isPresent());
+      vote.stopHolding();
+      group.simulator.schedule(Duration.ofMillis(1800), vote::release);
+    }
+
+    assertThat(group.findLeader()).isPresent();
+  }
+
+  @Test
   void keepsItsLeaderWhileALargeEntryOccupiesTheLinks() {
     long term = leader.getGroup().getStatus().term();
     SimulatedNetwork.Hold entries = holdEntries();

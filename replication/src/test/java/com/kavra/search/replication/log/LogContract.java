@@ -202,6 +202,37 @@ abstract class LogContract {
   }
 
   @Test
+  void suppliesACheckpointForATruncatedLogWithoutALeader() throws IOException {
+    appendValues(20, LARGE_COMMAND_BYTES);
+    appendValues(3, LARGE_COMMAND_BYTES);
+    appendValues(10, 10);
+    waitUntilAllHaveEveryValue();
+    waitFor(members.get(0).group.writeCheckpoint());
+    appendValues(1, 10);
+    waitUntilAllHaveEveryValue();
+    stopAllMembers();
+    startMember(1);
+    Host host = environment.startHost(0);
+    ReplicationService service = createService(host);
+    DurableFiles.deleteRecursively(host.directory().resolve("state"));
+    ListStateMachine restored =
+        new ListStateMachine(host.directory().resolve("state"), host.fileExecutor());
+
+    environment.waitUntil(
+        () ->
+            getFailure(
+                    service.restoreCheckpoint(
+                        new GroupId("list"),
+                        host.directory().resolve("group"),
+                        getIds(1),
+                        restored,
+                        host.groupExecutor()))
+                == null);
+
+    host.stop().run();
+  }
+
+  @Test
   void transfersLeadership() {
     appendValues(5, 10);
     waitUntilAllHaveEveryValue();
@@ -284,20 +315,22 @@ abstract class LogContract {
             host.directory().resolve("group"),
             foundingVoters,
             stateMachine.getRecoveredGroupState());
-    ReplicationService service =
-        new ReplicationService(
-            host.transport(),
-            host.logFactory(),
-            host.timerExecutor(),
-            host.fileExecutor(),
-            () -> 0,
-            SETTINGS);
-    var opening = service.openGroup(config, stateMachine, host.groupExecutor());
+    var opening = createService(host).openGroup(config, stateMachine, host.groupExecutor());
     if (getFailure(opening) != null) {
       host.stop().run();
     }
     members.put(number, new Member(number, host, stateMachine, opening.join()));
     return members.get(number);
+  }
+
+  private static ReplicationService createService(Host host) {
+    return new ReplicationService(
+        host.transport(),
+        host.logFactory(),
+        host.timerExecutor(),
+        host.fileExecutor(),
+        () -> 0,
+        SETTINGS);
   }
 
   private void stopAllMembers() {

@@ -19,6 +19,7 @@ import com.kavra.search.simulation.engine.MemoryEngineFactory;
 import com.kavra.search.simulation.engine.MemorySearcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,9 +38,11 @@ public final class SimulatedNode {
   private ClusterNode clusterNode;
   private NodeId id;
   private boolean isStopping;
+  private List<InetSocketAddress> seeds;
 
   SimulatedNode(SimulatedCluster cluster, String name) {
     this.cluster = cluster;
+    this.seeds = cluster.getSeeds();
     this.machine =
         new SimulatedMachine(
             cluster.getSimulator(), cluster.getNetwork(), name, cluster.getSettings().diskBytes());
@@ -93,6 +96,11 @@ public final class SimulatedNode {
   /** Returns the open replica of {@code shard}, or null. */
   public ShardReplica findReplica(ShardId shard) {
     return process.isCrashed() ? null : clusterNode.getShardService().findReplica(shard);
+  }
+
+  /** Sets {@code cluster.seeds} for the next start. */
+  public void setSeeds(List<InetSocketAddress> addresses) {
+    seeds = addresses;
   }
 
   public void crash() {
@@ -149,7 +157,7 @@ public final class SimulatedNode {
             createResources(boot, random),
             new NodeSettings(
                 description,
-                cluster.getSeeds(),
+                seeds,
                 List.of(cluster.getSharedDirectory()),
                 settings.controller(),
                 settings.replication(),

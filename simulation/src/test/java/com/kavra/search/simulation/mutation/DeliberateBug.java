@@ -49,8 +49,8 @@ enum DeliberateBug {
   DROP_RETRY_STATE_IN_A_CHECKPOINT(
       new Edit(
           "cluster.shard.state.SessionTable",
-          "session.resultsBySequenceNumber.put(reader.readVarLong(), BatchResult.CODEC.read(reader));",
-          "reader.readVarLong(); BatchResult.CODEC.read(reader);")),
+          "table.sessions.put(sessionId, session);",
+          "session.resultsBySequenceNumber.clear(); table.sessions.put(sessionId, session);")),
   REPORT_AN_UNKNOWN_OUTCOME_AS_REFUSED(
       new Edit(
           "cluster.write.ShardChannel",

@@ -10,6 +10,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -41,6 +42,7 @@ final class AbsentNodeScenarioTest {
     cluster.getNodes().forEach(SimulatedNode::crash);
     emptied.forEach(node -> DiskImage.createEmpty(node.getDataDirectory()).restore());
     emptied.getFirst().start(/* bootstrap= */ true);
+    emptied.getLast().setSeeds(List.of(SimulatedNetwork.getAddress(emptied.getFirst().getName())));
     emptied.getLast().start(/* bootstrap= */ false);
     simulator.runFor(Duration.ofSeconds(10));
     long secondClusterId = emptied.getFirst().getMap().getClusterId();
@@ -49,6 +51,11 @@ final class AbsentNodeScenarioTest {
             () ->
                 simulator.waitFor(
                     emptied.getFirst().getClusterNode().getAdmin().autoCreateIndex("new")))
+        .hasMessageContaining("only 2 of the 3 nodes in cluster.seeds answer");
+    assertThatThrownBy(
+            () ->
+                simulator.waitFor(
+                    emptied.getLast().getClusterNode().getAdmin().autoCreateIndex("new")))
         .hasMessageContaining("only 2 of the 3 nodes in cluster.seeds answer");
 
     cluster.getNodes().getLast().ensureRunning();

@@ -115,6 +115,27 @@ final class VoterChangeScenarioTest {
   }
 
   @Test
+  void anotherNodeReplacesALostVoterIfThePlannedOneLacksSpace() {
+    List<SimulatedNode> spares = List.of(cluster.addNode(), cluster.addNode());
+    cluster.waitUntilSettled();
+    spares.forEach(node -> node.getMachine().fillDisk(14 << 10));
+    voters.getFirst().crash();
+    scenario.simulator.waitUntil(() -> scenario.getShard().membership().isChanging());
+    SimulatedNode unplanned =
+        spares.stream()
+            .filter(node -> !scenario.getShard().plannedVoters().contains(node.getId()))
+            .findFirst()
+            .orElseThrow();
+
+    unplanned.getMachine().freeDisk();
+    scenario.runSeconds(100);
+
+    assertThat(scenario.getVoters())
+        .containsExactlyInAnyOrder(voters.get(1), voters.get(2), unplanned);
+    assertThat(scenario.fetchHealth()).isEqualTo(Health.GREEN);
+  }
+
+  @Test
   void nodeWhoseDiskRefusesWritesIsYellowAndThenReplaced() throws IOException {
     SimulatedNode spare = cluster.addNode();
     cluster.waitUntilSettled();
