@@ -23,3 +23,6 @@ None known.
 
 `MissingCopyHealthScenarioTest.targetOfAMoveIsYellowUntilItsLostVoterIsReplaced`. `GreenHealthChecker` now runs with the other
 checkers of the simulation. Before the fixes of health, it failed in 2 of 100 seeds.
+
+Its first version timed a missing copy for the whole group. In one seed, one node resumed at the instant that another restarted, and
+the second copy was held to the first one's deadline after 10 ms. Each copy now has its own.

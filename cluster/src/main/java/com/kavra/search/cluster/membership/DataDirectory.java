@@ -132,7 +132,7 @@ public final class DataDirectory {
     for (Path quarantined : listEntries(root.resolve(QUARANTINE))) {
       try {
         members.add(getMembershipFile(quarantined).read());
-      } catch (CorruptStateException e) {
+      } catch (CorruptStateException | UncheckedIOException e) {
         LOGGER.debug("No former member in {}", quarantined, e);
       }
     }

@@ -14,12 +14,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A small file that holds one value: format version, length, CRC-32C, payload. Every method blocks
  * and reports an I/O error as {@link UncheckedIOException}.
  */
 public record StateFile<T>(Path path, Codec<T> codec) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int BLOCK_BYTES = 4096;
@@ -77,8 +80,20 @@ public record StateFile<T>(Path path, Codec<T> codec) {
         FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       DurableFiles.writeFully(channel, ByteBuffer.wrap(blocks), 0);
       channel.force(/* metaData= */ false);
+      allocateSpareBlock(channel, blocks.length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Lets the value grow past {@code usedBytes} after the disk has become full. */
+  private void allocateSpareBlock(FileChannel channel, int usedBytes) {
+    try {
+      if (channel.size() < usedBytes + BLOCK_BYTES) {
+        DurableFiles.writeFully(channel, ByteBuffer.allocate(BLOCK_BYTES), usedBytes);
+      }
+    } catch (IOException e) {
+      LOGGER.debug("Cannot extend {}; the next write tries again", path, e);
     }
   }
 

@@ -105,6 +105,14 @@ class DataDirectoryTest {
     assertThat(open(false).getNodeId()).isEqualTo(nodeId);
   }
 
+  @Test
+  void ignoresAStrayFileInTheQuarantine() throws IOException {
+    open(true);
+    Files.writeString(Files.createDirectory(root.resolve("quarantine")).resolve("notes.txt"), "");
+
+    assertThat(open(false).readFormerNodeIds()).isEmpty();
+  }
+
   private DataDirectory open(boolean bootstrap) throws IOException {
     return DataDirectory.open(root, NODE, bootstrap, random);
   }

@@ -115,7 +115,12 @@ final class GreenHealthChecker extends Checker {
         copies.put(node, copy);
       }
     }
-    if (copies.size() < expectedCount) {
+    for (NodeId host : hosts) {
+      if (copies.keySet().stream().noneMatch(node -> node.getId().equals(host))) {
+        defects.add(new Defect(group, host, "it does not serve", MISSING_COPY_DETECTION_TIME));
+      }
+    }
+    if (hosts.size() < expectedCount) {
       defects.add(new Defect(group, null, "a copy is missing", MISSING_COPY_DETECTION_TIME));
     }
     long highestIndex =

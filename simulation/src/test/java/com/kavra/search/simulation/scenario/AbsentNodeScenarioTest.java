@@ -58,6 +58,13 @@ final class AbsentNodeScenarioTest {
                     emptied.getLast().getClusterNode().getAdmin().autoCreateIndex("new")))
         .hasMessageContaining("only 2 of the 3 nodes in cluster.seeds answer");
 
+    emptied
+        .getLast()
+        .setSeeds(
+            cluster.getNodes().stream()
+                .map(node -> SimulatedNetwork.getAddress(node.getName()))
+                .toList());
+    emptied.getLast().restart();
     cluster.getNodes().getLast().ensureRunning();
     simulator.runFor(Duration.ofSeconds(30));
     assertThat(cluster.getNodes())

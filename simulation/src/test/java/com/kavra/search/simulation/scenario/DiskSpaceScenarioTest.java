@@ -2,7 +2,11 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.metadata.StateFile;
 import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -79,5 +83,20 @@ final class DiskSpaceScenarioTest {
     scenario.runSeconds(30);
 
     assertThat(replicaDirectory).doesNotExist();
+  }
+
+  @Test
+  void fileThatIsOverwrittenInPlaceGrowsOnAFullDisk() {
+    SimulatedNode node = scenario.getLeader();
+    StateFile<String> file =
+        new StateFile<>(
+            node.getDataDirectory().resolve("state"),
+            Codec.of(BinaryWriter::writeString, BinaryReader::readString));
+    file.overwrite("a".repeat(4000));
+    node.getMachine().fillDisk(0);
+
+    file.overwrite("a".repeat(5000));
+
+    assertThat(file.read()).hasSize(5000);
   }
 }
