@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations whose leader or joiner has a lasting fault that costs no group its majority. */
 final class StalledOperationScenarioTest {
@@ -57,7 +56,6 @@ final class StalledOperationScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("the planner keeps choosing a node that cannot become a voter")
   void drainUsesAnotherNodeThanOneWithAFullDisk() {
     SimulatedCluster cluster = SimulatedCluster.start(1, 7, SimulationSettings.DEFAULT);
     NodeId drainedNode = startDrainOfAFollower(cluster);
