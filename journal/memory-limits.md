@@ -37,7 +37,7 @@ Log recovery holds one record twice for each 512 MB of heap, and merges decompre
 68 KB for decompressing sources, and the batch arrays of its deepest search.
 
 The two sums together exceed the heap. Making them fit would have cut the documented limits of requests, documents and the write
-buffer to about half. Instead, large writes are admitted by what is really free: `HeapReservation` measures the coordinator's heap, the leader
+buffer to about half. Instead, large writes are admitted by what is really free: `HeapReservation` measures a coordinator's heap of up to 768 MB, the leader
 knows what the voters' engines hold, and reservations shrink the pool, which makes writers flush. A full search cache, a full
 request budget and a large document at one moment can still exhaust a heap.
 

@@ -6,8 +6,9 @@ import com.kavra.search.model.KavraException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Heap that a large write is about to allocate. It is checked against the measured use of the heap,
- * so it also covers what no budget counts. Thread-safe. Each instance is closed once.
+ * Heap that a large write is about to allocate. On a small heap it is checked against the measured
+ * use of the heap, so it also covers what no budget counts. Thread-safe. Each instance is closed
+ * once.
  */
 public final class HeapReservation implements AutoCloseable {
   /** Smaller allocations fit into the heap above {@link #MAX_USED_FRACTION}. */
@@ -15,8 +16,14 @@ public final class HeapReservation implements AutoCloseable {
 
   private static final double MAX_USED_FRACTION = 0.9;
 
-  /** The collections that reservations start take at most a tenth of the time. */
-  private static final int COLLECTION_INTERVAL_FACTOR = 9;
+  /**
+   * A collection of a larger heap would stall searches and elections, and a write is a small part
+   * of it.
+   */
+  private static final long MAX_COLLECTED_HEAP_BYTES = 768 << 20;
+
+  /** The collections that reservations start take at most a twentieth of the time. */
+  private static final int COLLECTION_INTERVAL_FACTOR = 19;
 
   private static final HeapReservation NONE = new HeapReservation(0, /* isRequest= */ false);
   private static final AtomicLong RESERVED_BYTES = new AtomicLong();
@@ -43,8 +50,8 @@ public final class HeapReservation implements AutoCloseable {
    */
   public static HeapReservation reserveBytes(long byteCount) {
     HeapReservation reservation = reserveUnconditionally(byteCount);
-    if (reservation == NONE) {
-      return NONE;
+    if (reservation == NONE || Runtime.getRuntime().maxMemory() > MAX_COLLECTED_HEAP_BYTES) {
+      return reservation;
     }
     long limitBytes = (long) (MAX_USED_FRACTION * (double) Runtime.getRuntime().maxMemory());
     if (readUsedBytes() + RESERVED_BYTES.get() > limitBytes

@@ -1,10 +1,13 @@
 package com.kavra.search.cluster.shard;
 
 import com.google.common.collect.Iterables;
+import com.kavra.search.cluster.shard.protocol.BatchResult;
+import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
 import java.util.List;
@@ -17,29 +20,34 @@ import org.jspecify.annotations.Nullable;
  */
 record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgress> followers) {
   /**
-   * A replica holds a batch in its log, in two decoded forms, in a source record and in its buffer.
+   * A replica holds a batch in a message, its log, three decoded forms, a source record and its
+   * buffer.
    */
-  private static final int REPLICA_COPY_COUNT = 6;
+  private static final int SOLE_VOTER_COPY_COUNT = 7;
+
+  /** A follower may get a batch while it coordinates one of the same size, and cannot refuse it. */
+  private static final int VOTER_COPY_COUNT = 12;
+
+  /** No node is quite empty, so a write that needs more of an empty node's free heap never fits. */
+  private static final double MAX_FREE_HEAP_SHARE = 0.9;
 
   /** Twice a coordinator's chunk of ordinary documents, which is never refused for its size. */
   static final int MIN_BATCH_LIMIT_BYTES = 2 << 20;
 
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  /** Returns why {@code batch} gets 429 without a log entry, or null if it is accepted. */
-  @Nullable String findRefusalReason(WriteBatch batch) {
+  /** Returns the refusal of {@code batch}, or null if it may enter the log. */
+  LeaderReply.@Nullable Failed<BatchResult> findRefusal(WriteBatch batch) {
     if (!batch.hasColumnUpdate() && isBufferFull()) {
-      return ShardEntry.Writes.BUFFER_FULL_MESSAGE;
+      return new LeaderReply.Failed<>(
+          LeaderReply.Reason.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE);
     }
     if (engine.isBufferOverrun() && engine.isFlushStalled()) {
-      return "the node's write buffer is far past its limit, because its flushes or checkpoints do not finish";
+      return new LeaderReply.Failed<>(
+          LeaderReply.Reason.BUSY,
+          "the node's write buffer is far past its limit, because its flushes or checkpoints do not finish");
     }
-    if (batch.getSizeBytes() > MIN_BATCH_LIMIT_BYTES
-        && batch.getSizeBytes() > computeMaxBatchBytes()) {
-      return "the free heap on a node of the shard limits a write to %d bytes, got %d"
-          .formatted(Math.max(MIN_BATCH_LIMIT_BYTES, computeMaxBatchBytes()), batch.getSizeBytes());
-    }
-    return null;
+    return batch.getSizeBytes() > MIN_BATCH_LIMIT_BYTES ? findSizeRefusal(batch) : null;
   }
 
   /**
@@ -80,9 +88,28 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
         .withHeapState(new WriteBudget.HeapState(columnLimitBytes, computeFreeHeapBytes()));
   }
 
-  /** A follower may get a batch while it coordinates one of the same size, and cannot refuse it. */
-  private long computeMaxBatchBytes() {
-    return computeFreeHeapBytes() / REPLICA_COPY_COUNT / (voters.size() > 1 ? 2 : 1);
+  private LeaderReply.@Nullable Failed<BatchResult> findSizeRefusal(WriteBatch batch) {
+    long copyCount = voters.size() > 1 ? VOTER_COPY_COUNT : SOLE_VOTER_COPY_COUNT;
+    long heapBytes = MAX_HEAP_BYTES;
+    for (FollowerProgress follower : filterVotingFollowers()) {
+      heapBytes = Math.min(heapBytes, follower.maxHeapBytes());
+    }
+    long maxWriteBytes =
+        (long) (MAX_FREE_HEAP_SHARE * (double) EngineMemory.computeWritableBytes(heapBytes))
+            / copyCount;
+    long currentMaxBytes = Math.max(MIN_BATCH_LIMIT_BYTES, computeFreeHeapBytes() / copyCount);
+    if (batch.getSizeBytes() <= currentMaxBytes) {
+      return null;
+    }
+    return batch.writeCount() == 1 && batch.getSizeBytes() > maxWriteBytes
+        ? new LeaderReply.Failed<>(
+            LeaderReply.Reason.TOO_LARGE,
+            "the heap of %d MiB on a node of the shard limits a write to %d bytes, got %d; raise the heap size"
+                .formatted(heapBytes >> 20, maxWriteBytes, batch.getSizeBytes()))
+        : new LeaderReply.Failed<>(
+            LeaderReply.Reason.BUSY,
+            "the free heap on a node of the shard limits a write to %d bytes, got %d"
+                .formatted(currentMaxBytes, batch.getSizeBytes()));
   }
 
   /** A search replica never stops writes. It stops applying them instead. */

@@ -115,7 +115,7 @@ final class WriteBatcher {
   private void admitBatch(QueuedBatch arrival) {
     WriteBatch batch = arrival.batch();
     CompletableFuture<LeaderReply<BatchResult>> reply = arrival.reply();
-    String heapRefusalReason = readReplicaHeaps().findRefusalReason(batch);
+    LeaderReply<BatchResult> heapRefusal = readReplicaHeaps().findRefusal(batch);
     if (isClosed || !group.getStatus().isLeader()) {
       reply.complete(
           new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the replica is not the leader"));
@@ -130,8 +130,8 @@ final class WriteBatcher {
               "the shard's write queue is at its limit of "
                   + settings.maxQueuedBytes()
                   + " bytes"));
-    } else if (heapRefusalReason != null) {
-      reply.complete(new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, heapRefusalReason));
+    } else if (heapRefusal != null) {
+      reply.complete(heapRefusal);
     } else {
       enqueueBatch(arrival);
     }

@@ -201,7 +201,12 @@ final class ShardChannel {
     if (reason == LeaderReply.Reason.NOT_LEADER) {
       batch.getWaitingGroups().forEach(this::addGroup);
     } else {
-      ErrorType type = reason == LeaderReply.Reason.BUSY ? ErrorType.BUSY : ErrorType.UNAVAILABLE;
+      ErrorType type =
+          switch (reason) {
+            case BUSY -> ErrorType.BUSY;
+            case TOO_LARGE -> ErrorType.TOO_LARGE;
+            default -> ErrorType.UNAVAILABLE;
+          };
       KavraException error =
           type.createException("shard %s refused the write: %s", shardId, failure.message());
       batch.getWaitingGroups().forEach(group -> group.fail(error));

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.ShardEngine;
@@ -74,9 +75,15 @@ final class ReplicaHeapsTest {
 
     assertThat(((ShardEntry.Writes) ShardEntry.decode(entry)).budget().heapState())
         .isEqualTo(new WriteBudget.HeapState(56 << 20, 48 << 20));
-    assertThat(heaps.findRefusalReason(createBatch(3 << 20))).isNull();
-    assertThat(heaps.findRefusalReason(createBatch(5 << 20)))
+    assertThat(heaps.findRefusal(createBatch(3 << 20))).isNull();
+    assertThat(heaps.findRefusal(createBatch(5 << 20)))
+        .returns(LeaderReply.Reason.BUSY, LeaderReply.Failed::reason)
+        .asString()
         .contains("limits a write to 4194304 bytes");
+    assertThat(heaps.findRefusal(createBatch(11 << 20)))
+        .returns(LeaderReply.Reason.TOO_LARGE, LeaderReply.Failed::reason)
+        .asString()
+        .contains("the heap of 256 MiB");
   }
 
   @Test

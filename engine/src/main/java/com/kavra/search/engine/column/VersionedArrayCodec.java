@@ -46,11 +46,11 @@ final class VersionedArrayCodec {
       long minimum = input.readLong();
       int width = input.readByte();
       input.readBytes(packed, 0, Long.bitCount(presenceMask) * width);
-      long valueMask = width == Long.BYTES ? -1 : (1L << (width * Byte.SIZE)) - 1;
+
       for (int i = 0, offset = 0; i < Math.min(GROUP_SIZE, count - start); i++) {
         long value = VersionedArray.ABSENT;
         if ((presenceMask >>> i & 1) != 0) {
-          value = minimum + ((long) BitUtil.VH_LE_LONG.get(packed, offset) & valueMask);
+          value = minimum + unpackDistance(packed, offset, width);
           offset += width;
         }
         array.initialize(start + i, value);
@@ -62,12 +62,16 @@ final class VersionedArrayCodec {
   static long measureStored(DataInput input) throws IOException {
     int count = input.readVInt();
     boolean isWide = false;
+    byte[] packed = new byte[GROUP_SIZE * Long.BYTES];
     for (int start = 0; start < count; start += GROUP_SIZE) {
       int presentCount = Long.bitCount(input.readLong());
       long minimum = input.readLong();
       int width = input.readByte();
-      input.skipBytes((long) presentCount * width);
-      isWide |= presentCount > 0 && (minimum != (int) minimum || width > Integer.BYTES);
+      input.readBytes(packed, 0, presentCount * width);
+      for (int i = 0; i < presentCount && !isWide; i++) {
+        long value = minimum + unpackDistance(packed, i * width, width);
+        isWide = value != (int) value;
+      }
     }
     return (long) count * (isWide ? Long.BYTES : Integer.BYTES)
         + (long) (count / GROUP_SIZE) * BLOCK_OVERHEAD_BYTES;
@@ -98,5 +102,10 @@ final class VersionedArrayCodec {
     output.writeLong(minimum);
     output.writeByte((byte) width);
     output.writeBytes(packed, length);
+  }
+
+  private static long unpackDistance(byte[] packed, int offset, int width) {
+    long valueMask = width == Long.BYTES ? -1 : (1L << (width * Byte.SIZE)) - 1;
+    return (long) BitUtil.VH_LE_LONG.get(packed, offset) & valueMask;
   }
 }

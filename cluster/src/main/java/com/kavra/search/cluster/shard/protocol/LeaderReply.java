@@ -23,6 +23,8 @@ public sealed interface LeaderReply<T> {
     BUSY,
     /** The leader cannot accept the request now, for example because its disk is full. */
     UNAVAILABLE,
+    /** The write would not fit the heap of a voter that holds nothing else. */
+    TOO_LARGE,
     /** The request reached the log and was not confirmed. */
     OUTCOME_UNKNOWN
   }

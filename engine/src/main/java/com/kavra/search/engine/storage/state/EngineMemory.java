@@ -80,12 +80,17 @@ public final class EngineMemory {
     this.settings = settings;
     this.heapBytes = heapBytes;
     usableBytes = Math.max(heapBytes / 2, heapBytes - BASE_HEAP_BYTES);
-    writableBytes = Math.max(heapBytes / 5 * 2, heapBytes / 6 * 5 - WRITING_BASE_HEAP_BYTES);
+    writableBytes = computeWritableBytes(heapBytes);
     // A third of the heap stays for requests, the search cache and one large document.
     long defaultPoolBytes = Math.max(heapBytes / 4, heapBytes / 3 * 2 - WRITING_BASE_HEAP_BYTES);
     poolBytes = defaultPoolBytes + Math.max(0, settings.bufferLimitBytes() - heapBytes / 3);
     columnLimitBytes = defaultPoolBytes / 4 * 3;
     mergeBudget = new MergeBudget(this::getMergeLimitBytes);
+  }
+
+  /** Returns the {@link #getFreeHeapBytes} of a node without data. */
+  public static long computeWritableBytes(long heapBytes) {
+    return Math.max(heapBytes / 5 * 2, heapBytes / 6 * 5 - WRITING_BASE_HEAP_BYTES);
   }
 
   /** Returns an account that holds nothing. */
