@@ -93,6 +93,14 @@ public interface StateMachine<R> {
   }
 
   /**
+   * Returns whether applying {@code command} takes files that the next checkpoint replaces. Called
+   * on any thread.
+   */
+  default boolean needsFiles(byte[] command) {
+    return false;
+  }
+
+  /**
    * Returns whether there is a backlog that cannot shrink, because file writes fail or hang. Called
    * on any thread.
    */

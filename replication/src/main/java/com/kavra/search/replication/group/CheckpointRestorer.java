@@ -3,7 +3,6 @@ package com.kavra.search.replication.group;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
-import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.util.List;
@@ -22,14 +21,15 @@ final class CheckpointRestorer {
 
   private final GroupContext context;
   private final StateMachine<?> stateMachine;
-  private final LogPosition logBase;
+  private final GroupMessages.CheckpointRequest request;
   private final CheckpointDownloader downloader;
 
-  /** {@code logBase} is the entry before the first of the local log. */
-  CheckpointRestorer(GroupContext context, StateMachine<?> stateMachine, LogPosition logBase) {
+  /** {@code request} describes the checkpoints from which the local log can continue. */
+  CheckpointRestorer(
+      GroupContext context, StateMachine<?> stateMachine, GroupMessages.CheckpointRequest request) {
     this.context = context;
     this.stateMachine = stateMachine;
-    this.logBase = logBase;
+    this.request = request;
     this.downloader = new CheckpointDownloader(context);
   }
 
@@ -42,7 +42,7 @@ final class CheckpointRestorer {
     NodeId peer = peers.getFirst();
     LOGGER.info("Restoring the checkpoint of {} from node {}", context.groupId(), peer);
     return downloader
-        .downloadCheckpoint(peer, logBase.index(), logBase)
+        .downloadCheckpoint(peer, request.minimumIndex(), request.committedPosition())
         .thenCompose(checkpoint -> stateMachine.installCheckpoint(checkpoint.directory()))
         .whenCompleteAsync((_, _) -> downloader.finishInstall(), context.executor())
         .thenCompose(groupState -> downloader.close().thenApply(_ -> groupState))

@@ -11,6 +11,7 @@ import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.FileTransfer;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * A node's entry point to replicated groups and file copies. It holds the open replicas, and routes
@@ -159,15 +161,32 @@ public final class ReplicationService {
             settings);
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
-    return CompletableFuture.supplyAsync(() -> readLogBase(context.getLogDirectory()), fileExecutor)
+    return CompletableFuture.supplyAsync(
+            () -> createRestoreRequest(context, stateMachine), fileExecutor)
         .thenComposeAsync(
-            base -> new CheckpointRestorer(context, stateMachine, base).restoreFromPeers(peers),
+            request ->
+                new CheckpointRestorer(context, stateMachine, request).restoreFromPeers(peers),
             executor);
   }
 
-  private LogPosition readLogBase(Path logDirectory) {
+  /**
+   * The new checkpoint must reach the start of the log, and every entry whose files only the
+   * damaged checkpoint may still hold.
+   */
+  private GroupMessages.CheckpointRequest createRestoreRequest(
+      GroupContext context, StateMachine<?> stateMachine) {
+    Path logDirectory = context.getLogDirectory();
+    Predicate<LogEntry> needsFiles =
+        entry ->
+            entry instanceof LogEntry.Data data
+                && GroupRecord.decode(data.payload()) instanceof GroupRecord.Command(byte[] command)
+                && stateMachine.needsFiles(command);
     try {
-      return logFactory.readBasePosition(logDirectory);
+      LogPosition base = logFactory.readBasePosition(logDirectory);
+      LogPosition minimum = logFactory.findLastPosition(logDirectory, needsFiles).orElse(base);
+      boolean isCommitted = minimum.index() <= durableIndexes.getIndex(context.groupId());
+      return new GroupMessages.CheckpointRequest(
+          context.groupId(), minimum.index(), isCommitted ? minimum : base);
     } catch (UnreadableLogException e) {
       throw new UncheckedIOException(e);
     } catch (IOException e) {

@@ -7,7 +7,9 @@ import com.kavra.search.replication.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Opens the logs of one node. A stored log takes no part in its group until it is opened. */
 public interface LogFactory {
@@ -33,6 +35,13 @@ public interface LogFactory {
    * term, and gives that of the next entry. Blocks.
    */
   LogPosition readBasePosition(Path directory) throws IOException;
+
+  /**
+   * Like {@link #readBasePosition}, for the last stored entry that {@code filter} accepts, which
+   * may be uncommitted.
+   */
+  Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
+      throws IOException;
 
   /** Returns how many open logs the memory of this node holds. */
   default int getMaxLogCount() {

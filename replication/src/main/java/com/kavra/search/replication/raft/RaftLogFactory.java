@@ -8,6 +8,7 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.log.LogListener;
 import com.kavra.search.replication.log.ReplicatedLog;
@@ -23,10 +24,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /** Opens the {@link RaftLog}s of one node, and routes their messages. Thread-safe. */
 public final class RaftLogFactory implements LogFactory {
@@ -108,6 +111,12 @@ public final class RaftLogFactory implements LogFactory {
   @Override
   public LogPosition readBasePosition(Path directory) throws IOException {
     return LogStore.readBasePosition(directory);
+  }
+
+  @Override
+  public Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
+      throws IOException {
+    return LogStore.findLastPosition(directory, filter);
   }
 
   private LogStore openStore(

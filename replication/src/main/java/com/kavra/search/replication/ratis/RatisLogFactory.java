@@ -11,6 +11,7 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.log.LogListener;
 import com.kavra.search.replication.log.ReplicatedLog;
@@ -22,9 +23,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -45,6 +48,8 @@ public final class RatisLogFactory implements LogFactory {
       new MessageType<>("ratis.read_index", GroupId.CODEC, NUMBER);
   static final MessageType<GroupId, Long> TERM =
       new MessageType<>("ratis.term", GroupId.CODEC, NUMBER);
+
+  private static final long UNKNOWN_TERM = -1;
 
   private final Transport transport;
   private final Map<GroupId, RatisLog> logs = new ConcurrentHashMap<>();
@@ -100,9 +105,29 @@ public final class RatisLogFactory implements LogFactory {
   @Override
   public LogPosition readBasePosition(Path directory) throws IOException {
     List<RatisSegment> segments = RatisSegment.listSegments(directory);
-    return segments.isEmpty()
-        ? new LogPosition(-1, 0)
-        : new LogPosition(segments.getFirst().readFirstTerm(), segments.getFirst().previousIndex());
+    if (segments.isEmpty()) {
+      return new LogPosition(UNKNOWN_TERM, 0);
+    }
+    List<LogEntry> entries = segments.getFirst().readEntries();
+    return new LogPosition(
+        entries.isEmpty() ? UNKNOWN_TERM : entries.getFirst().term(),
+        segments.getFirst().previousIndex());
+  }
+
+  @Override
+  public Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
+      throws IOException {
+    LogPosition position = null;
+    for (RatisSegment segment : RatisSegment.listSegments(directory)) {
+      for (LogEntry entry : segment.readEntries()) {
+        if (filter.test(entry)) {
+          position = new LogPosition(UNKNOWN_TERM, entry.index());
+        } else if (position != null && entry.index() == position.index() + 1) {
+          position = new LogPosition(entry.term(), position.index());
+        }
+      }
+    }
+    return Optional.ofNullable(position);
   }
 
   /** A quarter of the direct memory is left to the transport, HTTP and file reads. */

@@ -3,6 +3,7 @@ package com.kavra.search.replication.ratis;
 import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.UnreadableLogException;
+import com.kavra.search.replication.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -89,17 +90,18 @@ record RatisSegment(Path file, long previousIndex, boolean isOpen) {
     return lastIndex;
   }
 
-  /** Returns the term of the first entry, or -1 if no intact one is stored. */
-  long readFirstTerm() throws IOException {
+  /** Returns the entries up to the first record that is not intact. */
+  List<LogEntry> readEntries() throws IOException {
     byte[] content = UnreadableLogException.readFile(file);
-    if (content.length <= HEADER.length
-        || !isIntact(content, HEADER.length, findRecordEnd(content, HEADER.length))) {
-      return -1;
+    List<LogEntry> entries = new ArrayList<>();
+    for (int offset = HEADER.length;
+        offset < content.length && isIntact(content, offset, findRecordEnd(content, offset));
+        offset = (int) findRecordEnd(content, offset)) {
+      CodedInputStream input =
+          CodedInputStream.newInstance(content, offset, content.length - offset);
+      entries.add(RatisIds.toEntry(LogEntryProto.parseFrom(input.readByteBuffer())));
     }
-    return LogEntryProto.parseFrom(
-            CodedInputStream.newInstance(content, HEADER.length, content.length - HEADER.length)
-                .readByteBuffer())
-        .getTerm();
+    return entries;
   }
 
   /** Returns {@code offset} if no valid length is stored there. */

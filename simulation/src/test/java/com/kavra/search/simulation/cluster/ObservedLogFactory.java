@@ -4,13 +4,16 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.log.LogListener;
 import com.kavra.search.replication.log.ReplicatedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Opens the logs of {@code node}, and reports them and their configurations to the observers. */
 record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedCluster cluster)
@@ -45,5 +48,11 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
   @Override
   public int getMaxLogCount() {
     return cluster.getMaxLogCount();
+  }
+
+  @Override
+  public Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
+      throws IOException {
+    return factory.findLastPosition(directory, filter);
   }
 }

@@ -1,15 +1,21 @@
 package com.kavra.search.simulation.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.fault.DiskImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,5 +85,34 @@ final class ReplicaRepairScenarioTest {
     node.ensureRunning();
 
     scenario.checkSettledState();
+  }
+
+  @Test
+  void checkpointIsNotReplacedByOneThatPrecedesAnImport() throws IOException {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode leader = scenario.getLeader(scenario.target);
+    SimulatedNode outdated = scenario.getFollower(scenario.target);
+    List<SimulatedNode> hosts =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> node.findReplica(scenario.target) != null)
+            .toList();
+    outdated.crash();
+    scenario.movePartition(scenario.target);
+    scenario.simulator.waitFor(leader.findReplica(scenario.target).getGroup().writeCheckpoint());
+    scenario.simulator.runFor(Duration.ofSeconds(2));
+    hosts.forEach(SimulatedNode::crash);
+    Path checkpoints =
+        leader
+            .getDataDirectory()
+            .resolve("member/groups/" + ShardService.toGroupId(scenario.target) + "/checkpoints");
+    DiskImage.capture(checkpoints).damageFiles("").restore();
+    List<Path> storedCheckpoints = DurableFiles.listDirectory(checkpoints);
+
+    List.of(leader, outdated).forEach(SimulatedNode::ensureRunning);
+    scenario.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(DurableFiles.listDirectory(checkpoints)).isEqualTo(storedCheckpoints);
+    hosts.forEach(SimulatedNode::ensureRunning);
+    scenario.assertInvariantsAndNoClientError();
   }
 }

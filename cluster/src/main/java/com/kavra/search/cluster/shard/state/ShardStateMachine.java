@@ -7,6 +7,7 @@ import com.google.common.collect.Iterators;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.EntryResult;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
@@ -311,6 +312,13 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
                         .thenApply(_ -> requireNonNull(state.groupState())));
     pendingCheckpoint = result;
     return result;
+  }
+
+  @Override
+  public boolean needsFiles(byte[] command) {
+    return ShardEntry.decode(command) instanceof ShardEntry.Command entry
+        && (entry.command() instanceof ShardCommand.Import
+            || entry.command() instanceof ShardCommand.Restore);
   }
 
   @Override
