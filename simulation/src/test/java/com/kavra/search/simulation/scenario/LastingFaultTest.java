@@ -193,7 +193,7 @@ final class LastingFaultTest {
     }
 
     /**
-     * The planner keeps choosing a node that answers polls but cannot become a voter, until an
+     * The planner keeps choosing a node that answers polls but cannot receive a copy, until an
      * operator drains it. {@link StalledOperationScenarioTest} has that as an expected failure.
      */
     private void drainFaultyJoiner() {
@@ -205,6 +205,7 @@ final class LastingFaultTest {
                       shard ->
                           shard.plannedVoters().contains(nodeId)
                               && !shard.getVoters().contains(nodeId))
+              || faultyNode.getMachine().hasDiskBeenFull()
               || (VoterPlanner.planMetadataVoters(map).contains(nodeId)
                   && !map.getMetadataGroup().voters().contains(nodeId));
       if (isAwaited && !hasEnded) {
