@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.EngineSnapshot;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +90,21 @@ final class SearchMemoryTest {
     }
   }
 
+  /** The fixture plans again after each loaded term, so a scorer allocates about 20 MB in all. */
+  @Test
+  void topHitsAggregationsShareTheScorerOfTheQuery() {
+    String words =
+        IntStream.range(0, 500).mapToObj(i -> "word" + i).collect(Collectors.joining(" "));
+    fixture.addDocuments("{\"title\": \"%s\"}".formatted(words));
+    measureTopHitsAllocation(words, /* aggregationCount= */ 1);
+
+    long addedBytes =
+        measureTopHitsAllocation(words, /* aggregationCount= */ 201)
+            - measureTopHitsAllocation(words, /* aggregationCount= */ 1);
+
+    assertThat(addedBytes / 200).isLessThan(500_000);
+  }
+
   @Test
   void snapshotReportsTheOverwrittenValuesThatItHolds() {
     fixture.addDocuments("{\"price\": 0}");
@@ -99,5 +117,19 @@ final class SearchMemoryTest {
     assertThat(newSnapshot.getUndoBytes()).isZero();
     oldSnapshot.release();
     newSnapshot.release();
+  }
+
+  private long measureTopHitsAllocation(String words, int aggregationCount) {
+    String aggregations =
+        IntStream.range(0, aggregationCount)
+            .mapToObj("\"hits%d\": {\"top_hits\": {\"size\": 1, \"_source\": false}}"::formatted)
+            .collect(Collectors.joining(","));
+    String body =
+        "{\"query\": {\"match\": {\"title\": \"%s\"}}, \"aggs\": {%s}}"
+            .formatted(words, aggregations);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    fixture.search(body);
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 }

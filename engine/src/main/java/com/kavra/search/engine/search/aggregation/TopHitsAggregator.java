@@ -3,7 +3,6 @@ package com.kavra.search.engine.search.aggregation;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.nested.ElementJoin;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
@@ -52,9 +51,8 @@ final class TopHitsAggregator extends Aggregator {
 
   @Override
   void startLeaf(LeafBinder binder) {
-    LeafBinder root = binder.openLevel(NestedLevels.ROOT);
-    scorer = root.bindScorer(query, Matcher.ALL);
-    documentJoin = binder.joinFrom(root);
+    scorer = binder.bindSharedScorer(query);
+    documentJoin = binder.joinFrom(binder.openLevel(NestedLevels.ROOT));
     reader = new HitReader(sort, indexId, definition.number(), binder.getContext());
   }
 

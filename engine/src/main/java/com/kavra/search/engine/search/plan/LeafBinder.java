@@ -36,6 +36,7 @@ import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -56,6 +57,9 @@ public final class LeafBinder {
    */
   private final Supplier<Matcher> relevantDocuments;
 
+  /** The results of {@link #bindSharedScorer}, in this binder and all that are derived from it. */
+  private final IdentityHashMap<QueryPlan, Scorer> sharedScorers;
+
   /**
    * Creates a binder.
    *
@@ -67,7 +71,14 @@ public final class LeafBinder {
       TermResolver terms,
       IdResolver ids,
       Matcher visibleDocuments) {
-    this(context, weights, terms, ids, visibleDocuments, () -> Matcher.ALL);
+    this(
+        context,
+        weights,
+        terms,
+        ids,
+        visibleDocuments,
+        () -> Matcher.ALL,
+        new IdentityHashMap<>(/* expectedMaxSize= */ 1));
   }
 
   private LeafBinder(
@@ -76,7 +87,9 @@ public final class LeafBinder {
       TermResolver terms,
       IdResolver ids,
       Matcher visibleDocuments,
-      Supplier<Matcher> relevantDocuments) {
+      Supplier<Matcher> relevantDocuments,
+      IdentityHashMap<QueryPlan, Scorer> sharedScorers) {
+    this.sharedScorers = sharedScorers;
     this.relevantDocuments = relevantDocuments;
     this.context = context;
     this.weights = weights;
@@ -103,7 +116,13 @@ public final class LeafBinder {
   /** Returns the binder of another nested level of the same leaf, or of its documents. */
   public LeafBinder openLevel(String level) {
     return new LeafBinder(
-        ElementLeaf.openLevel(context, level), weights, terms, ids, visibleDocuments);
+        ElementLeaf.openLevel(context, level),
+        weights,
+        terms,
+        ids,
+        visibleDocuments,
+        () -> Matcher.ALL,
+        sharedScorers);
   }
 
   /** Returns a binder for a caller that ignores the documents that do not match {@code plan}. */
@@ -117,7 +136,13 @@ public final class LeafBinder {
 
   private LeafBinder withRelevantDocuments(Supplier<Matcher> documents) {
     return new LeafBinder(
-        context, weights, terms, ids, visibleDocuments, Suppliers.memoize(documents::get));
+        context,
+        weights,
+        terms,
+        ids,
+        visibleDocuments,
+        Suppliers.memoize(documents::get),
+        sharedScorers);
   }
 
   private LeafBinder openNestedQuery(QueryPlan.Nested plan) {
@@ -228,6 +253,15 @@ public final class LeafBinder {
       case QueryPlan.Nested nested -> bindNested(nested, outerFilter);
       default -> new ConstantScorer(bindMatcher(plan), 0);
     };
+  }
+
+  /**
+   * Returns the scorer of {@code plan} for the leaf's documents. All callers get one instance, so
+   * they may only call {@link Scorer#score}.
+   */
+  public Scorer bindSharedScorer(QueryPlan plan) {
+    return sharedScorers.computeIfAbsent(
+        plan, _ -> openLevel(NestedLevels.ROOT).bindScorer(plan, Matcher.ALL));
   }
 
   private Matcher matchPresent(FieldLengths lengths) {
