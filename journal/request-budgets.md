@@ -95,9 +95,11 @@ pauses of up to 68 ms and no full collection, and 37 ms on 8 cores.
 
 | Tolerance | Effect |
 |---|---|
-| The probe has 8 connections | Latency counts from the scheduled time, so it hides no stall. The probe cannot queue the 32 searches that start shedding, so a stall that would give a busier client 429 shows only as latency, which is not asserted. |
-| Setup repeats a refused write, and each case waits up to 30 s until a write succeeds | Both first repeated after any error, and now only after 429. Another client's writes may get 429 during that wait. |
+| Setup repeats a refused write | It first repeated after any error, and now only after 429. |
 | A bulk with an oversized response may be answered or refused | The document count must equal the acknowledged items. |
+
+Two tolerances were removed in 0.3.0. The probe had 8 connections, too few to queue the 32 searches that start shedding, and each case of
+`ExpandingRequestsIT` waited up to 30 s until a write succeeded. Without them, both test classes passed four of four runs on a busy machine.
 
 ## A log entry of version 0.1.0
 

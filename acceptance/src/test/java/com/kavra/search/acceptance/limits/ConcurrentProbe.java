@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -23,10 +22,6 @@ import java.util.function.Supplier;
  */
 final class ConcurrentProbe implements AutoCloseable {
   private static final long PERIOD_NANOS = Duration.ofMillis(5).toNanos();
-
-  /** Too few to overload a cold node by themselves. The wait for one counts as latency. */
-  private static final int SEARCH_CONNECTION_COUNT = 8;
-
   private static final int SEARCHES_PER_MONITORING_REQUEST = 20;
   private static final String SEARCH = "{\"query\": {\"match\": {\"title\": \"lamp\"}}}";
 
@@ -36,8 +31,6 @@ final class ConcurrentProbe implements AutoCloseable {
   private final Queue<Long> latencyNanos = new ConcurrentLinkedQueue<>();
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> sending;
-  private final Semaphore searchConnections =
-      new Semaphore(SEARCH_CONNECTION_COUNT, /* fair= */ true);
   private volatile boolean isClosed;
 
   ConcurrentProbe(String label, RestClient client) {
@@ -72,9 +65,7 @@ final class ConcurrentProbe implements AutoCloseable {
       LockSupport.parkNanos(dueNanos - System.nanoTime());
       threads.execute(
           () -> {
-            searchConnections.acquireUninterruptibly();
             recordFailure(() -> client.post("/probe/_search", SEARCH));
-            searchConnections.release();
             latencyNanos.add(System.nanoTime() - dueNanos);
           });
       if (i % SEARCHES_PER_MONITORING_REQUEST == 0) {

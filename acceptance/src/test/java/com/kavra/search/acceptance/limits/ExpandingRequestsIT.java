@@ -73,10 +73,6 @@ class ExpandingRequestsIT {
     probe.close();
     cluster.assertRecovered();
     client.delete("/scratch?ignore_unavailable=true").requireSuccess();
-    // The write buffer that one case has filled must drain before the next.
-    await()
-        .atMost(Duration.ofSeconds(30))
-        .until(() -> isWriteApplied(client.put("/probe/_doc/2", "{}")));
   }
 
   @Test
