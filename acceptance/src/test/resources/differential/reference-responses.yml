@@ -366,6 +366,12 @@ request options:
     - path: _analyze?filter_path=tokens.token
       body: {text: ladies ties boxes axes shoes heroes toes dresses dishes watches caches bus glass cats is, tokenizer: standard, filter: [{type: stemmer, language: plural_english}]}
       expected: {tokens: [{token: lady}, {token: tie}, {token: box}, {token: axe}, {token: shoe}, {token: hero}, {token: to}, {token: dress}, {token: dish}, {token: watch}, {token: cache}, {token: bus}, {token: glass}, {token: cat}, {token: is}]}
+    - path: _search?filter_path=aggregations
+      body: {aggs: {a: {value_count: {field: delay, missing: 1d}}}}
+      expected: {aggregations: {a: {value: 3}}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: 'a* [b TO b]', fields: [brand, note], lenient: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}, {_id: '2'}]}}
 
 highlights:
   indices:

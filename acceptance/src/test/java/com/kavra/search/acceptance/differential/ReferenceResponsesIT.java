@@ -77,7 +77,8 @@ class ReferenceResponsesIT {
     "float, double, desc, 1 2 4 5 3 6",
     "float, double, asc, 5 1 2 4 3 6",
     "long, float, desc, 4 1 2 5 3 6",
-    "integer, double, asc, 5 1 2 4 3 6"
+    "integer, double, asc, 5 1 2 4 3 6",
+    "date, float, asc, 5 1 2 4 3 6"
   })
   void searchAfterVisitsEachDocumentOfMixedTypesOnce(
       String firstType, String secondType, String order, String expectedIds) {

@@ -11,9 +11,11 @@ import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberInput;
 
 /**
  * The field that an aggregation reads. Immutable.
@@ -52,22 +54,18 @@ public record FieldValues(
     if (field == null) {
       FieldType type =
           switch (missing) {
-            case Scalar.Text text -> {
-              Double number = Doubles.tryParse(text.asText());
-              yield number != null && Double.isFinite(number)
-                  ? FieldType.DOUBLE
-                  : FieldType.KEYWORD;
-            }
+            case Scalar.Text text ->
+                NumberInput.looksLikeValidNumber(text.asText())
+                        && Double.isFinite(
+                            Objects.requireNonNullElse(Doubles.tryParse(text.asText()), Double.NaN))
+                    ? FieldType.DOUBLE
+                    : FieldType.KEYWORD;
             case Scalar.Bool _ -> FieldType.BOOLEAN;
             case Scalar.Integral _ -> FieldType.LONG;
             case null, default -> FieldType.DOUBLE;
           };
       FieldMapping substitute = new FieldMapping(0, fieldName, type, FieldOptions.DEFAULTS, null);
-      return new FieldValues(
-          substitute,
-          substitute,
-          missing == null ? ValueFormat.UNMAPPED : ValueFormat.forField(substitute),
-          missing);
+      return new FieldValues(substitute, substitute, ValueFormat.UNMAPPED, missing);
     }
     SortPlan.checkHasDocValues(field);
     FieldMapping readField = missing == null ? field : widenToHold(field, missing);

@@ -190,7 +190,10 @@ final class OperandBuilder {
   Query matchPattern(Map<FieldMapping, Float> boostsByField, FieldQueryFactory factory) {
     return matchAnyField(
         Maps.filterKeys(
-            boostsByField, field -> FieldPatterns.hasTerms(field) || !options.lenient()),
+            boostsByField,
+            field ->
+                (FieldPatterns.hasTerms(field) && ValueQueryCompiler.isSearchable(field))
+                    || !options.lenient()),
         factory);
   }
 

@@ -99,7 +99,10 @@ final class QueryStringExpander extends QueryParser {
     return operands.matchAnyField(
         Maps.filterKeys(
             resolveFields(fieldName),
-            mapped -> !query.words().options().lenient() || acceptsBounds(mapped, lower, upper)),
+            mapped ->
+                !query.words().options().lenient()
+                    || (ValueQueryCompiler.isSearchable(mapped)
+                        && acceptsBounds(mapped, lower, upper))),
         (name, normalizer, boost) ->
             new SearchQuery.Range(
                 name,

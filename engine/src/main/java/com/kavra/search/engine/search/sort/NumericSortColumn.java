@@ -92,12 +92,13 @@ public final class NumericSortColumn implements FieldSortColumn {
       }
       case DOUBLE, SCALED_FLOAT -> new SortValue.OfDouble(Double.parseDouble(text));
       default ->
-          new SortValue.OfLong(
-              switch (value) {
-                case Scalar.Integral(long number) -> number;
-                case Scalar.Decimal(double number, _) -> (long) number;
-                default -> field.encodeValue(text);
-              });
+          switch (value) {
+            case Scalar.Integral(long number) -> new SortValue.OfLong(number);
+            case Scalar.Decimal(double number, _) -> new SortValue.OfDouble(number);
+            case Scalar.Text _ when text.endsWith("Infinity") ->
+                new SortValue.OfDouble(Double.parseDouble(text));
+            default -> new SortValue.OfLong(field.encodeValue(text));
+          };
     };
   }
 
