@@ -451,3 +451,13 @@ analyzer on a normalized keyword:
     - path: _search?filter_path=hits.hits._id
       body: {query: {match_bool_prefix: {title: {query: café, analyzer: standard}}}, sort: [_id]}
       expected: {hits: {hits: [{_id: '1'}]}}
+
+highlight of a phrase with slop:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text}}}
+      documents: [{title: red oak red sofa red lamp light}]
+  requests:
+    - path: _search?filter_path=**.highlight
+      body: {query: {match_phrase: {title: {query: red light, slop: 3}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {}}}}
+      expected: {hits: {hits: [{highlight: {title: ['red oak [red] sofa [red] lamp [light]']}}]}}

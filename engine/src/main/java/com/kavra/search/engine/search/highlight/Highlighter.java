@@ -2,12 +2,16 @@ package com.kavra.search.engine.search.highlight;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.engine.search.plan.FieldPatterns;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.PhraseOccurrences;
+import com.kavra.search.engine.search.postings.PhraseSlot;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.codec.Json;
@@ -27,6 +31,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
@@ -257,6 +262,46 @@ public final class Highlighter {
     slotTokens.stream()
         .filter(index -> matchedPositions.get(tokens.get(index).position()))
         .forEach(matches::set);
+    if (phrase.slop() > 0 && !matches.isEmpty()) {
+      matches.or(findTokensWithinSlop(tokens, phrase));
+    }
+    return matches;
+  }
+
+  /**
+   * Returns the tokens of every occurrence, of which scoring visits only the closest. Returns none
+   * if a token fits two slots.
+   */
+  private static BitSet findTokensWithinSlop(List<Token> tokens, PostingsKey.Phrase phrase) {
+    // For each slot, the indexes of its tokens by the position at which the phrase would start.
+    List<NavigableMap<Long, Integer>> slots = new ArrayList<>();
+    BitSet seenIndexes = new BitSet();
+    for (PhraseSlot slot : phrase.slots()) {
+      BitSet indexes = findTokens(tokens, phrase.getSlotPattern(slots.size()));
+      if (indexes.intersects(seenIndexes)) {
+        return new BitSet();
+      }
+      seenIndexes.or(indexes);
+      NavigableMap<Long, Integer> indexesByStart = new TreeMap<>();
+      indexes.stream()
+          .forEach(
+              index ->
+                  indexesByStart.put((long) tokens.get(index).position() - slot.position(), index));
+      slots.add(indexesByStart);
+    }
+    RangeSet<Long> windows = TreeRangeSet.create();
+    for (NavigableMap<Long, Integer> slot : slots) {
+      for (long start : slot.keySet()) {
+        CurrentTask.pollPreemption();
+        if (slots.stream()
+            .noneMatch(other -> other.subMap(start, start + phrase.slop() + 1).isEmpty())) {
+          windows.add(Range.closed(start, start + phrase.slop()));
+        }
+      }
+    }
+    BitSet matches = new BitSet();
+    slots.forEach(
+        slot -> slot.forEach((start, index) -> matches.set(index, windows.contains(start))));
     return matches;
   }
 
