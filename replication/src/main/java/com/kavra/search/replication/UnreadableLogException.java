@@ -5,7 +5,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A read of a log file failed. If that repeats, the replica must be replaced. */
+/**
+ * A log, or a file that its replay needs, cannot be read. If that repeats, the replica must be
+ * replaced.
+ */
 public final class UnreadableLogException extends IOException {
   private static final long serialVersionUID = 1;
 

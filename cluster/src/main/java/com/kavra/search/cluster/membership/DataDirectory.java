@@ -12,11 +12,13 @@ import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -168,6 +170,7 @@ public final class DataDirectory {
   void prepareGroupDirectory(GroupId groupId, boolean isNew) throws IOException {
     Path directory = getGroupDirectory(groupId);
     DurableFiles.createDirectories(directory);
+    checkListable(directory);
     try (Stream<Path> paths = Files.walk(directory)) {
       if (!isNew
           && paths.noneMatch(
@@ -309,6 +312,23 @@ public final class DataDirectory {
     DurableFiles.createDirectories(requireNonNull(target.getParent()));
     DurableFiles.renameDurably(source, target);
     DurableFiles.syncDirectory(requireNonNull(source.getParent()));
+  }
+
+  /** Lists {@code directory} and its subdirectories. */
+  private static void checkListable(Path directory) throws UnreadableLogException {
+    try {
+      for (Path entry : DurableFiles.listDirectory(directory)) {
+        if (!Files.isRegularFile(entry)) {
+          checkListable(entry);
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // The replica's previous run deletes files in the background.
+    } catch (IOException e) {
+      throw e instanceof UnreadableLogException nested
+          ? nested
+          : new UnreadableLogException(directory, e);
+    }
   }
 
   private static List<Path> listEntries(Path directory) {

@@ -117,6 +117,7 @@ final class MembershipStore {
       IndexRouting routing = map.getRouting(index.id());
       IndexRouting storedRouting = storedMap.getRouting(index.id());
       if (stored == null
+          || stored.open() != index.open()
           || stored.schema().epoch() != index.schema().epoch()
           || storedRouting.getGenerations().size() != routing.getGenerations().size()) {
         return Duration.ZERO;

@@ -107,14 +107,17 @@ public record RecoveryPlan(
         membership.getHosts().stream()
             .filter(host -> isUsable.test(host, getGroupId(shard)))
             .toList();
+    List<NodeId> completeCopies = shard == null ? membership.voters() : shard.getServingReplicas();
+    List<NodeId> survivors = candidates.stream().filter(completeCopies::contains).toList();
     if (shard != null
         && (map.isShardAbandoned(shard.id())
-            || candidates.stream()
-                .map(surveys::get)
-                .allMatch(
-                    survey ->
-                        survey != null
-                            && survey.damagedCheckpoints().contains(getGroupId(shard))))) {
+            || (survivors.isEmpty() ? candidates : survivors)
+                .stream()
+                    .map(surveys::get)
+                    .allMatch(
+                        survey ->
+                            survey != null
+                                && survey.damagedCheckpoints().contains(getGroupId(shard))))) {
       return Optional.of(new LostGroup(shard, membership, List.of(), List.of()));
     }
     // During a change, the log may count the joiners beside the old voters, or the reverse.
@@ -134,13 +137,7 @@ public record RecoveryPlan(
             })) {
       return Optional.empty();
     }
-    List<NodeId> completeCopies = shard == null ? membership.voters() : shard.getServingReplicas();
-    return Optional.of(
-        new LostGroup(
-            shard,
-            membership,
-            candidates.stream().filter(completeCopies::contains).toList(),
-            candidates));
+    return Optional.of(new LostGroup(shard, membership, survivors, candidates));
   }
 
   static @Nullable GroupMembership findMembership(ClusterMap map, GroupId groupId) {

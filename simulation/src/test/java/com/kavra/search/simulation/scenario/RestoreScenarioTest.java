@@ -66,6 +66,20 @@ final class RestoreScenarioTest {
   }
 
   @Test
+  void storedMapShowsTheEndOfARestoreAtOnce() {
+    var downloads = scenario.holdMessages("snapshot.download");
+    SnapshotJob job = scenario.startRestore("first", "{}");
+    simulator.runFor(Duration.ofSeconds(3));
+    downloads.release();
+    scenario.assertRestored(job);
+    simulator.runFor(Duration.ofMillis(200));
+
+    victim.restart();
+
+    assertThat(victim.getMap().getIndices()).allMatch(IndexMetadata::open);
+  }
+
+  @Test
   void invalidAnalysisSettingsAreRefused() {
     assertThatThrownBy(
             () ->

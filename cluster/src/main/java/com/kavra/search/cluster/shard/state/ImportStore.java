@@ -11,8 +11,12 @@ import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -38,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * apply that record. Confined to the writer thread once it is opened.
  */
 public final class ImportStore {
-  /** A file of a complete download is missing, unreadable or fails its checksum. */
+  /** A file of a complete download is missing or fails its checksum. */
   public static final class DamagedExportException extends RuntimeException {
     DamagedExportException(ExportId export, Throwable cause) {
       super("export " + export + " is damaged: " + cause, cause);
@@ -228,6 +232,7 @@ public final class ImportStore {
   private Throwable classifyFailure(ExportId export, Throwable cause) {
     try {
       for (String fileName : ShardDirectory.listNames(getPath(export))) {
+        checkReadable(getPath(export).resolve(fileName));
         engineFactory.verifyCheckpointFile(getPath(export), fileName);
       }
     } catch (IOException e) {
@@ -236,6 +241,17 @@ public final class ImportStore {
     return Throwables.getRootCause(cause) instanceof NoSuchFileException
         ? new DamagedExportException(export, cause)
         : cause;
+  }
+
+  /** A read error may be transient, so it fails the load, which is repeated, and is no damage. */
+  private static void checkReadable(Path file) throws NoSuchFileException {
+    try {
+      Files.copy(file, OutputStream.nullOutputStream());
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new UncheckedIOException(new UnreadableLogException(file, e));
+    }
   }
 
   private static boolean isDamage(Throwable failure) {

@@ -1,0 +1,131 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.IndexRouting;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.replication.files.DurableFiles;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.simulation.fault.DiskImage;
+import com.kavra.search.simulation.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Read errors and damage on the only copy of a shard. */
+final class SingleCopyFaultScenarioTest {
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
+  private final Simulator simulator = cluster.getSimulator();
+  private final SimulatedNode client = cluster.getNodes().getFirst();
+  private final SimulatedNode host = cluster.getNodes().getLast();
+  private Workload workload;
+  private ShardId shard;
+  private Path replicaDirectory;
+
+  @BeforeEach
+  void createIndex() {
+    simulator.waitFor(
+        client
+            .getClusterNode()
+            .getAdmin()
+            .createIndex(
+                SimulatedCluster.INDEX_NAME,
+                Json.MAPPER.readTree(
+                    "{\"number_of_replicas\": 0, \"partitions_per_generation\": 3}"),
+                Json.MAPPER.readTree(Listing.MAPPING),
+                List.of()));
+    cluster.waitUntilSettled();
+    workload = new Workload(cluster);
+    shard = host.getReplicas().getFirst().getShardId();
+    replicaDirectory =
+        host.getDataDirectory().resolve("member/groups/" + ShardService.toGroupId(shard));
+  }
+
+  @Test
+  void importThatWasUnreadableAtTheStartIsLoadedLater() throws IOException {
+    IndexRouting routing = cluster.getNewestMap().getRouting(cluster.getIndex().id());
+    PartitionId partition =
+        new PartitionId(0, shard.equals(routing.findShard(Scenario.PARTITION)) ? 1 : 0);
+    SimulatedNetwork.Hold commands =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.CommandRequest request
+                        && request.command() instanceof ShardCommand.Import);
+    client.getClusterNode().getAdmin().startMove(SimulatedCluster.INDEX_NAME, partition, shard);
+    simulator.waitUntil(() -> commands.getHeldCount() > 0);
+    DiskImage imports = DiskImage.capture(replicaDirectory.resolve("imports"));
+    DiskImage checkpoints = DiskImage.capture(replicaDirectory.resolve("checkpoints"));
+    commands.release();
+    simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
+    host.crash();
+    checkpoints.restore();
+    imports.restore();
+    try (Stream<Path> files = Files.walk(replicaDirectory.resolve("imports"))) {
+      SingleShardScenario.replaceWithDirectory(
+          files.filter(Files::isRegularFile).findFirst().orElseThrow());
+    }
+    host.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    imports.restore();
+
+    cluster.waitUntilSettled();
+  }
+
+  @Test
+  void replicaWithAnUnreadableDirectoryIsListedForRecovery() throws IOException {
+    host.crash();
+    DurableFiles.deleteRecursively(replicaDirectory.resolve("checkpoints"));
+    Files.createSymbolicLink(
+        replicaDirectory.resolve("checkpoints"), replicaDirectory.resolve("checkpoints"));
+    host.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(30));
+
+    assertListedForRecovery();
+  }
+
+  @Test
+  void damagedCheckpointIsListedForRecoveryDespiteAnEmptyJoiner() {
+    for (int i = 0; i < 600; i++) {
+      simulator.waitFor(workload.indexDocument(client, "id-" + i % 30));
+    }
+    cluster.getNetwork().holdMessages(message -> message.typeName().equals("files.list"));
+    simulator.waitFor(
+        client
+            .getClusterNode()
+            .getAdmin()
+            .updateSettings(
+                SimulatedCluster.INDEX_NAME, Json.MAPPER.readTree("{\"number_of_replicas\": 1}")));
+    simulator.waitUntil(() -> cluster.getNewestMap().getShard(shard).membership().isChanging());
+    host.crash();
+    DiskImage.capture(replicaDirectory.resolve("checkpoints")).damageFiles("").restore();
+    host.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertListedForRecovery();
+  }
+
+  private void assertListedForRecovery() {
+    assertThat(
+            simulator.waitFor(client.getClusterNode().getRecoveryAdmin().planRecovery()).groups())
+        .map(group -> group.shard().id())
+        .containsExactly(shard);
+  }
+}
