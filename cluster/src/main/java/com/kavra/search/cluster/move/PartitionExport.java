@@ -12,6 +12,7 @@ import com.kavra.search.cluster.shard.state.ShardDirectory;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.files.AsyncSemaphore;
 import com.kavra.search.replication.files.FileSet;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -54,6 +55,14 @@ final class PartitionExport {
   private final Map<NodeId, ObservedProgress> progressByReplica = new HashMap<>();
   private final Set<NodeId> damageReporters = new HashSet<>();
 
+  private final ReplicatedGroup<?> sourceGroup;
+
+  /**
+   * Those that lacked the space and have not been ready since. They may have stopped, or been
+   * removed.
+   */
+  private final Set<NodeId> replicasWithoutSpace = new HashSet<>();
+
   private boolean mayUpload;
   private boolean isDamaged;
   private long copyStartNanos;
@@ -81,6 +90,7 @@ final class PartitionExport {
     this.context = context;
     this.executor = source.getWriterExecutor();
     this.target = target;
+    this.sourceGroup = source.getGroup();
     this.id = id;
     this.uploads = uploads;
 
@@ -237,13 +247,18 @@ final class PartitionExport {
       boolean isStalled =
           mayUpload && recordProgress(replica, replies.get(i), nowNanos).isStalled(nowNanos);
       isDownloading |= replies.get(i).isDownloading() && !isStalled;
+      if (state == StageMessage.State.OUT_OF_SPACE) {
+        replicasWithoutSpace.add(replica);
+      } else if (state == StageMessage.State.READY) {
+        replicasWithoutSpace.remove(replica);
+      }
       if (state == StageMessage.State.DAMAGED && voters.contains(replica)) {
         damageReporters.add(replica);
         isDamaged |= damageReporters.size() * 2 >= voters.size();
       }
       if (state != StageMessage.State.RUNNING && state != StageMessage.State.READY) {
         // Without this replica, the partition would have permanently fewer copies.
-        isWaiting |= state == StageMessage.State.OUT_OF_SPACE;
+        isWaiting |= replicasWithoutSpace.contains(replica);
         isWaiting |=
             nowNanos - failingSinceNanos.computeIfAbsent(replica, _ -> nowNanos)
                 < FAILING_VOTER_TIMEOUT_NANOS;
@@ -256,6 +271,8 @@ final class PartitionExport {
       }
       totalBytes = Math.max(totalBytes, replies.get(i).totalBytes());
     }
+    isWaiting |=
+        !replicasWithoutSpace.isEmpty() && voters.size() < sourceGroup.getStatus().voters().size();
     if (!isDownloading) {
       releaseUploadPermit();
     }

@@ -147,10 +147,11 @@ public final class ImportStore {
   }
 
   private @Nullable Void ignoreDamage(Throwable failure) {
+    LOG.warn("Cannot load a downloaded partition in {}", directory, failure);
     if (!isDamage(failure)) {
       throw new CompletionException(KavraException.unwrap(failure));
     }
-    LOG.warn("Cannot load a downloaded partition in {}", directory, failure);
+
     return null;
   }
 
