@@ -82,7 +82,7 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
       if (!enterObject(ObjectMapping.getParentPath(path))) {
         return;
       }
-      boolean hasFractions = inference != null && inference.mayHaveFractions(options, path, text);
+      boolean hasFractions = inference != null && inference.hasFractions(path);
       List<FieldMapping> fields =
           DynamicMapper.inferFields(options, path, token, text, hasFractions);
       DynamicTemplate template = findTemplate(path, fields.getFirst().type(), token, text);

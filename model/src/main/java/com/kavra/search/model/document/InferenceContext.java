@@ -2,9 +2,7 @@ package com.kavra.search.model.document;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.model.mapping.MappingOptions;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -21,10 +19,7 @@ public final class InferenceContext {
   /** Bounds the work of a replica, which does not know the index's own limit. */
   private static final int MAX_ADDED_STORED_FIELD_COUNT = 10_000;
 
-  private static final int MAX_QUANTITY_LENGTH = 9;
-
   private final int fieldLimit;
-  private boolean isStoredDocument;
   private final Set<String> fractionalPaths = new HashSet<>();
 
   /**
@@ -57,7 +52,6 @@ public final class InferenceContext {
     Mapping.Size size = mapping.getSize();
     InferenceContext inference =
         new InferenceContext(size.fieldCount() + size.objectCount() + MAX_ADDED_STORED_FIELD_COUNT);
-    inference.isStoredDocument = true;
     try {
       inference.scanDocument(mapping, json);
       return inference.extendMapping(mapping, json).extractAdditions(size);
@@ -85,15 +79,7 @@ public final class InferenceContext {
     return fieldLimit;
   }
 
-  /**
-   * Returns whether the new field at {@code path}, whose first value is {@code text}, must hold
-   * fractions. Other stored documents may have some, and could then never be updated. A long
-   * integer is more likely an identifier, which a double could round.
-   */
-  boolean mayHaveFractions(MappingOptions options, String path, String text) {
-    return fractionalPaths.contains(path)
-        || (isStoredDocument
-            && text.length() <= MAX_QUANTITY_LENGTH
-            && options.findTemplate(path, FieldType.LONG) == null);
+  boolean hasFractions(String path) {
+    return fractionalPaths.contains(path);
   }
 }
