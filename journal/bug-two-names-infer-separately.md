@@ -9,6 +9,7 @@ got 400.
 
 **Fix.** It covers the unsent items of the chunk whose names denote the index.
 
-**Cost.** An update through the other name can map its fields although it then gets 404.
+**Cost.** An item with a new field waits 100 ms if an earlier update through the other name needs a probe. A first
+version did not wait, and another tester showed that it mapped the fields of updates that got 404.
 
 **Test.** `WriteValidationScenarioTest.postponedUpdateAndItemsOfAnotherNameTakePartInTheInference`.

@@ -21,19 +21,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mapping the whole mapping, with those fields
  * @param extendingWrites the writes that are the first to have one of them
+ * @param unprobedUpdate the update whose outcome must be known before the inference continues, if
+ *     any
  */
-record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
+record MappingExtension(
+    Mapping mapping, List<PendingWrite> extendingWrites, @Nullable PendingWrite unprobedUpdate) {
   /**
    * Infers the fields of the unvalidated {@code writes} in request order, and records the refusal
    * of those that are invalid under {@code base}. Stops after {@code maxWriteCount} extending
-   * writes, or before an update among {@code probeCandidates} that may yet get 404 or 409.
+   * writes, or before an update that may yet get 404 or 409.
    */
   static MappingExtension infer(
-      Mapping base,
-      IndexSettings settings,
-      List<PendingWrite> writes,
-      Set<PendingWrite> probeCandidates,
-      int maxWriteCount) {
+      Mapping base, IndexSettings settings, List<PendingWrite> writes, int maxWriteCount) {
+
     InferenceContext inference =
         new InferenceContext(settings.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
     writes.stream()
@@ -63,8 +63,10 @@ record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
                   && write.request.condition().equals(WriteCondition.NONE));
       if (!extended.equals(mapping)) {
 
-        if ((mayFail && probeCandidates.contains(write))
-            || extendingWrites.size() == maxWriteCount) {
+        if (mayFail && !write.isPostponed) {
+          return new MappingExtension(mapping, extendingWrites, write);
+        }
+        if (extendingWrites.size() == maxWriteCount) {
           break;
         }
         extendingWrites.add(write);
@@ -76,7 +78,7 @@ record MappingExtension(Mapping mapping, List<PendingWrite> extendingWrites) {
         existingIds.add(id);
       }
     }
-    return new MappingExtension(mapping, extendingWrites);
+    return new MappingExtension(mapping, extendingWrites, null);
   }
 
   /**

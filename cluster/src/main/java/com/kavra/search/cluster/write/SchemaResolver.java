@@ -165,6 +165,12 @@ final class SchemaResolver {
       }
     }
 
+    private CompletableFuture<Void> awaitRetryDelay() {
+      CompletableFuture<Void> delay = new CompletableFuture<>();
+      executor.schedule(RETRY_DELAY, () -> delay.complete(null));
+      return delay;
+    }
+
     private CompletableFuture<Void> confirmMap() {
       return awaitUntilDeadline(bulk.confirmMap(mapSource))
           .thenAccept(
@@ -215,12 +221,17 @@ final class SchemaResolver {
       validator.validateAll(writes, map);
       MappingExtension extension =
           MappingExtension.infer(
-              index.schema().mapping(), index.settings(), writes, members, maxWritesPerChange);
+              index.schema().mapping(), index.settings(), writes, maxWritesPerChange);
       List<PendingWrite> extendingWrites = extension.extendingWrites();
       if (extendingWrites.isEmpty()) {
-        return waiting.stream().anyMatch(write -> write.refusal != null)
-            ? completedFuture(null)
-            : UpdateProbes.probeUpdates(bulk, waiting);
+        if (waiting.stream().anyMatch(write -> write.refusal != null)) {
+          return completedFuture(null);
+        }
+        // An update under another name is probed by its own group.
+        PendingWrite update = extension.unprobedUpdate();
+        return update != null && members.contains(update)
+            ? UpdateProbes.probeUpdates(bulk, waiting)
+            : awaitRetryDelay();
       }
       maxWritesPerChange = IntMath.saturatedMultiply(maxWritesPerChange, 2);
       return awaitChange(
@@ -244,9 +255,7 @@ final class SchemaResolver {
               error -> {
                 ErrorType type = error.map(KavraException::getType).orElse(null);
                 if (type == ErrorType.UNAVAILABLE || type == ErrorType.BUSY) {
-                  CompletableFuture<Void> delay = new CompletableFuture<>();
-                  executor.schedule(RETRY_DELAY, () -> delay.complete(null));
-                  return delay;
+                  return awaitRetryDelay();
                 }
                 error.ifPresent(onRejection);
                 return completedFuture(null);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each write is validated against the acknowledged definition, and fails only for its own fault.
@@ -249,6 +250,26 @@ final class WriteValidationScenarioTest {
                 createUpdateRequest("live", "a", "{'size':'XL','value':1}", WriteCondition.NONE),
                 createIndexRequest("live", "c", "{'size':42,'price':19.9,'value':1}")))
         .containsOnly(200);
+  }
+
+  @Test
+  void failedUpdateUnderAnotherNameAddsNoField() {
+    assertThat(
+            client.executeBulk(
+                createUpdateRequest("live", "missing", "{'size':42}", WriteCondition.NONE),
+                createIndexRequest(INDEX, "b", "{'size':'XL','value':1}")))
+        .containsExactly(404, 200);
+  }
+
+  @Test
+  @ExpectedToFail("a postponed update cannot be probed before later items need the field's type")
+  void failedPostponedUpdateAddsNoField() {
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("sellers", "missing", "{'value':1}"),
+                createUpdateRequest("live", "missing", "{'size':42}", WriteCondition.NONE),
+                createIndexRequest("live", "b", "{'size':'XL','value':1}")))
+        .containsExactly(200, 404, 200);
   }
 
   private int indexDocument(String json) {
