@@ -24,6 +24,8 @@ import com.kavra.search.replication.files.FileSet;
 import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -286,16 +288,17 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   @Override
   public CompletableFuture<Void> verifyCheckpoint(FileSet files) {
     return CompletableFuture.runAsync(
-        () -> {
-          try {
-            for (String fileName : files.fileNames()) {
-              engineFactory.verifyCheckpointFile(files.directory(), fileName);
-            }
-          } catch (IOException e) {
-            throw new CorruptCheckpointException(files.directory(), e);
-          }
-        },
-        fileExecutor);
+        () -> verifyFiles(files.directory(), files.fileNames()), fileExecutor);
+  }
+
+  private void verifyFiles(Path checkpoint, List<String> fileNames) {
+    try {
+      for (String fileName : fileNames) {
+        engineFactory.verifyCheckpointFile(checkpoint, fileName);
+      }
+    } catch (IOException e) {
+      throw new CorruptCheckpointException(checkpoint, e);
+    }
   }
 
   /** Opens the peer's checkpoint before adopting it, so that a damaged one replaces nothing. */
@@ -440,12 +443,24 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
           new WriteApplier(metadata, engine),
           new CommandApplier(metadata, engine, this::takePreparedImport));
     } catch (IOException e) {
-      throw checkpoint == null
-          ? new UncheckedIOException(e)
-          : new CorruptCheckpointException(checkpoint, e);
+      if (checkpoint != null) {
+        if (!isSystemError(e)) {
+          throw new CorruptCheckpointException(checkpoint, e);
+        }
+        verifyFiles(checkpoint, ShardDirectory.listNames(checkpoint));
+      }
+      throw new UncheckedIOException(e);
     } catch (DamagedFileException e) {
       throw new CorruptCheckpointException(requireNonNull(checkpoint), e);
     }
+  }
+
+  /**
+   * Returns whether the operating system refused a call, as a full disk does despite intact files.
+   */
+  private static boolean isSystemError(IOException failure) {
+    return failure.getClass() == IOException.class
+        || (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException));
   }
 
   private @Nullable PreparedImport takePreparedImport(ExportId export) {

@@ -179,6 +179,10 @@ final class TestShard implements AutoCloseable {
     checkpointIndex = log.size();
   }
 
+  void installCheckpoint(Path download) {
+    awaitResult(machine.installCheckpoint(download));
+  }
+
   /** Recovers from the last checkpoint and replays the rest of the log. */
   void restart() {
     close();
