@@ -11,6 +11,7 @@ were ranked by their distinct terms alone, and only the field's own path was rea
 **Fix.** Overlapping tokens share their tags, and neither filter is collected. Fragments are ranked by BM25, and the rest of
 a cut sentence ends its fragment. Then all 2,912 highlights of 200 random searches in long texts equalled OpenSearch's.
 
-The wider grammar then found that a phrase with `slop` marked only its closest occurrence. It now marks all.
+The wider grammar then found that a phrase with `slop` marked only its closest occurrence. Marking all of them differed
+from OpenSearch too, so it marks those that OpenSearch visits.
 
 **Test.** `ReferenceResponsesIT`: "highlights", "fragment selection".

@@ -7,8 +7,9 @@
 **Cause.** Each literal was filtered as a whole value, and could become empty.
 
 **Fix.** A literal is filtered with a placeholder wherever the pattern continues, which also replaces the special case for
-`trim`. A literal that would vanish stays as written. A first attempt let it vanish from a wildcard unless only `*` remained,
-so `?-*` matched everything. Each literal is now filtered five times. With that attempt, of 3,000 generated patterns, 2,837
+`trim`. A regexp keeps a literal that would vanish,
+and a wildcard with `*` stays as written if all its literals would. A first attempt missed `?-*`. A second kept every
+literal, so `AB-??-???` matched nothing. With the first, of 3,000 generated patterns, 2,837
 had OpenSearch's hits. All others were on normalizers that remove characters, which OpenSearch applies inside a pattern or to
 its operators.
 

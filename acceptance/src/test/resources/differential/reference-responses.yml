@@ -461,3 +461,6 @@ highlight of a phrase with slop:
     - path: _search?filter_path=**.highlight
       body: {query: {match_phrase: {title: {query: red light, slop: 3}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {}}}}
       expected: {hits: {hits: [{highlight: {title: ['red oak [red] sofa [red] lamp [light]']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {match_phrase: {title: {query: oak red, slop: 7}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {}}}}
+      expected: {hits: {hits: [{highlight: {title: ['[red] [oak] [red] sofa red lamp light']}}]}}

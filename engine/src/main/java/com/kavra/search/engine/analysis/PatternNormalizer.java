@@ -28,17 +28,20 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
   private static final String ALL_OPERATORS = OPERATORS + "#@&<";
 
   public String normalizeWildcard(String pattern) {
-    return WILDCARD_LITERAL
-        .matcher(pattern)
-        .replaceAll(
-            literal -> {
-              String normalized =
-                  normalizeLiteral(
-                      removeEscapes(literal.group()),
-                      literal.start() == 0,
-                      literal.end() == pattern.length());
-              return Matcher.quoteReplacement(addEscapes(normalized, WILDCARD_OPERATOR));
-            });
+    String result =
+        WILDCARD_LITERAL
+            .matcher(pattern)
+            .replaceAll(
+                literal -> {
+                  String normalized =
+                      normalizeLiteral(
+                          removeEscapes(literal.group()),
+                          literal.start() == 0,
+                          literal.end() == pattern.length());
+                  return Matcher.quoteReplacement(addEscapes(normalized, WILDCARD_OPERATOR));
+                });
+    // A separator may vanish, as it does from the values, unless that leaves only an open pattern.
+    return result.contains("*") && !WILDCARD_LITERAL.matcher(result).find() ? pattern : result;
   }
 
   public String normalizeRegexp(String expression, boolean hasOptionalOperators) {
@@ -64,7 +67,9 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
         String literal = isQuoted ? text.substring(1, text.length() - 1) : removeEscapes(text);
         String normalized = normalizeLiteral(literal, start == 0, end == tokens.size());
         result.append(
-            normalized.equals(literal) ? text : formatLiteral(normalized, isQuantifier.test(end)));
+            normalized.isEmpty() || normalized.equals(literal)
+                ? text
+                : formatLiteral(normalized, isQuantifier.test(end)));
       } else {
         result.append(text.length() > 1 && text.startsWith("[") ? normalizeClass(text) : text);
       }
@@ -73,19 +78,10 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
   }
 
   /**
-   * A literal that the filters would remove stays as written, since the pattern would match more
-   * without it.
-   */
-  private String normalizeLiteral(String literal, boolean isFirst, boolean isLast) {
-    String filtered = filterInContext(literal, isFirst, isLast);
-    return filtered.isEmpty() ? literal : filtered;
-  }
-
-  /**
    * Filters {@code literal} with a placeholder on each side on which the pattern continues, so that
    * {@code trim} or an anchored replacement does not take that side for an end of the value.
    */
-  private String filterInContext(String literal, boolean isFirst, boolean isLast) {
+  private String normalizeLiteral(String literal, boolean isFirst, boolean isLast) {
     String isolated = analyzer.normalizeTerm(literal);
     List<String> embeddedResults = new ArrayList<>();
     for (String placeholder : PLACEHOLDERS) {

@@ -72,6 +72,8 @@ final class PartialTermTest {
           """
           {"wildcard": {"sku": "AB-*"}}; 0 1
           {"wildcard": {"sku": "AB-12??"}}; 1
+          {"wildcard": {"sku": "AB-??-??"}}; 1
+          {"match_bool_prefix": {"sku": {"query": "zzz -", "analyzer": "whitespace"}}}; ''
           {"wildcard": {"brand": " Red *"}}; 0
           {"wildcard": {"brand": "* *"}}; 0
           {"wildcard": {"brand": "Red\\\\*"}}; ''
@@ -122,7 +124,7 @@ final class PartialTermTest {
 
   /** Without its literal, each of these patterns would match some values. */
   @ParameterizedTest
-  @CsvSource({"wildcard, * ? ??", "regexp, .* .+ . [a-z]* (.|..)"})
+  @CsvSource({"wildcard, * ?* *??", "regexp, .* .+ . [a-z]* (.|..)"})
   void literalThatFiltersRemoveMatchesNothing(String queryType, String operatorList) {
     Random random = new Random(1);
     List<String> operators = Splitter.on(' ').splitToList(operatorList);

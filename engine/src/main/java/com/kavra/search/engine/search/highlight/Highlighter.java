@@ -2,16 +2,12 @@ package com.kavra.search.engine.search.highlight;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.engine.search.plan.FieldPatterns;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.PhraseOccurrences;
-import com.kavra.search.engine.search.postings.PhraseSlot;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.codec.Json;
@@ -26,17 +22,19 @@ import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import tools.jackson.core.JsonParser;
@@ -248,6 +246,10 @@ public final class Highlighter {
           .forEach(term -> matches.or(findPhraseTokens(tokens, phrase.expandPrefix(term))));
       return matches;
     }
+    BitSet sloppyMatches = phrase.slop() > 0 ? findTokensWithinSlop(tokens, phrase) : new BitSet();
+    if (!sloppyMatches.isEmpty()) {
+      return sloppyMatches;
+    }
     PhraseOccurrences occurrences = new PhraseOccurrences(phrase.slots(), phrase.slop());
     BitSet slotTokens = new BitSet();
     for (int slot = 0; slot < phrase.slots().size(); slot++) {
@@ -262,46 +264,43 @@ public final class Highlighter {
     slotTokens.stream()
         .filter(index -> matchedPositions.get(tokens.get(index).position()))
         .forEach(matches::set);
-    if (phrase.slop() > 0 && !matches.isEmpty()) {
-      matches.or(findTokensWithinSlop(tokens, phrase));
-    }
     return matches;
   }
 
   /**
-   * Returns the tokens of every occurrence, of which scoring visits only the closest. Returns none
-   * if a token fits two slots.
+   * Returns the occurrences that OpenSearch marks: those met by always advancing the earliest
+   * token. Returns none if a token fits two slots.
    */
   private static BitSet findTokensWithinSlop(List<Token> tokens, PostingsKey.Phrase phrase) {
-    // For each slot, the indexes of its tokens by the position at which the phrase would start.
-    List<NavigableMap<Long, Integer>> slots = new ArrayList<>();
+    List<BitSet> indexesBySlot = new ArrayList<>();
     BitSet seenIndexes = new BitSet();
-    for (PhraseSlot slot : phrase.slots()) {
-      BitSet indexes = findTokens(tokens, phrase.getSlotPattern(slots.size()));
+    for (int slot = 0; slot < phrase.slots().size(); slot++) {
+      BitSet indexes = findTokens(tokens, phrase.getSlotPattern(slot));
       if (indexes.intersects(seenIndexes)) {
         return new BitSet();
       }
       seenIndexes.or(indexes);
-      NavigableMap<Long, Integer> indexesByStart = new TreeMap<>();
-      indexes.stream()
-          .forEach(
-              index ->
-                  indexesByStart.put((long) tokens.get(index).position() - slot.position(), index));
-      slots.add(indexesByStart);
+      indexesBySlot.add(indexes);
     }
-    RangeSet<Long> windows = TreeRangeSet.create();
-    for (NavigableMap<Long, Integer> slot : slots) {
-      for (long start : slot.keySet()) {
-        CurrentTask.pollPreemption();
-        if (slots.stream()
-            .noneMatch(other -> other.subMap(start, start + phrase.slop() + 1).isEmpty())) {
-          windows.add(Range.closed(start, start + phrase.slop()));
-        }
-      }
-    }
+    List<Integer> cursors = new ArrayList<>();
+    indexesBySlot.forEach(indexes -> cursors.add(indexes.nextSetBit(0)));
     BitSet matches = new BitSet();
-    slots.forEach(
-        slot -> slot.forEach((start, index) -> matches.set(index, windows.contains(start))));
+    while (!cursors.contains(-1)) {
+      CurrentTask.pollPreemption();
+      IntSummaryStatistics starts =
+          IntStream.range(0, cursors.size())
+              .map(
+                  slot ->
+                      tokens.get(cursors.get(slot)).position()
+                          - phrase.slots().get(slot).position())
+              .summaryStatistics();
+      if (starts.getMax() - starts.getMin() <= phrase.slop()) {
+        cursors.forEach(matches::set);
+      }
+      int earliestSlot = cursors.indexOf(Collections.min(cursors));
+      cursors.set(
+          earliestSlot, indexesBySlot.get(earliestSlot).nextSetBit(cursors.get(earliestSlot) + 1));
+    }
     return matches;
   }
 

@@ -323,7 +323,14 @@ final class TextQueryCompiler {
   private List<String> normalizeTerms(List<String> terms, Target target, Matching matching) {
     return matching.options().analyzer() == null
         ? terms
-        : terms.stream().map(term -> analyzers.normalizeValue(target.field(), term)).toList();
+        : terms.stream()
+            .map(
+                term -> {
+                  String normalized = analyzers.normalizeValue(target.field(), term);
+                  // An empty prefix would match every value.
+                  return normalized.isEmpty() ? term : normalized;
+                })
+            .toList();
   }
 
   private static TermPattern createWordPattern(List<String> terms, Matching matching) {
