@@ -28,6 +28,7 @@ public final class ListStateMachine implements StateMachine<Integer> {
   private volatile int publishedCount;
   private volatile List<Long> publishedValues = values;
   private byte[] recoveredGroupState;
+  private volatile boolean commandsNeedFiles;
   private long unappliableValue = -1;
   private int pinCount;
   private volatile int installCount;
@@ -70,6 +71,16 @@ public final class ListStateMachine implements StateMachine<Integer> {
   /** Makes this replica unable to apply the command with {@code value}. */
   public void requireCheckpointFor(long value) {
     unappliableValue = value;
+  }
+
+  /** Makes every command count as an import, which the log alone cannot replay. */
+  public void requireFilesForCommands() {
+    commandsNeedFiles = true;
+  }
+
+  @Override
+  public boolean needsFiles(byte[] command) {
+    return commandsNeedFiles;
   }
 
   @Override

@@ -301,6 +301,37 @@ abstract class LogContract {
         .hasCauseInstanceOf(CorruptLogException.class);
   }
 
+  /** The log of the damaged member ends with a committed import, and no leader exists. */
+  final void assertSuppliesACheckpointThatIncludesTheLastEntry() throws IOException {
+    appendValues(1, 10);
+    waitUntilAllHaveEveryValue();
+    stopAllMembers();
+    startMember(1);
+    Host host = environment.startHost(0);
+    ReplicationService service = createService(host);
+    service.getDurableIndexes().recordIndex(new GroupId("list"), Long.MAX_VALUE);
+    DurableFiles.deleteRecursively(host.directory().resolve("state"));
+    ListStateMachine restored =
+        new ListStateMachine(host.directory().resolve("state"), host.fileExecutor());
+    restored.requireFilesForCommands();
+
+    // The peer applies the entry in the background after the first request.
+    boolean isRestored =
+        Stream.generate(
+                () ->
+                    service.restoreCheckpoint(
+                        new GroupId("list"),
+                        host.directory().resolve("group"),
+                        getIds(1),
+                        restored,
+                        host.groupExecutor()))
+            .limit(100)
+            .anyMatch(attempt -> getFailure(attempt) == null);
+    host.stop().run();
+
+    assertThat(isRestored).isTrue();
+  }
+
   private Member startMember(int number) {
     return startMember(number, number < FOUNDERS.size() ? FOUNDERS : List.of());
   }
