@@ -1,4 +1,4 @@
-# With Ratis, a checkpoint is not repaired if the log ends with a restore
+# With Ratis, a checkpoint was not repaired if the log ended with a restore
 
 **Found by.** An independent tester (a model).
 
@@ -9,7 +9,7 @@ avoids it.
 **Cause.** The new checkpoint [must include the restore](bug-read-error-installs-empty-checkpoint.md). A Ratis peer without a
 leader confirms a committed entry by the term of the next entry, and the last entry has none.
 
-**Status.** Open; no fix was tried. The request could carry the entry's own term.
+**Fix.** The request carries the entry's own term, and the peer accepts either. It also applies the entry at once. No cost is known.
 
-**Test.** `RatisLogTest.suppliesACheckpointThatIncludesTheLastEntry` is expected to fail. The same case passes in
+**Test.** `RatisLogTest.suppliesACheckpointThatIncludesTheLastEntry` and the same case in
 `SimulatedRaftLogTest`.

@@ -37,8 +37,8 @@ public interface LogFactory {
   LogPosition readBasePosition(Path directory) throws IOException;
 
   /**
-   * Like {@link #readBasePosition}, for the last stored entry that {@code filter} accepts, which
-   * may be uncommitted.
+   * Returns the position of the last stored entry that {@code filter} accepts, which may be
+   * uncommitted.
    */
   Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
       throws IOException;

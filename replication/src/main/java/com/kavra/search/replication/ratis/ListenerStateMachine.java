@@ -99,6 +99,10 @@ final class ListenerStateMachine extends BaseStateMachine {
     }
   }
 
+  void announceCommit() {
+    listener.onCommit();
+  }
+
   void expectClose() {
     isClosing = true;
   }

@@ -305,17 +305,22 @@ final class RatisLog implements ReplicatedLog {
 
   @Override
   public void recordCommittedPosition(LogPosition position) {
-    callRatis(
-        () -> {
-          RaftLog log = division.getRaftLog();
-          TermIndex nextEntry = log.getTermIndex(position.index());
-          if (nextEntry != null
-              && nextEntry.getTerm() == position.term()
-              && nextEntry.getIndex() <= log.getFlushIndex()) {
-            reportedCommitIndex.accumulateAndGet(position.index(), Math::max);
-          }
-          return CompletableFuture.completedFuture(null);
-        });
+    RaftLog log = division.getRaftLog();
+    if (position.index() <= log.getLastCommittedIndex() + 1) {
+      return;
+    }
+
+    // The term is that of the entry or of the next. Either match shows that one leader's log
+    // had both.
+    for (long index = Math.max(1, position.index()); index <= position.index() + 1; index++) {
+      TermIndex entry = log.getTermIndex(index - 1);
+      if (entry != null
+          && entry.getTerm() == position.term()
+          && entry.getIndex() <= log.getFlushIndex()) {
+        reportedCommitIndex.accumulateAndGet(position.index(), Math::max);
+        stateMachine.announceCommit();
+      }
+    }
   }
 
   @Override

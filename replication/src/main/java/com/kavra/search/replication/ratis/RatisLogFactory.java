@@ -121,9 +121,7 @@ public final class RatisLogFactory implements LogFactory {
     for (RatisSegment segment : RatisSegment.listSegments(directory)) {
       for (LogEntry entry : segment.readEntries()) {
         if (filter.test(entry)) {
-          position = new LogPosition(UNKNOWN_TERM, entry.index());
-        } else if (position != null && entry.index() == position.index() + 1) {
-          position = new LogPosition(entry.term(), position.index());
+          position = new LogPosition(entry.term(), entry.index());
         }
       }
     }
