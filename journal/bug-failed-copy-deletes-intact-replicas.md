@@ -27,7 +27,7 @@ The same mistake was in three more steps:
 
 ## Cost
 
-A drain waits while any planned node is down or cannot take its copy. Draining that node too lets it end.
+A drain waits while any planned node is down, or cannot take its copy and has no [substitute](bug-failing-joiner-blocks-repair.md). Draining that node too lets it end.
 
 ## Test
 

@@ -10,6 +10,7 @@
 **Fix.** Before an update without `upsert` adds a field, `UpdateProbes` sends it with an empty patch, after the
 earlier writes of the request to that id. That fails as the update would, and is otherwise a no-op. A document that
 another request deletes between the probe and the update still leaves the field mapped.
+So can a bulk that [names the index in two ways](bug-failed-update-under-alias-maps-fields.md).
 
 **Cost.** One more log round for an update that adds a field.
 

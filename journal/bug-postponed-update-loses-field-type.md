@@ -8,6 +8,6 @@
 
 **Fix.** Such an update maps its fields without a probe.
 
-**Cost.** It maps them even if it then gets 404.
+**Cost.** It maps them even if it then gets 404, which is an [open bug](bug-failed-update-under-alias-maps-fields.md).
 
 **Test.** `WriteValidationScenarioTest.postponedUpdateAndItemsOfAnotherNameTakePartInTheInference`.
