@@ -194,7 +194,7 @@ final class LastingFaultTest {
 
     /**
      * The planner keeps choosing a node that answers polls but cannot receive a copy, until an
-     * operator drains it. {@link StalledOperationScenarioTest} has that as an expected failure.
+     * operator drains it. A move likewise waits for a replica of its target that has a full disk.
      */
     private void drainFaultyJoiner() {
       ClusterMap map = cluster.getNewestMap();
@@ -205,7 +205,11 @@ final class LastingFaultTest {
                       shard ->
                           shard.plannedVoters().contains(nodeId)
                               && !shard.getVoters().contains(nodeId))
-              || faultyNode.getMachine().hasDiskBeenFull()
+              || (faultyNode.getMachine().hasDiskBeenFull()
+                  && map.getMoves().stream()
+                      .anyMatch(
+                          move ->
+                              map.getShard(move.target()).getServingReplicas().contains(nodeId)))
               || (VoterPlanner.planMetadataVoters(map).contains(nodeId)
                   && !map.getMetadataGroup().voters().contains(nodeId));
       if (isAwaited && !hasEnded) {
