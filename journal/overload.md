@@ -60,7 +60,7 @@ With shared cores the generator fell behind, and at 10 times the search peak it 
 - The recovery of 3 s is one second with a write p99 of 88 ms, after two within 50 ms.
 
 The scenario has a lenient check: "p99 of the run" includes the 13 s at the base rate, which were a fifth to two fifths of the accepted searches.
-It also observes recovery for 8 s, where version 0.1.0 observed 20 s, so it misses errors that come later.
+It also observed recovery for only 8 s, so it missed errors that came later. Versions 0.1.0 and 0.3.0 observe 20 s.
 
 ## Judged by the overload alone
 

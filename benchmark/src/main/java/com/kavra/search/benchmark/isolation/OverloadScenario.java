@@ -22,7 +22,7 @@ final class OverloadScenario {
   private static final double MAX_ACCEPTED_SEARCH_P99_MILLIS = 100;
   private static final double MAX_RECOVERY_SECONDS = 2;
   private static final Duration BEFORE_OVERLOAD = Duration.ofSeconds(5);
-  private static final Duration AFTER_OVERLOAD = Duration.ofSeconds(8);
+  private static final Duration AFTER_OVERLOAD = Duration.ofSeconds(20);
 
   /** Latency has recovered at the start of this many consecutive windows within the limits. */
   private static final int RECOVERED_WINDOW_COUNT = 3;
