@@ -166,7 +166,7 @@ final class LastingFaultTest {
           "seed %d: %s of %s at step %d of %s".formatted(seed, fault, faultyNode, step, operation);
       simulator.runUntil(() -> getStepCount() >= step, Duration.ofMinutes(1));
       injectFault(fault);
-      if (fault == Fault.FULL_DISK || fault == Fault.CUT_FROM_OTHER_SHARD) {
+      if (fault == Fault.FULL_DISK) {
         simulator.schedule(COMPLETION_TIMEOUT.dividedBy(3), this::drainFaultyJoiner);
       }
       simulator.runFor(Duration.ofSeconds(10));

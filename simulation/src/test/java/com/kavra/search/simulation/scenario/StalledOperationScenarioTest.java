@@ -56,6 +56,25 @@ final class StalledOperationScenarioTest {
   }
 
   @Test
+  void drainUsesAnotherNodeThanOneThatIsCutFromTheGroup() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 7, SimulationSettings.DEFAULT);
+    NodeId drainedNode = startDrainOfAFollower(cluster);
+    List<String> voters =
+        getShard(cluster).getVoters().stream().map(cluster.getNewestMap()::getNodeName).toList();
+    String joiner = getJoiner(cluster).getName();
+    for (String voter : voters) {
+      cluster
+          .getNetwork()
+          .holdMessages(
+              message ->
+                  List.of(message.fromHost(), message.toHost()).containsAll(List.of(voter, joiner))
+                      && !message.typeName().startsWith("membership."));
+    }
+
+    assertDrainEnds(cluster, drainedNode);
+  }
+
+  @Test
   void drainUsesAnotherNodeThanOneWithAFullDisk() {
     SimulatedCluster cluster = SimulatedCluster.start(1, 7, SimulationSettings.DEFAULT);
     NodeId drainedNode = startDrainOfAFollower(cluster);
