@@ -3,14 +3,11 @@ package com.kavra.search.engine.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.storage.state.EngineSettings;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.SplittableRandom;
-import org.apache.lucene.tests.mockfile.FilterFileSystemProvider;
-import org.apache.lucene.tests.mockfile.FilterPath;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +22,8 @@ final class ScarceDiskMergeTest {
     EngineSettings settings =
         new EngineSettings(
             DOCUMENT_COUNT, 128 << 10, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30);
-    try (EngineHarness harness = new EngineHarness(wrapDirectory(directory), settings)) {
+    try (EngineHarness harness =
+        new EngineHarness(ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes), settings)) {
       for (int number = 0; number < DOCUMENT_COUNT; number++) {
         harness.index(Integer.toString(number), createSource(number));
       }
@@ -48,26 +46,6 @@ final class ScarceDiskMergeTest {
         assertThat(harness.getSource(Integer.toString(number))).isEqualTo(createSource(number));
       }
     }
-  }
-
-  /** Returns {@code directory} on a file system that reports {@link #freeDiskBytes}. */
-  private Path wrapDirectory(Path directory) {
-    return new FilterFileSystemProvider("scarce://", directory.getFileSystem()) {
-      @Override
-      public FilterPath wrapPath(Path path) {
-        return new FilterPath(path, fileSystem) {
-          @Override
-          public File toFile() {
-            return new File(path.toString()) {
-              @Override
-              public long getUsableSpace() {
-                return freeDiskBytes;
-              }
-            };
-          }
-        };
-      }
-    }.wrapPath(directory);
   }
 
   private static String createSource(int seed) {

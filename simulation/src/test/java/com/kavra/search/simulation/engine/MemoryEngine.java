@@ -53,6 +53,7 @@ public final class MemoryEngine implements ShardEngine {
   private final EngineObserver observer;
   private final Map<PartitionId, MemoryPartition> partitions = new TreeMap<>();
   private byte[] sourcePadding = {};
+  private long maxDocumentCount = Long.MAX_VALUE;
 
   MemoryEngine(
       ShardId shard,
@@ -189,6 +190,20 @@ public final class MemoryEngine implements ShardEngine {
   @Override
   public boolean isBufferFull() {
     return false;
+  }
+
+  /** Makes the columns overrun their limit while more documents than this are live. */
+  public void setMaxDocumentCount(long documentCount) {
+    maxDocumentCount = documentCount;
+  }
+
+  @Override
+  public boolean isColumnLimitOverrun() {
+    return maxDocumentCount != Long.MAX_VALUE
+        && partitions.keySet().stream()
+                .mapToLong(id -> getPartitionStatistics(id).documentCount())
+                .sum()
+            > maxDocumentCount;
   }
 
   @Override
