@@ -7,8 +7,9 @@
 
 **Cause.** To [follow OpenSearch](bug-search-small-differences.md), date detection had begun to accept a year and a month.
 
-**Fix.** That change is undone. An inferred date needs a day.
+**Fix.** A date without a day needs a year from 1900 to 2099.
 
-**Cost.** `2026-01` gives `text`, which is a [listed difference](../docs/compatibility.md#differences).
+**Cost.** That is a [listed difference](../docs/compatibility.md#differences). A code such as `2011-12` gives `date`, as in
+OpenSearch, so its field needs a mapping.
 
 **Test.** `ReferenceResponsesIT.partNumberIsNoDateAndUnindexedFieldExists`.

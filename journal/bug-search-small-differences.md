@@ -11,9 +11,10 @@ transition. The others were missing or different rules.
 
 **Fix.** The paths of a phrase are one `PostingsKey.Alternatives` with one weight, and are evaluated whole and cached, no
 longer lazily. A first attempt skipped synonyms with frequency 0, but statistics gave 1 for an absent term; `EXACT_FREQUENCY`
-gives 0, and needs an extra round if the version has dropped rare terms. Inferring a date from `2026-01` was tried and
-undone: the part number `1001-12` became a date too, and later ones were refused. That difference is listed. The rounding is
+gives 0, and needs an extra round if the version has dropped rare terms. Inferring a date from every year and month was tried and
+undone: the part number `1001-12` became a date too, and later ones were refused. Only the years 1900 to 2099 now give one, in
+entries of version 3, since the type selects a template. The remaining difference is listed. The rounding is
 a loop.
 
 **Test.** `ReferenceResponsesIT`: "phrase with synonyms", "default quote analyzer", "source excludes", "request options",
-"daylight saving gap". Also `sortIgnoresTrailingDotOfFieldName`.
+"daylight saving gap", "month detection". Also `sortIgnoresTrailingDotOfFieldName`.

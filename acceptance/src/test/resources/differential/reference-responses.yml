@@ -464,3 +464,13 @@ highlight of a phrase with slop:
     - path: _search?filter_path=**.highlight
       body: {query: {match_phrase: {title: {query: oak red, slop: 7}}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {}}}}
       expected: {hits: {hits: [{highlight: {title: ['[red] [oak] [red] sofa red lamp light']}}]}}
+
+month detection:
+  indices:
+    - definition:
+        mappings: {properties: {}}
+      documents: [{released: 2026-01}, {released: 2026-07}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {range: {released: {gte: 2026-06}}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '2'}]}}

@@ -1,12 +1,15 @@
 package com.kavra.search.engine.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -111,6 +114,21 @@ final class EntryVersionTest {
     assertThat(harness.apply(operation, EntryVersion.V3))
         .isEqualTo(new OperationOutcome.Success(WriteResult.CREATED, 1, 0));
     assertThat(List.of("title", "brand")).map(harness::countDocumentsWith).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void monthSelectsADateTemplateFromVersion3On() {
+    harness.extendMapping(
+        """
+        {"dynamic": "false_allow_templates", "dynamic_templates":
+          [{"dates": {"match_mapping_type": "date", "mapping": {"type": "date"}}}]}""");
+    Mapping mapping = harness.getSchema().mapping();
+    byte[] source = "{\"released\":\"2026-01\"}".getBytes(UTF_8);
+
+    assertThat(DocumentParser.parseLogged(mapping, source, EntryVersion.V2).dynamicUpdate())
+        .isNull();
+    assertThat(DocumentParser.parseLogged(mapping, source, EntryVersion.V3).dynamicUpdate())
+        .isNotNull();
   }
 
   private void assertAcceptedOnlyInVersion1(String source) {

@@ -129,7 +129,7 @@ public final class DocumentParser {
     UnmappedMemberHandler handler =
         version == EntryVersion.V1
             ? new Version1MemberValidator(mapping)
-            : new DynamicUpdateBuilder(mapping, null);
+            : new DynamicUpdateBuilder(mapping, null, version);
     return readJson(
         json,
         parser -> new DocumentParser(mapping, parser, isLenient, version, handler).parseRoot(json));

@@ -1,6 +1,7 @@
 package com.kavra.search.model.document;
 
 import com.google.common.primitives.Longs;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
@@ -13,8 +14,11 @@ import tools.jackson.core.io.NumberInput;
 
 /** Infers the mapping of an unmapped field from its first value. */
 public final class DynamicMapper {
-  /** Excludes strings such as "2026" and "2026-01", which are more often not dates. */
+  /** Excludes strings such as "2026", which are more often not dates. */
   private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}[-/]\\d\\d[-/]\\d\\d");
+
+  /** A month of the years 1900 to 2099, which excludes part numbers such as "1001-12". */
+  private static final Pattern YEAR_MONTH = Pattern.compile("(19|20)\\d\\d-(0[1-9]|1[0-2])");
 
   private static final String SLASH_DATE_PATTERN = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis";
   private static final FieldOptions SLASH_DATE_OPTIONS =
@@ -31,13 +35,31 @@ public final class DynamicMapper {
    */
   public static List<FieldMapping> inferFields(
       MappingOptions options, String path, JsonToken token, String text, boolean hasFractions) {
+    return inferFields(options, path, token, text, hasFractions, EntryVersion.CURRENT);
+  }
+
+  /** The type decides which template applies, and so whether a logged write needed a new field. */
+  static List<FieldMapping> inferFields(
+      MappingOptions options,
+      String path,
+      JsonToken token,
+      String text,
+      boolean hasFractions,
+      EntryVersion version) {
     return switch (detectToken(options, token, text)) {
       case VALUE_NUMBER_INT ->
           List.of(createNumberField(path, hasFractions ? FieldType.DOUBLE : FieldType.LONG));
       case VALUE_NUMBER_FLOAT ->
           List.of(createNumberField(path, fitsFloat(text) ? FieldType.FLOAT : FieldType.DOUBLE));
       case VALUE_TRUE, VALUE_FALSE -> List.of(createField(path, FieldType.BOOLEAN));
-      default -> options.detectsDates() ? inferStringFields(path, text) : createTextFields(path);
+      default -> {
+        if (!options.detectsDates()) {
+          yield createTextFields(path);
+        }
+        yield version.isAtLeast(EntryVersion.V3) && YEAR_MONTH.matcher(text).matches()
+            ? List.of(createField(path, FieldType.DATE))
+            : inferStringFields(path, text);
+      }
     };
   }
 

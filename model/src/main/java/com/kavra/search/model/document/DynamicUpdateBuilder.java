@@ -1,6 +1,7 @@
 package com.kavra.search.model.document;
 
 import com.google.common.collect.Maps;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.DynamicMode;
@@ -23,6 +24,7 @@ import tools.jackson.core.JsonToken;
 /** Decides what becomes of the members of one document that the mapping lacks. Not thread-safe. */
 final class DynamicUpdateBuilder implements UnmappedMemberHandler {
   private final Mapping mapping;
+  private final EntryVersion version;
 
   /** Null if the caller needs to know only whether the mapping lacks a field. */
   private final @Nullable InferenceContext inference;
@@ -33,6 +35,12 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
   private @Nullable MappingBuilder update;
 
   DynamicUpdateBuilder(Mapping mapping, @Nullable InferenceContext inference) {
+    this(mapping, inference, EntryVersion.CURRENT);
+  }
+
+  DynamicUpdateBuilder(
+      Mapping mapping, @Nullable InferenceContext inference, EntryVersion version) {
+    this.version = version;
     this.mapping = mapping;
     this.inference = inference;
   }
@@ -84,7 +92,7 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
       }
       boolean hasFractions = inference != null && inference.hasFractions(path);
       List<FieldMapping> fields =
-          DynamicMapper.inferFields(options, path, token, text, hasFractions);
+          DynamicMapper.inferFields(options, path, token, text, hasFractions, version);
       DynamicTemplate template = findTemplate(path, fields.getFirst().type(), token, text);
       if (template != null) {
         changeUpdate(builder -> builder.addAll(template.createMapping(path, fields.getFirst())));
