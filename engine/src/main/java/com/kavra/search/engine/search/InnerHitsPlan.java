@@ -23,10 +23,11 @@ record InnerHitsPlan(
       if (schema.mapping().getLevels().isNested(path)) {
         QueryCompiler inner = compiler.enterLevel(path);
         SortPlan sort = SortPlan.compile(request.options(), inner);
+        QueryCompiler repeatCompiler = inner.createRepeatCompiler();
         QueryPlan query =
             sort.needsScores()
-                ? inner.compileScoring(request.query().query())
-                : inner.compileFilter(request.query().query());
+                ? repeatCompiler.compileScoring(request.query().query())
+                : repeatCompiler.compileFilter(request.query().query());
         plans.add(
             new InnerHitsPlan(
                 request.name(),

@@ -1,15 +1,21 @@
 package com.kavra.search.engine.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.search.naive.NaiveAggregations;
+import com.kavra.search.engine.storage.EngineHarness;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Examples of what {@link SearchPropertyTest} does not model: synonyms, highlights and limits. */
 class SearchFeaturesTest {
@@ -193,6 +200,40 @@ class SearchFeaturesTest {
                         + text
                         + "\"}}}"))
         .hasMessageContaining("too many clauses");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+   {"query": {"match": {"title": "%s"}}, "aggs": {"best": {"top_hits": {}}}}""",
+        """
+   {"query": {"multi_match": {"fields": ["title"], "type": "cross_fields", "query": "%s"}}, "aggs": {"best": {"top_hits": {}}}}""",
+        """
+   {"query": {"nested": {"path": "offers", "inner_hits": {}, "query": {"match": {"offers.note": "%s"}}}}}"""
+      })
+  void clauseLimitCountsAQueryOnceIfHitDetailsRepeatIt(String template) {
+    IndexSchema schema =
+        EngineHarness.parseSchema(
+            """
+      {"properties": {"title": {"type": "text"},
+        "offers": {"type": "nested", "properties": {"note": {"type": "text"}}}}}""");
+    IntFunction<CompiledSearch> compiler =
+        wordCount ->
+            CompiledSearch.compile(
+                SearchRequestParser.parse(
+                    template
+                        .formatted(
+                            IntStream.range(0, wordCount)
+                                .mapToObj(i -> "w" + i)
+                                .collect(Collectors.joining(" ")))
+                        .getBytes(UTF_8)),
+                new IndexId(1),
+                schema,
+                0);
+
+    assertThat(compiler.apply(1024).getStatisticsKeys()).hasSize(1024 + 2);
+    assertThatThrownBy(() -> compiler.apply(1025)).hasMessageContaining("too many clauses");
   }
 
   @Test

@@ -33,7 +33,8 @@ public record AggregationPlan(
                 indexId,
                 mapping,
                 compiler,
-                Suppliers.memoize(() -> compiler.compileScoring(request.query())))
+                Suppliers.memoize(
+                    () -> compiler.createRepeatCompiler().compileScoring(request.query())))
             .compileAll(request.aggregations(), /* hasFixedParents= */ true);
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles the queries of one request. Not thread-safe. */
 public final class QueryCompiler {
+  private final IndexSchema schema;
   private final Mapping mapping;
   private final WeightTable weights;
   private final long nowMillis;
@@ -30,16 +31,27 @@ public final class QueryCompiler {
   private final String level;
 
   public QueryCompiler(IndexSchema schema, WeightTable weights, long nowMillis) {
-    clauses = new ClauseCounter();
+    this(schema, weights, nowMillis, new ClauseCounter(), NestedLevels.ROOT);
+  }
+
+  private QueryCompiler(
+      IndexSchema schema,
+      WeightTable weights,
+      long nowMillis,
+      ClauseCounter clauses,
+      String level) {
+    this.schema = schema;
+    this.clauses = clauses;
     mapping = schema.mapping();
     this.weights = weights;
     this.nowMillis = nowMillis;
     values = new ValueQueryCompiler(schema, weights, clauses, nowMillis);
     texts = new TextQueryCompiler(schema, values, weights, clauses);
-    level = NestedLevels.ROOT;
+    this.level = level;
   }
 
   private QueryCompiler(QueryCompiler outer, String level) {
+    schema = outer.schema;
     mapping = outer.mapping;
     clauses = outer.clauses;
     weights = outer.weights;
@@ -81,6 +93,14 @@ public final class QueryCompiler {
           "[nested] path [%s] must lie below the enclosing nested path [%s]", path, level);
     }
     return withLevel(path);
+  }
+
+  /**
+   * Returns a compiler for a query that is compiled a second time, so that its clauses count once
+   * towards the limit.
+   */
+  public QueryCompiler createRepeatCompiler() {
+    return new QueryCompiler(schema, weights, nowMillis, new ClauseCounter(clauses), level);
   }
 
   /** Like {@link #compileFilter}, for a plan that is bound without weights. */
