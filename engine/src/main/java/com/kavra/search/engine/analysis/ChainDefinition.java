@@ -37,6 +37,7 @@ record ChainDefinition(
             .toList(),
         resolveComponent("tokenizer", tokenizer, settings.tokenizers()),
         filters.stream()
+            .map(filter -> applyBuiltInParameters(settings, filter))
             .map(filter -> resolveComponent("filter", filter, settings.filters()))
             .map(filter -> settings.hasVersion3Rules() ? WordLists.expandLists(filter) : filter)
             .toList());
@@ -108,6 +109,15 @@ record ChainDefinition(
           e.getMessage());
     }
     return analyzer;
+  }
+
+  /** The built-in filter named {@code edge_ngram} has a lower {@code max_gram} than its type. */
+  private static Definition applyBuiltInParameters(AnalysisSettings settings, Definition filter) {
+    return settings.hasVersion3Rules()
+            && filter.equals(Definition.ofType("edge_ngram"))
+            && !settings.filters().containsKey("edge_ngram")
+        ? filter.withValue("max_gram", "1")
+        : filter;
   }
 
   private static ComponentParameters resolveComponent(

@@ -50,6 +50,18 @@ final class AnalysisDefinitionTest {
   }
 
   @Test
+  void builtInEdgeGramFilterHasOneCharacterOnlyInANewIndex() {
+    AnalysisSettings settings =
+        parseSettings(
+                "{\"analyzer\":{\"default\":{\"tokenizer\":\"standard\",\"filter\":\"edge_ngram\"}}}")
+            .getAnalysis();
+
+    assertThat(analyzeText(settings, "sofa")).isEqualTo("s");
+    assertThat(analyzeText(removeVersion(settings), "sofa")).isEqualTo("s so");
+    assertThat(analyzeText(createFilterSettings("\"edge_ngram\""), "sofa")).isEqualTo("s so");
+  }
+
+  @Test
   void analyzerNamedStandardIsTheDefaultOnlyInAStoredIndex() {
     AnalysisSettings settings =
         parseSettings("{\"analyzer\":{\"standard\":{\"type\":\"english\"}}}").getAnalysis();

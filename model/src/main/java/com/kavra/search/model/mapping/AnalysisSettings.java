@@ -52,6 +52,12 @@ public record AnalysisSettings(
       return new Definition(new TreeMap<>(Map.of("type", List.of(type))));
     }
 
+    public Definition withValue(String name, String value) {
+      SortedMap<String, List<String>> changed = new TreeMap<>(parameters);
+      changed.put(name, List.of(value));
+      return new Definition(changed);
+    }
+
     public List<String> getValues(String name) {
       return parameters.getOrDefault(name, List.of());
     }
