@@ -18,12 +18,14 @@ import org.slf4j.LoggerFactory;
  * engine/N/         the running engine's files, discarded at each start
  * imports/EXPORT/   partitions that are arriving, until a checkpoint covers them
  * exports/EXPORT/   partitions that are leaving, discarded at each start
+ * no-version-1-log  marks a replica that has no log of release 0.1.0 of its own
  * </pre>
  *
  * A directory whose name ends in {@code .partial} is still being written. The methods that touch
  * the disk block, and throw {@link UncheckedIOException}.
  */
 public record ShardDirectory(Path root) {
+  private static final String NO_VERSION_1_LOG_MARKER = "no-version-1-log";
   private static final String PARTIAL_SUFFIX = ".partial";
 
   public Path getLogDirectory() {
@@ -46,6 +48,11 @@ public record ShardDirectory(Path root) {
     return root.resolve("imports");
   }
 
+  /** Returns whether this replica got every entry of version 1 from a peer, after an upgrade. */
+  boolean hasNoVersion1Log() {
+    return Files.exists(root.resolve(NO_VERSION_1_LOG_MARKER));
+  }
+
   /** Creates the directories durably, and removes what does not survive a restart. */
   void prepareForOpen() {
     DurableFiles.deleteRecursivelyUnchecked(getEnginesDirectory());
@@ -58,6 +65,9 @@ public record ShardDirectory(Path root) {
               getImportsDirectory(),
               getExportsDirectory())) {
         Files.createDirectories(directory);
+      }
+      if (Files.notExists(getLogDirectory())) {
+        Files.write(root.resolve(NO_VERSION_1_LOG_MARKER), new byte[0]);
       }
       DurableFiles.syncDirectory(root);
     } catch (IOException e) {

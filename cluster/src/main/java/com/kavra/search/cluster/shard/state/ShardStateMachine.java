@@ -46,6 +46,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private final Executor fileExecutor;
   private final CheckpointStore checkpoints;
   private final ImportStore imports;
+  private final boolean hasNoVersion1Log;
   private final byte @Nullable [] recoveredGroupState;
   private final List<Listener> listeners = new ArrayList<>();
   private volatile Content content;
@@ -87,6 +88,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     this.writerExecutor = writerExecutor;
     this.fileExecutor = fileExecutor;
     directory.prepareForOpen();
+    hasNoVersion1Log = directory.hasNoVersion1Log();
     checkpoints =
         new CheckpointStore(directory.getCheckpointsDirectory(), writerExecutor, fileExecutor);
     Path checkpoint = recoversCheckpoint ? checkpoints.findNewestDirectory() : null;
@@ -205,6 +207,10 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   @Override
   public EntryResult apply(long index, byte[] command) {
     ShardEntry decoded = ShardEntry.decode(command);
+    if (decoded.version() == EntryVersion.V1 && hasNoVersion1Log && index <= lastIndexOfPeers) {
+      // The log does not say by which release's rules the other replicas applied this entry.
+      throw new CheckpointRequiredException("a new replica does not replay entries of version 1");
+    }
     boolean hasVersion2Rules = wasReplayedByRelease2 && decoded.version() == EntryVersion.V1;
     return switch (hasVersion2Rules ? decoded.withVersion2Rules() : decoded) {
       case ShardEntry.Writes writes -> content.writeApplier().applyEntry(index, writes);

@@ -72,8 +72,17 @@ final class TestShard implements AutoCloseable {
   private long nextSequenceNumber;
 
   TestShard(Path parentDirectory, int number) {
+    this(parentDirectory, number, /* hasLogDirectory= */ true);
+  }
+
+  TestShard(Path parentDirectory, int number, boolean hasLogDirectory) {
     id = new ShardId(number);
     directory = new ShardDirectory(parentDirectory.resolve("shard-" + number));
+    try {
+      Files.createDirectories(hasLogDirectory ? directory.getLogDirectory() : directory.root());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     machine = openStateMachine();
     applyCommand(new ShardCommand.ChangeSchema(SCHEMA));
     sessionId =

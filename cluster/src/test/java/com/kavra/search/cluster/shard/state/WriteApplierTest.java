@@ -6,6 +6,7 @@ import static com.kavra.search.cluster.shard.state.TestShard.createSuccess;
 import static com.kavra.search.cluster.shard.state.TestShard.decodeResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
@@ -27,6 +28,9 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.CheckpointRequiredException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -96,6 +100,24 @@ final class WriteApplierTest {
     shard.restart();
 
     assertThat(shard.getDocument(FIRST, "new").sequenceNumber()).isEqualTo(expectedSequenceNumber);
+  }
+
+  @Test
+  void newReplicaCopiesACheckpointInsteadOfReplayingVersion1(@TempDir Path parentDirectory)
+      throws IOException {
+    try (TestShard joiner = new TestShard(parentDirectory, 2, /* hasLogDirectory= */ false)) {
+      Files.createDirectory(parentDirectory.resolve("shard-2/log"));
+      joiner.restart();
+      ShardEntry entry =
+          new ShardEntry.Writes(
+              1,
+              false,
+              WriteBudget.UNLIMITED,
+              List.of(joiner.createBatch(FIRST, "old", createIndexAction(1))));
+
+      assertThatThrownBy(() -> joiner.applyEntry(entry))
+          .isInstanceOf(CheckpointRequiredException.class);
+    }
   }
 
   @Test
