@@ -4,6 +4,7 @@ import com.kavra.search.model.KavraException;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +72,10 @@ public final class CurrentTask {
 
   /**
    * Calls {@code step}, for whose result other tasks wait. Its polls neither pause nor end it, and
-   * it reserves from a separate budget, until it returns.
+   * it reserves from a separate budget, until it returns. The size of the result stays reserved
+   * there until the request ends, since the task may hold it for longer than the cache does.
    */
-  public static <T> T callAsSharedWork(Supplier<T> step) {
+  public static <T> T callAsSharedWork(Supplier<T> step, ToLongFunction<T> sizeFunction) {
     MemoryAccount outerAccount = findMemoryAccount();
     if (outerAccount == null
         || !(Thread.currentThread() instanceof WorkerThread thread)
@@ -82,7 +84,9 @@ public final class CurrentTask {
     }
     try (MemoryAccount account = outerAccount.getBudget().openSharedWorkAccount()) {
       thread.setSharedWorkAccount(account);
-      return step.get();
+      T result = step.get();
+      outerAccount.retainSharedResult(sizeFunction.applyAsLong(result));
+      return result;
     } finally {
       thread.setSharedWorkAccount(null);
     }

@@ -2,6 +2,7 @@ package com.kavra.search.scheduler;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.model.KavraException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link MemoryBudget} that one request holds. Closing the account returns all of it,
@@ -19,6 +20,10 @@ public final class MemoryAccount implements AutoCloseable {
 
   @GuardedBy("this")
   private boolean isClosed;
+
+  /** Holds the results of the shared work that the request has run, in the budget of that work. */
+  @GuardedBy("this")
+  private @Nullable MemoryAccount sharedResultAccount;
 
   MemoryAccount(MemoryBudget budget) {
     this.budget = budget;
@@ -53,6 +58,17 @@ public final class MemoryAccount implements AutoCloseable {
     setReservedBytes(Math.min(reservedBytes, byteCount));
   }
 
+  /** Counts a result of shared work, which has been allocated, until this account closes. */
+  synchronized void retainSharedResult(long byteCount) {
+    if (isClosed) {
+      return;
+    }
+    if (sharedResultAccount == null) {
+      sharedResultAccount = budget.openSharedWorkAccount();
+    }
+    sharedResultAccount.reserveUnconditionally(byteCount);
+  }
+
   MemoryBudget getBudget() {
     return budget;
   }
@@ -65,6 +81,9 @@ public final class MemoryAccount implements AutoCloseable {
   public synchronized void close() {
     setReservedBytes(0);
     isClosed = true;
+    if (sharedResultAccount != null) {
+      sharedResultAccount.close();
+    }
   }
 
   @GuardedBy("this")

@@ -17,13 +17,15 @@ public final class MemoryBudget {
   private static final long MAX_SMALL_REQUEST_BYTES = 64 << 10;
   private static final long MAX_MEDIUM_REQUEST_BYTES = 1 << 20;
 
-  /**
-   * Building a value reserves up to four times its size, and the cache holds a ninth of the heap.
-   */
+  /** Lets a search build about as much field data as the cache can hold, a third of the heap. */
   private static final double SHARED_WORK_MULTIPLE = 1.5;
 
   private final long limitBytes;
   private final BooleanSupplier isHeapFull;
+
+  /** Whether this is the budget of shared work, all of which one account may hold. */
+  private final boolean isForSharedWork;
+
   private final Supplier<MemoryBudget> sharedWorkBudget;
   private final AtomicLong usedBytes = new AtomicLong();
   private final LongAdder refusalCount = new LongAdder();
@@ -33,12 +35,17 @@ public final class MemoryBudget {
   }
 
   MemoryBudget(long limitBytes, BooleanSupplier isHeapFull) {
+    this(limitBytes, isHeapFull, /* isForSharedWork= */ false);
+  }
+
+  private MemoryBudget(long limitBytes, BooleanSupplier isHeapFull, boolean isForSharedWork) {
     this.isHeapFull = isHeapFull;
     this.limitBytes = limitBytes;
+    this.isForSharedWork = isForSharedWork;
+    long sharedWorkBytes = (long) (SHARED_WORK_MULTIPLE * (double) limitBytes);
     sharedWorkBudget =
         Suppliers.memoize(
-            () ->
-                new MemoryBudget((long) (SHARED_WORK_MULTIPLE * (double) limitBytes), isHeapFull));
+            () -> new MemoryBudget(sharedWorkBytes, isHeapFull, /* isForSharedWork= */ true));
   }
 
   /** Returns the budget of a node whose heap has at most {@code heapBytes}. */
@@ -67,7 +74,7 @@ public final class MemoryBudget {
 
   /** Returns the most that one account may hold. */
   public long getMaxRequestBytes() {
-    return limitBytes / 2;
+    return isForSharedWork ? limitBytes : limitBytes / 2;
   }
 
   public long getUsedBytes() {
@@ -88,6 +95,12 @@ public final class MemoryBudget {
   void acquire(long byteCount, long requestBytes) {
     if (requestBytes > getMaxRequestBytes()) {
       refusalCount.increment();
+      if (isForSharedWork) {
+        throw ErrorType.TOO_LARGE.createException(
+            "building the field data of one segment needs at least %d bytes of memory, and the"
+                + " limit is %d bytes; the node needs a larger heap for this search",
+            requestBytes, limitBytes);
+      }
       throw ErrorType.TOO_LARGE.createException(
           "the request needs at least %d bytes of memory, and the limit for one request is %d"
               + " bytes; send or ask for fewer documents, clauses or buckets",
@@ -126,7 +139,7 @@ public final class MemoryBudget {
   }
 
   private long getFillLimitBytes(long requestBytes) {
-    if (requestBytes <= MAX_SMALL_REQUEST_BYTES) {
+    if (isForSharedWork || requestBytes <= MAX_SMALL_REQUEST_BYTES) {
       return limitBytes;
     }
     return limitBytes / 8 * (requestBytes <= MAX_MEDIUM_REQUEST_BYTES ? 7 : 6);

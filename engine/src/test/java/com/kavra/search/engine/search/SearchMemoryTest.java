@@ -90,6 +90,20 @@ final class SearchMemoryTest {
     }
   }
 
+  /** The ordinals have 2.7 MB, and a request may reserve 2 MB. */
+  @Test
+  void searchBuildsFieldDataThatExceedsTheLimitOfARequest() {
+    fixture.addDocuments(
+        IntStream.range(0, 16_384)
+            .mapToObj("{\"tags\": \"%0150d\"}"::formatted)
+            .toArray(String[]::new));
+    String body = "{\"collapse\": {\"field\": \"tags\"}}";
+
+    try (SearchRunner runner = new SearchRunner(2 << 20)) {
+      assertThat(runner.startStep(() -> fixture.search(body)).join().hits()).hasSize(10);
+    }
+  }
+
   /** The fixture plans again after each loaded term, so a scorer allocates about 20 MB in all. */
   @Test
   void topHitsAggregationsShareTheScorerOfTheQuery() {

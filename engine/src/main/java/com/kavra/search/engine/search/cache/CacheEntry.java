@@ -10,17 +10,24 @@ final class CacheEntry {
   final CacheKey<?> key;
   final LeafValue value;
   final long memoryBytes;
+  final CachePool.Region region;
   final EntryList.Link ageLink = new EntryList.Link(this);
   final EntryList.Link scopeLink = new EntryList.Link(this);
 
   /** Updated without synchronization: a lost update only makes eviction less accurate. */
   private int useCount;
 
-  CacheEntry(CacheScope scope, CacheKey<?> key, LeafValue value, long memoryBytes) {
+  CacheEntry(
+      CacheScope scope,
+      CacheKey<?> key,
+      LeafValue value,
+      long memoryBytes,
+      CachePool.Region region) {
     this.scope = scope;
     this.key = key;
     this.value = value;
     this.memoryBytes = memoryBytes;
+    this.region = region;
   }
 
   void recordUse() {

@@ -6,6 +6,7 @@ import com.kavra.search.engine.CacheScope;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Cached values with a common limit of bytes. Thread-safe; a lookup takes no lock and writes shared
@@ -14,6 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>One lookup finds a key's values in all leaves, since a search needs them all and each lookup
  * is a chain of cache misses. Eviction is CLOCK with a small use count: the cost of reloading a
  * value is proportional to its size, so the number of uses alone decides what is worth its memory.
+ *
+ * <p>The large results of {@link SharedBuilds} have a limit of their own, and no other value evicts
+ * them.
  */
 final class CachePool {
   private static final int ENTRY_OVERHEAD_BYTES = 320;
@@ -23,8 +27,19 @@ final class CachePool {
 
   private static final CacheEntry[] NO_ENTRIES = {};
 
-  private final long capacityBytes;
+  /** A smaller value is built again in about a millisecond. */
+  private static final int MIN_BUILT_VALUE_BYTES = 16 << 10;
+
   private final long maxEntryBytes;
+  private final Region ordinaryValues = new Region();
+  private final Region builtValues = new Region();
+
+  /** Entries that evict each other. Written under the pool's lock. */
+  static final class Region {
+    private final EntryList oldestFirst = new EntryList();
+    private final AtomicLong usedBytes = new AtomicLong();
+    private long capacityBytes;
+  }
 
   /** Each array is immutable. Written under this pool's lock. */
   private final ConcurrentHashMap<CacheKey<?>, CacheEntry[]> entriesByKey =
@@ -32,21 +47,35 @@ final class CachePool {
 
   // Guarded by this.
   private final IdentityHashMap<CacheScope, EntryList> entriesByScope = new IdentityHashMap<>();
-  private final EntryList oldestFirst = new EntryList();
-  private long usedBytes;
   private long evictionCount;
 
-  CachePool(long capacityBytes, long maxEntryBytes) {
+  /** Creates a pool without capacity, which drops ordinary values over {@code maxEntryBytes}. */
+  CachePool(long maxEntryBytes) {
     this.maxEntryBytes = maxEntryBytes;
-    this.capacityBytes = capacityBytes;
   }
 
-  synchronized long getUsedBytes() {
-    return usedBytes;
+  long getUsedBytes() {
+    return ordinaryValues.usedBytes.get() + getBuiltBytes();
+  }
+
+  long getBuiltBytes() {
+    return builtValues.usedBytes.get();
+  }
+
+  /** Sets the limit of the ordinary values, and evicts down to it. */
+  synchronized void setOrdinaryCapacity(long capacityBytes) {
+    ordinaryValues.capacityBytes = capacityBytes;
+    evictEntries(ordinaryValues, 0);
+  }
+
+  /** Sets the limit of the built values, and evicts down to it. */
+  synchronized void setBuiltCapacity(long capacityBytes) {
+    builtValues.capacityBytes = capacityBytes;
+    evictEntries(builtValues, 0);
   }
 
   synchronized boolean hasSpareCapacity(long byteCount) {
-    return usedBytes + byteCount <= capacityBytes / 2;
+    return ordinaryValues.usedBytes.get() + byteCount <= ordinaryValues.capacityBytes / 2;
   }
 
   synchronized long getEvictionCount() {
@@ -60,8 +89,15 @@ final class CachePool {
 
   /** Adds a value. The caller retains a snapshot that has the leaf of {@code scope}. */
   <V extends LeafValue> void put(CacheScope scope, CacheKey<V> key, V value) {
+    put(scope, key, value, /* isBuilt= */ false);
+  }
+
+  /** Adds a value, which is the result of a shared build if {@code isBuilt}. */
+  <V extends LeafValue> void put(CacheScope scope, CacheKey<V> key, V value, boolean isBuilt) {
     long memoryBytes = ENTRY_OVERHEAD_BYTES + key.getMemoryBytes() + value.getMemoryBytes();
-    if (memoryBytes <= maxEntryBytes && insert(new CacheEntry(scope, key, value, memoryBytes))) {
+    Region region = isBuilt && memoryBytes >= MIN_BUILT_VALUE_BYTES ? builtValues : ordinaryValues;
+    if ((region == builtValues || memoryBytes <= maxEntryBytes)
+        && insert(new CacheEntry(scope, key, value, memoryBytes, region))) {
       scope.addCloseListener(() -> removeScope(scope));
     }
   }
@@ -71,16 +107,11 @@ final class CachePool {
    * new.
    */
   private synchronized boolean insert(CacheEntry entry) {
-    int secondChanceCount = 0;
-    while (usedBytes + entry.memoryBytes > capacityBytes) {
-      CacheEntry oldest = requireNonNull(oldestFirst.getFirst());
-      if (oldest.ageByOneUse() && secondChanceCount++ < MAX_SECOND_CHANCES) {
-        oldestFirst.addLast(oldest.ageLink);
-      } else {
-        remove(oldest);
-        evictionCount++;
-      }
+    if (entry.memoryBytes > entry.region.capacityBytes) {
+      return false;
     }
+    evictEntries(entry.region, entry.memoryBytes);
+
     for (CacheEntry sibling : findEntries(entry.key)) {
       if (sibling.scope == entry.scope) {
         remove(sibling);
@@ -90,11 +121,25 @@ final class CachePool {
     CacheEntry[] entries = Arrays.copyOf(siblings, siblings.length + 1);
     entries[siblings.length] = entry;
     entriesByKey.put(entry.key, entries);
-    oldestFirst.addLast(entry.ageLink);
-    usedBytes += entry.memoryBytes;
+    entry.region.oldestFirst.addLast(entry.ageLink);
+    entry.region.usedBytes.addAndGet(entry.memoryBytes);
     boolean isNewScope = !entriesByScope.containsKey(entry.scope);
     entriesByScope.computeIfAbsent(entry.scope, _ -> new EntryList()).addLast(entry.scopeLink);
     return isNewScope;
+  }
+
+  /** Evicts entries of {@code region} until it has room for {@code addedBytes}. */
+  private void evictEntries(Region region, long addedBytes) {
+    int secondChanceCount = 0;
+    while (region.usedBytes.get() + addedBytes > region.capacityBytes) {
+      CacheEntry oldest = requireNonNull(region.oldestFirst.getFirst());
+      if (oldest.ageByOneUse() && secondChanceCount++ < MAX_SECOND_CHANCES) {
+        region.oldestFirst.addLast(oldest.ageLink);
+      } else {
+        remove(oldest);
+        evictionCount++;
+      }
+    }
   }
 
   private void removeScope(CacheScope scope) {
@@ -118,7 +163,7 @@ final class CachePool {
   private void remove(CacheEntry entry) {
     entry.ageLink.unlink();
     entry.scopeLink.unlink();
-    usedBytes -= entry.memoryBytes;
+    entry.region.usedBytes.addAndGet(-entry.memoryBytes);
     CacheEntry[] entries = findEntries(entry.key);
     if (entries.length == 1) {
       entriesByKey.remove(entry.key);

@@ -65,6 +65,17 @@ public final class CacheSession {
   /** Adds a value to the cache. */
   <V extends LeafValue> void putValue(CacheScope scope, CacheKey<V> key, V value) {
     cache.getPool(key).put(scope, key, value);
+    refreshEntries(key);
+  }
+
+  /** Adds the result of a shared build to the cache. */
+  <V extends LeafValue> void putBuiltValue(CacheScope scope, CacheKey<V> key, V value) {
+    cache.getPool(key).put(scope, key, value, /* isBuilt= */ true);
+    cache.enforceLimit();
+    refreshEntries(key);
+  }
+
+  private void refreshEntries(CacheKey<?> key) {
 
     for (int i = 0; i < keyCount; i++) {
       if (keys[i] == key) {

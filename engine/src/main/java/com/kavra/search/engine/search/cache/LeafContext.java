@@ -122,7 +122,7 @@ public final class LeafContext {
           V value = session.peekValue(scope, key);
           if (value == null) {
             value = builder.get();
-            session.putValue(scope, key, value);
+            session.putBuiltValue(scope, key, value);
           }
           return value;
         });

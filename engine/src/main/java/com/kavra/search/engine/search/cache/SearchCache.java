@@ -2,6 +2,8 @@ package com.kavra.search.engine.search.cache;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.engine.CacheScope;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,7 +13,9 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * A node's cache of {@link LeafValue}s, in two bounded pools: one for the rankings, matches and
  * phrases of search texts, and one for field data. So a scan does not evict what simple searches
- * use. Thread-safe. See journal/search-caches.md.
+ * use. Every search would repeat the {@linkplain SharedBuilds build} of a missing value, so those
+ * values take precedence, and may also use heap that the node has free. Thread-safe. See
+ * journal/search-caches.md.
  */
 public final class SearchCache {
   /** The system property that sets the capacity in bytes. 0 turns the cache off. */
@@ -25,6 +29,9 @@ public final class SearchCache {
   /** A ranking costs several searches to compute, so it waits for this many requests. */
   private static final int REQUESTS_BEFORE_ADMISSION = 4;
 
+  /** Built values take at most this multiple of the capacity, however much heap is free. */
+  private static final int MAX_BUILT_MULTIPLE = 2;
+
   private final long capacityBytes;
   private final CachePool textPool;
   private final CachePool fieldPool;
@@ -33,6 +40,9 @@ public final class SearchCache {
       new ConcurrentHashMap<>();
   private final LookupCounter postingsLookups = new LookupCounter();
   private final LookupCounter rankingLookups = new LookupCounter();
+
+  @GuardedBy("this")
+  private long limitBytes;
 
   /**
    * Counters since the cache was created, and its current size. A lookup is of one key in one leaf.
@@ -60,16 +70,33 @@ public final class SearchCache {
     checkArgument(capacityBytes >= 0, "capacityBytes must not be negative, got %s", capacityBytes);
     long textBytes = capacityBytes / INVERSE_TEXT_SHARE;
     this.capacityBytes = capacityBytes;
-    this.textPool = new CachePool(textBytes, /* maxEntryBytes= */ textBytes / 2);
-    // Every search would build a refused value again.
-    this.fieldPool =
-        new CachePool(capacityBytes - textBytes, /* maxEntryBytes= */ capacityBytes - textBytes);
+    this.textPool = new CachePool(/* maxEntryBytes= */ textBytes / 2);
+    this.fieldPool = new CachePool(/* maxEntryBytes= */ capacityBytes - textBytes);
     this.repeats = new RepeatDetector(Math.clamp(textBytes / 512, 64, 1 << 22));
+    limitCapacity(capacityBytes);
   }
 
   /** Creates a cache of {@link #CAPACITY_PROPERTY} bytes, by default a sixth of the heap. */
   public static SearchCache createDefault() {
     return new SearchCache(Long.getLong(CAPACITY_PROPERTY, Runtime.getRuntime().maxMemory() / 6));
+  }
+
+  /**
+   * Sets the heap that the cache may hold until the next call, and evicts down to it. Only the
+   * results of shared builds use a part of {@code maxBytes} beyond the capacity.
+   */
+  public synchronized void limitCapacity(long maxBytes) {
+    limitBytes = Math.max(0, maxBytes);
+    fieldPool.setBuiltCapacity(
+        Math.min(limitBytes, LongMath.saturatedMultiply(MAX_BUILT_MULTIPLE, capacityBytes)));
+    long ordinaryBytes = Math.clamp(limitBytes - fieldPool.getBuiltBytes(), 0, capacityBytes);
+    textPool.setOrdinaryCapacity(ordinaryBytes / INVERSE_TEXT_SHARE);
+    fieldPool.setOrdinaryCapacity(ordinaryBytes - ordinaryBytes / INVERSE_TEXT_SHARE);
+  }
+
+  /** Returns the heap that the cache holds. Takes no lock. */
+  public long getUsedBytes() {
+    return textPool.getUsedBytes() + fieldPool.getUsedBytes();
   }
 
   public Statistics getStatistics() {
@@ -79,13 +106,18 @@ public final class SearchCache {
         rankingLookups.hits().sum(),
         rankingLookups.misses().sum(),
         textPool.getEvictionCount() + fieldPool.getEvictionCount(),
-        textPool.getUsedBytes() + fieldPool.getUsedBytes(),
+        getUsedBytes(),
         capacityBytes);
   }
 
   /** Returns the pool that holds the values of {@code key}. */
   CachePool getPool(CacheKey<?> key) {
     return key.getKind() == CacheKey.Kind.FIELD_DATA ? fieldPool : textPool;
+  }
+
+  /** Evicts the ordinary values for which a new built value has left no room. */
+  synchronized void enforceLimit() {
+    limitCapacity(limitBytes);
   }
 
   ConcurrentMap<SharedBuilds.Key, CompletableFuture<LeafValue>> getRunningBuilds() {

@@ -56,8 +56,8 @@ final class SharedBuilds {
   }
 
   /**
-   * Returns the value of {@code key}, which the task has not found in the cache. A task that builds
-   * it is charged its size. Outside {@link #callRestartably} a task cannot wait, and builds a copy.
+   * Returns the value of {@code key}, which the task has not found in the cache. Outside {@link
+   * #callRestartably} a task cannot wait, and builds a copy.
    *
    * @param builder returns the value from the cache if it has arrived there, or builds and caches
    *     it
@@ -79,7 +79,7 @@ final class SharedBuilds {
       return runBuild(key, builder, build);
     }
     if (slice == null) {
-      return builder.get();
+      return CurrentTask.callAsSharedWork(builder, LeafValue::getMemoryBytes);
     }
     slice.suspendUntil(running);
     throw new BuildPendingException();
@@ -89,7 +89,7 @@ final class SharedBuilds {
       Key key, Supplier<V> builder, CompletableFuture<LeafValue> build) {
     V value;
     try {
-      value = CurrentTask.callAsSharedWork(builder);
+      value = CurrentTask.callAsSharedWork(builder, LeafValue::getMemoryBytes);
     } catch (RuntimeException | Error e) {
       runningBuilds.remove(key);
       build.completeExceptionally(e);
@@ -97,7 +97,6 @@ final class SharedBuilds {
     }
     runningBuilds.remove(key);
     build.complete(value);
-    CurrentTask.reserveMemory(value.getMemoryBytes());
     return value;
   }
 }

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,5 +28,39 @@ final class SearchCacheTest {
     cache.getPool(key).put(_ -> {}, key, () -> valueBytes);
 
     assertThat(cache.getStatistics().usedBytes() > 0).isEqualTo(expectsCaching);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3000000, 2900000, true",
+    "3000000, 3100000, false",
+    "9000000, 5900000, true",
+    "9000000, 6100000, false"
+  })
+  void builtValueMayUseFreeHeap(long limitBytes, long valueBytes, boolean expectsCaching) {
+    SearchCache cache = new SearchCache(3_000_000);
+    Key key = new Key(CacheKey.Kind.FIELD_DATA);
+    cache.limitCapacity(limitBytes);
+
+    cache.getPool(key).put(_ -> {}, key, () -> valueBytes, /* isBuilt= */ true);
+
+    assertThat(cache.getUsedBytes() > 0).isEqualTo(expectsCaching);
+  }
+
+  @Test
+  void lowerLimitEvictsOrdinaryValuesBeforeBuiltOnes() {
+    SearchCache cache = new SearchCache(3_000_000);
+    Key builtKey = new Key(CacheKey.Kind.FIELD_DATA);
+    Key phraseKey = new Key(CacheKey.Kind.PHRASE);
+    cache.getPool(builtKey).put(_ -> {}, builtKey, () -> 999_680, /* isBuilt= */ true);
+    cache.getPool(phraseKey).put(_ -> {}, phraseKey, () -> 199_680);
+    assertThat(cache.getUsedBytes()).isEqualTo(1_200_000);
+
+    cache.limitCapacity(1_100_000);
+    assertThat(cache.getUsedBytes()).isEqualTo(1_000_000);
+
+    cache.limitCapacity(-1);
+    cache.getPool(phraseKey).put(_ -> {}, phraseKey, () -> 1);
+    assertThat(cache.getUsedBytes()).isZero();
   }
 }
