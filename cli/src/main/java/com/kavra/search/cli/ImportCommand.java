@@ -81,6 +81,9 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--decimal-separator", description = "point or comma. Default: by CSV column.")
   private @Nullable DecimalSeparator decimalSeparator;
 
+  @Option(names = "--short-rows", description = "CSV rows may omit their trailing empty cells.")
+  private boolean allowsShortRows;
+
   @Parameters(paramLabel = "FILE", arity = "1..*")
   private List<Path> files = new ArrayList<>();
 
@@ -93,7 +96,8 @@ final class ImportCommand implements Callable<Integer> {
       }
       totalBytes += Files.size(file);
     }
-    var csv = new ImportOptions.Csv(delimiter, hasQuoting, headerLine, decimalSeparator);
+    var csv =
+        new ImportOptions.Csv(delimiter, hasQuoting, headerLine, decimalSeparator, allowsShortRows);
     var options = new ImportOptions(index, idField, format, encoding, csv);
     var importer = new Importer(connection.createClient(), options, this::printNote);
     try (ProgressBar progressBar = createProgressBar(totalBytes)) {

@@ -73,6 +73,35 @@ final class ImportDamagedFileTest extends ImportTestCase {
     assertThat(runImport(writeFile("b.csv", "id,price\n1,19.99,\n2,29.99,\n"))).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"2,Desk\nlamp,29.99\n", "2,De", "Exported,Monday\n"})
+  void rejectsARowThatIsNarrowerThanTheHeader(String damagedLines) throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id,title,price\n1,,19.99\n" + damagedLines))).isOne();
+    assertThat(messages.toString()).contains("line 3", "has 2 cells", "--short-rows");
+    assertThat(server.getDocuments()).isEqualTo(Map.of("1", FIRST_ROW));
+  }
+
+  @Test
+  void storesShortRowsWithTheOption() throws IOException {
+    Path file = writeFile("a.csv", "id,price,stock\n1,19.99\n2,29.99,4\n");
+
+    assertThat(runImport(file, "--short-rows")).isZero();
+    assertThat(server.getDocuments()).hasSize(2).containsEntry("1", FIRST_ROW);
+  }
+
+  @Test
+  void trailingDelimiterOfTheHeaderIsNoColumn() throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id,price,\n1,19.99\n"))).isZero();
+    assertThat(server.getDocuments()).isEqualTo(Map.of("1", FIRST_ROW));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lamp,brass", "2,Desk,oak,29.99"})
+  void shiftedCellsDoNotChangeTheTypeOfAColumn(String damagedLine) throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id,price,title\n1,19.99,\n" + damagedLine))).isOne();
+    assertThat(server.getDocuments()).isEqualTo(Map.of("1", FIRST_ROW));
+  }
+
   @Test
   void keepsATelephoneNumberAndAnUnpairedSurrogate() throws IOException {
     Path json = writeFile("a.jsonl", "{\"id\":2,\"v\":\"\\ud83d \\ud83d\"}");
@@ -85,11 +114,7 @@ final class ImportDamagedFileTest extends ImportTestCase {
 
   @Test
   void refusesAGzipFileWhoseSecondMemberIsTruncated() throws IOException {
-    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-    try (OutputStream output = new GZIPOutputStream(buffer)) {
-      output.write(FIRST_ROW.getBytes(UTF_8));
-    }
-    byte[] member = buffer.toByteArray();
+    byte[] member = compressWithGzip(FIRST_ROW);
     for (int length = 1; length <= member.length; length++) {
       assertThat(server.getDocuments()).isEmpty();
       Path file =
@@ -98,6 +123,19 @@ final class ImportDamagedFileTest extends ImportTestCase {
       assertThat(runImport(file)).isEqualTo(length < member.length ? 1 : 0);
     }
     assertThat(messages.toString()).contains("Stored 2 rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 512, 20_000})
+  void acceptsZerosOnlyAtTheEndOfAGzipFile(int zeroCount) throws IOException {
+    byte[] member = compressWithGzip(FIRST_ROW);
+    byte[] padded = Bytes.concat(member, compressWithGzip("{\"id\":2}"), new byte[zeroCount]);
+    Path file = directory.resolve("a.jsonl.gz");
+
+    assertThat(runImport(Files.write(file, Bytes.concat(padded, member)))).isOne();
+    assertThat(server.getDocuments()).isEmpty();
+    assertThat(runImport(Files.write(file, padded))).isZero();
+    assertThat(server.getDocuments()).containsOnlyKeys("1", "2");
   }
 
   @Test
@@ -113,6 +151,14 @@ final class ImportDamagedFileTest extends ImportTestCase {
 
     assertThat(runImport(writeZip(entries, "b.csv", "a.csv"))).isZero();
     assertThat(server.getDocuments()).containsOnlyKeys("1", "2", "3");
+  }
+
+  private static byte[] compressWithGzip(String text) throws IOException {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(buffer)) {
+      output.write(text.getBytes(UTF_8));
+    }
+    return buffer.toByteArray();
   }
 
   /** Writes an uncompressed archive, with {@code original} replaced in its bytes. */

@@ -66,6 +66,9 @@ final class ImportMappingTest extends ImportTestCase {
           a.csv   | id,v/1,5.99/2,12345678.90                    | double
           a.csv   | id,v/1,5.99/2,16777217                       | double
           a.jsonl | {"id":1,"v":5}/{"id":2,"v":12345678.90}      | double
+          a.jsonl | {"id":1,"v":89014103211118510720}            | text
+          a.jsonl | {"id":1,"v":[1,89014103211118510720]}        | text
+          a.jsonl | {"id":1,"v":[100000000000000000000,0.5]}     | double
           a.jsonl | {"id":1,"v":38}/{"id":2,"v":"XL"}            | text
           a.jsonl | {"id":1,"v":true}/{"id":2,"v":"on request"}  | text
           """)
@@ -78,6 +81,27 @@ final class ImportMappingTest extends ImportTestCase {
         .singleElement()
         .asString()
         .contains("\"v\":{\"type\":\"" + expectedType);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.csv   | id,v/1,00952/2,XL
+          a.csv   | id,v/1,12E3/2,12F3
+          a.csv   | id,v/1,12E50/2,12E999
+          a.jsonl | {"id":1,"v":"12E999"}
+          """)
+  void mapsCodesAsTextIfNumericDetectionWouldRejectOne(String fileName, String lines)
+      throws IOException {
+    server.setMapping("{\"numeric_detection\":true}");
+
+    assertThat(runImport(writeFile(fileName, lines.replace('/', '\n')))).isZero();
+    assertThat(server.getMappingUpdates())
+        .singleElement()
+        .asString()
+        .contains("\"v\":{\"type\":\"text\"");
   }
 
   @Test

@@ -1,9 +1,9 @@
 package com.kavra.search.cli.importer;
 
 import com.kavra.search.cli.error.CommandException;
-import com.kavra.search.model.document.DynamicMapper;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.MappingOptions;
 import java.math.BigDecimal;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BigIntegerNode;
 import tools.jackson.databind.node.BooleanNode;
@@ -34,7 +35,10 @@ final class CsvColumn {
 
   /** Cells of one kind have the same effect on the type of their field. */
   private record CellKind(
-      FieldMapping asString, Set<DecimalSeparator> separators, boolean fitsFloat) {}
+      FieldMapping asString,
+      boolean isInRange,
+      Set<DecimalSeparator> separators,
+      boolean fitsFloat) {}
 
   /** Matches what a reader would take for a number or a date, such as $5, 12% or 31/01/2026. */
   static final Pattern FORMATTED_VALUE =
@@ -44,6 +48,7 @@ final class CsvColumn {
 
   private final String name;
   private final Declaration declaration;
+  private final MappingOptions mappingOptions;
   private final Set<DecimalSeparator> possibleSeparators;
   private final Map<DecimalSeparator, Boolean> hasFraction = new EnumMap<>(DecimalSeparator.class);
   private final Map<CellKind, String> sampleCells = new LinkedHashMap<>();
@@ -57,8 +62,13 @@ final class CsvColumn {
   private @Nullable String firstGroupingComma;
   private @Nullable String firstContradiction;
 
-  CsvColumn(String name, Declaration declaration, @Nullable DecimalSeparator separator) {
+  CsvColumn(
+      String name,
+      Declaration declaration,
+      @Nullable DecimalSeparator separator,
+      MappingOptions mappingOptions) {
     this.name = name;
+    this.mappingOptions = mappingOptions;
     this.declaration = declaration;
     this.isSeparatorDeclared = separator != null;
     this.possibleSeparators =
@@ -184,9 +194,12 @@ final class CsvColumn {
   }
 
   private void recordSample(String cell, Map<DecimalSeparator, BigDecimal> readings) {
+    Scalar scalar = new Scalar(JsonToken.VALUE_STRING, cell);
+    FieldMapping asString = scalar.inferField(mappingOptions);
     sampleCells.putIfAbsent(
         new CellKind(
-            DynamicMapper.inferStringFields(name, cell).getFirst(),
+            asString,
+            scalar.isInRangeOf(asString),
             readings.keySet(),
             readings.values().stream().allMatch(ObservedField::fitsFloat)),
         cell);

@@ -23,14 +23,15 @@ final class CsvRowReader {
   private final CsvTable table;
   private final String inputName;
   private final RowSink sink;
+  private final boolean allowsShortRows;
   private final List<CsvColumn> columns = new ArrayList<>();
   private int minCellCount = Integer.MAX_VALUE;
 
   private CsvRowReader(CsvTable table, ImportOptions options, IndexMapping mapping, RowSink sink) {
     this.table = table;
     this.inputName = table.input().name();
-
     this.sink = sink;
+    this.allowsShortRows = options.csv().allowsShortRows();
     List<String> names = table.header().cells();
     if (options.idField() != null && !names.contains(options.idField())) {
       throw new CommandException(
@@ -44,7 +45,9 @@ final class CsvRowReader {
       }
       Declaration declaration =
           name.equals(options.idField()) ? Declaration.STRING : findDeclaration(mapping, name);
-      columns.add(new CsvColumn(name, declaration, options.csv().decimalSeparator()));
+      columns.add(
+          new CsvColumn(
+              name, declaration, options.csv().decimalSeparator(), mapping.mapping().getOptions()));
     }
   }
 
@@ -80,11 +83,11 @@ final class CsvRowReader {
   }
 
   private void observeLine(Line line) {
-    if (lacksDelimiter(line)) {
+    if (lacksDelimiter(line) || lacksCells(line) || line.cells().size() > columns.size()) {
       return;
     }
     minCellCount = Math.min(minCellCount, line.cellCount());
-    for (int i = 0; i < Math.min(columns.size(), line.cells().size()); i++) {
+    for (int i = 0; i < line.cells().size(); i++) {
       if (!line.cells().get(i).isEmpty()) {
         columns.get(i).observeCell(line.cells().get(i), inputName, line.number());
       }
@@ -97,6 +100,13 @@ final class CsvRowReader {
           getLocation(line),
           "%s has no delimiter, but the header has %d columns"
               .formatted(line.cells(), columns.size()));
+      return;
+    }
+    if (lacksCells(line)) {
+      sink.rejectRow(
+          getLocation(line),
+          "%s has %d cells, but the header has %d; quote a cell that has a line break, or pass --short-rows if the missing cells are empty"
+              .formatted(line.cells(), line.cellCount(), columns.size()));
       return;
     }
     ObjectNode document = Json.MAPPER.createObjectNode();
@@ -125,6 +135,11 @@ final class CsvRowReader {
 
   private boolean lacksDelimiter(Line line) {
     return !line.hasDelimiter() && columns.size() > 1;
+  }
+
+  /** An unquoted line break or a truncated file gives a row with too few cells. */
+  private boolean lacksCells(Line line) {
+    return !allowsShortRows && line.cellCount() < columns.size();
   }
 
   private String getLocation(Line line) {

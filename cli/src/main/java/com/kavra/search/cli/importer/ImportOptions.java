@@ -17,7 +17,8 @@ public record ImportOptions(
       @Nullable Character delimiter,
       @Nullable Boolean hasQuoting,
       @Nullable Integer headerLine,
-      @Nullable DecimalSeparator decimalSeparator) {}
+      @Nullable DecimalSeparator decimalSeparator,
+      boolean allowsShortRows) {}
 
   /** An input format. JSON covers an array of objects and JSON Lines. */
   public enum Format {

@@ -27,7 +27,7 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
   private static final JsonNode TEXT_SAMPLE = StringNode.valueOf("text");
 
   /** A float cannot hold this fraction. */
-  private static final JsonNode DOUBLE_SAMPLE = Scalar.createFractionNode("16777216.5");
+  static final JsonNode DOUBLE_SAMPLE = Scalar.createFractionNode("16777216.5");
 
   static IndexMapping fetchMapping(RestClient client, String index) {
     String indexPath = "/" + RestClient.escapePathSegment(index);

@@ -3,6 +3,7 @@ package com.kavra.search.cli.importer;
 import com.google.common.base.Throwables;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.ImportOptions.Format;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
+import java.util.zip.ZipException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -47,11 +49,7 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
               new Input(
                   name,
                   encoding,
-                  progress ->
-                      GzipCompressorInputStream.builder()
-                          .setInputStream(trackProgress(Files.newInputStream(file), 1, progress))
-                          .setDecompressConcatenated(true)
-                          .get()));
+                  progress -> openGzip(trackProgress(Files.newInputStream(file), 1, progress))));
       default ->
           action.accept(
               new Input(
@@ -110,6 +108,31 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
     Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : encoding;
     return new InputStreamReader(
         bytes, charset.newDecoder().onMalformedInput(onError).onUnmappableCharacter(onError));
+  }
+
+  private static InputStream openGzip(InputStream file) throws IOException {
+    BufferedInputStream bytes = new BufferedInputStream(file);
+    return GzipCompressorInputStream.builder()
+        .setInputStream(bytes)
+        .setDecompressConcatenated(true)
+        .setOnMemberEnd(_ -> skipZeroPadding(bytes))
+        .get();
+  }
+
+  /** As in gzip, zeros may follow the last member, and nothing may follow them. */
+  private static void skipZeroPadding(BufferedInputStream bytes) throws IOException {
+    bytes.mark(1);
+    int value = bytes.read();
+    if (value != 0) {
+      bytes.reset();
+      return;
+    }
+    while (value == 0) {
+      value = bytes.read();
+    }
+    if (value != IOUtils.EOF) {
+      throw new ZipException("data follows the zero padding of a gzip member");
+    }
   }
 
   private static void forEachInZip(Path file, Charset encoding, IOConsumer<Input> action)

@@ -85,7 +85,7 @@ final class NewFields {
 
   private void resolveMixedField(
       IndexMapping mapping, String path, ObservedField field, String inputName, RowSink sink) {
-    FieldMapping predicted = mapping.predictField(path, field.getFirstValue());
+    FieldMapping predicted = mapping.predictField(path, field.getSampleValue());
     if (predicted == null) {
       return;
     }

@@ -1,6 +1,5 @@
 package com.kavra.search.cli.importer;
 
-import com.kavra.search.model.document.DynamicMapper;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
@@ -9,6 +8,7 @@ import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.IntNode;
 import tools.jackson.databind.node.StringNode;
 
 /** What the values of one field have in common. Dynamic mapping goes by the first of them. */
@@ -21,13 +21,14 @@ final class ObservedField {
   private final FieldMapping firstField;
   private boolean isMixed;
   private boolean hasFractions;
+  private boolean hasOverflow;
   private boolean fitsFirstField = true;
   private boolean fitsFloat = true;
   private boolean fitsDouble = true;
 
   ObservedField(MappingOptions options, JsonNode firstValue) {
     this.options = options;
-    this.firstField = inferField(Scalar.fromNode(firstValue));
+    this.firstField = Scalar.fromNode(firstValue).inferField(options);
     // Any text infers the same field, and the first one may be large.
     this.firstValue = firstField.type() == FieldType.TEXT ? StringNode.valueOf("") : firstValue;
   }
@@ -41,7 +42,9 @@ final class ObservedField {
 
   void observeValue(JsonNode value) {
     Scalar scalar = Scalar.fromNode(value);
-    isMixed |= !inferField(scalar).equals(firstField);
+    FieldMapping inferredField = scalar.inferField(options);
+    hasOverflow = hasOverflow || !scalar.isInRangeOf(inferredField);
+    isMixed |= hasOverflow || !inferredField.equals(firstField);
     hasFractions |= scalar.token() == JsonToken.VALUE_NUMBER_FLOAT;
     fitsFirstField = fitsFirstField && canEncode(firstField, scalar);
     if (isNumber(firstField)) {
@@ -59,8 +62,12 @@ final class ObservedField {
     return firstField.type();
   }
 
-  JsonNode getFirstValue() {
-    return firstValue;
+  /** Returns the first value, or one of its type if it overflows that type. */
+  JsonNode getSampleValue() {
+    if (Scalar.fromNode(firstValue).isInRangeOf(firstField)) {
+      return firstValue;
+    }
+    return firstField.type() == FieldType.LONG ? IntNode.valueOf(0) : IndexMapping.DOUBLE_SAMPLE;
   }
 
   /** Returns whether the field's type depends on which value arrives first. */
@@ -77,19 +84,14 @@ final class ObservedField {
     if (!isMixed) {
       return null;
     }
-    if (!isNumber(firstField) || !fitsDouble) {
+    // Integers beyond long are codes, and a double would make different ones equal.
+    if (!isNumber(firstField) || !fitsDouble || (hasOverflow && !hasFractions)) {
       return fitsFirstField ? null : FieldType.TEXT;
     }
     boolean infersFloat =
         firstField.type() == FieldType.FLOAT
             || (firstField.type() == FieldType.LONG && hasFractions && firstValue.isNumber());
     return (infersFloat ? fitsFloat : fitsFirstField) ? null : FieldType.DOUBLE;
-  }
-
-  private FieldMapping inferField(Scalar scalar) {
-    return DynamicMapper.inferFields(
-            options, "", scalar.token(), scalar.text(), /* hasFractions= */ false)
-        .getFirst();
   }
 
   static boolean isNumber(FieldMapping field) {
@@ -103,9 +105,7 @@ final class ObservedField {
     if (field.type() == FieldType.TEXT || (isNumber(field) && scalar.text().isEmpty())) {
       return true;
     }
-    try {
-      field.encodeValue(scalar.text());
-    } catch (IllegalArgumentException _) {
+    if (!scalar.isValidFor(field)) {
       return false;
     }
     return !isNumber(field)

@@ -1,6 +1,9 @@
 package com.kavra.search.cli.importer;
 
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.DynamicMapper;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.MappingOptions;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.POJONode;
@@ -21,5 +24,25 @@ record Scalar(JsonToken token, String text) {
     return node instanceof POJONode holder && holder.getPojo() instanceof RawValue fraction
         ? new Scalar(JsonToken.VALUE_NUMBER_FLOAT, fraction.rawValue().toString())
         : new Scalar(node.asToken(), node.asString());
+  }
+
+  /** Returns the field that dynamic mapping without templates gives this value. */
+  FieldMapping inferField(MappingOptions options) {
+    return DynamicMapper.inferFields(options, "", token, text, /* hasFractions= */ false)
+        .getFirst();
+  }
+
+  /** Returns false for a number that overflows its inferred field, as 2^63 does a long. */
+  boolean isInRangeOf(FieldMapping inferredField) {
+    return !ObservedField.isNumber(inferredField) || isValidFor(inferredField);
+  }
+
+  boolean isValidFor(FieldMapping field) {
+    try {
+      field.encodeValue(text);
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 }
