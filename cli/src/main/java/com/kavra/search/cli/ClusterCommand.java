@@ -122,6 +122,7 @@ final class ClusterCommand {
       throws IOException {
     LocalCluster cluster = directory.openCluster();
     LocalNode node = findNode(cluster, name);
+    cluster.checkRunningReleases();
     node.stop();
     cluster.startNodes(List.of(node));
     printReady(List.of(node));

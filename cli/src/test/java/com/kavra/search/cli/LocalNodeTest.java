@@ -16,10 +16,20 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class LocalNodeTest {
-  @Test
-  void answersOfAnotherProcessDoNotMakeANodeReady(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"process_id":0}              | did not join
+          {"version":{"kavra":"0.2.0"}} | runs release 0.2.0
+          """)
+  void answersOfAnotherProcessOrReleaseDoNotMakeANodeReady(
+      String responseBody, String expectedMessage, @TempDir Path directory) throws IOException {
     HttpServer otherNode =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -28,7 +38,7 @@ final class LocalNodeTest {
             exchange -> {
               try (exchange) {
                 exchange.sendResponseHeaders(200, 0);
-                exchange.getResponseBody().write("{\"process_id\":0}".getBytes(UTF_8));
+                exchange.getResponseBody().write(responseBody.getBytes(UTF_8));
               }
             });
     otherNode.start();
@@ -37,7 +47,7 @@ final class LocalNodeTest {
 
       assertThatThrownBy(
               () -> node.waitUntilServing(Duration.ofMillis(200), ProcessHandle.current()))
-          .hasMessageContaining("did not join");
+          .hasMessageContaining(expectedMessage);
     } finally {
       otherNode.stop(0);
     }

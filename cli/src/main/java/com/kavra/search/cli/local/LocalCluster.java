@@ -98,6 +98,7 @@ public final class LocalCluster {
         "--nodes must be at least %s, got %s; `cluster remove` shrinks a cluster",
         Math.max(1, currentCount),
         nodeCount);
+    checkRunningReleases();
     configureNewNodes(nodeCount - currentCount);
     Path bootstrappedFile = directory.resolve(BOOTSTRAPPED_FILE_NAME);
     if (!Files.exists(bootstrappedFile)) {
@@ -114,6 +115,7 @@ public final class LocalCluster {
     if (getNodes().stream().noneMatch(LocalNode::isRunning)) {
       throw new CommandException("no node is running in " + directory + "; start the cluster");
     }
+    checkRunningReleases();
     List<LocalNode> newNodes = configureNewNodes(nodeCount);
     startNodes(newNodes);
     return newNodes;
@@ -178,6 +180,11 @@ public final class LocalCluster {
     command.addAll(List.of("--set", "cluster.seeds=" + seeds));
     command.addAll(extraArguments);
     return node.launch(command);
+  }
+
+  /** Throws if a node of another release runs, because no node of this release could join it. */
+  public void checkRunningReleases() {
+    getNodes().stream().filter(LocalNode::isRunning).forEach(LocalNode::fetchCompatibleInfo);
   }
 
   /** Stops every node. The data stays. */

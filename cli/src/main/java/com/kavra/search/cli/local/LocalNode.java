@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
+import com.kavra.search.server.rest.cluster.InfoEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -110,10 +111,24 @@ public record LocalNode(int index, Path directory, int httpPort) {
 
   /** Another cluster's node may have taken the port before {@code process} could bind it. */
   private boolean isServedBy(ProcessHandle process) {
-    return fetchJson("/")
+    return fetchCompatibleInfo()
             .filter(info -> info.path("process_id").asLong(0) == process.pid())
             .isPresent()
         && fetchJson("/_cluster/health").isPresent();
+  }
+
+  /** Returns the answer to {@code GET /}, if there is one. Throws if it names another release. */
+  Optional<JsonNode> fetchCompatibleInfo() {
+    Optional<JsonNode> info = fetchJson("/");
+    String release =
+        info.flatMap(json -> json.at("/version/kavra").stringValueOpt())
+            .orElse(InfoEndpoint.PRODUCT_VERSION);
+    if (!release.equals(InfoEndpoint.PRODUCT_VERSION)) {
+      throw new CommandException(
+          "%s at %s runs release %s, but this command is release %s; to upgrade, run `cluster stop` and then `cluster start`"
+              .formatted(getName(), getUrl(), release, InfoEndpoint.PRODUCT_VERSION));
+    }
+    return info;
   }
 
   /** Returns the body of a successful answer to a GET of {@code path}, if there is one. */

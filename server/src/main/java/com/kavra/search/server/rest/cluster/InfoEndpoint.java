@@ -14,6 +14,10 @@ import tools.jackson.core.JsonGenerator;
  * {@code GET /}. It answers on a node that has not joined a cluster, so it suits liveness checks.
  */
 public final class InfoEndpoint {
+  public static final String PRODUCT_VERSION =
+      Objects.requireNonNullElse(
+          InfoEndpoint.class.getPackage().getImplementationVersion(), "development");
+
   static final String CLUSTER_NAME = "kavra";
 
   /** The OpenSearch version whose API is served. Clients choose their requests by it. */
@@ -34,7 +38,6 @@ public final class InfoEndpoint {
   }
 
   private void writeInfo(JsonGenerator json) {
-    String productVersion = InfoEndpoint.class.getPackage().getImplementationVersion();
     json.writeStartObject()
         .writeStringProperty("name", nodeName)
         .writeStringProperty("cluster_name", CLUSTER_NAME)
@@ -44,7 +47,7 @@ public final class InfoEndpoint {
         .writeObjectPropertyStart("version")
         .writeStringProperty("distribution", "opensearch")
         .writeStringProperty("number", API_VERSION)
-        .writeStringProperty("kavra", Objects.requireNonNullElse(productVersion, "development"))
+        .writeStringProperty("kavra", PRODUCT_VERSION)
         .writeStringProperty("build_type", "tar")
         .writeStringProperty("build_hash", "unknown")
         .writeStringProperty("build_date", "unknown")
