@@ -1,14 +1,20 @@
 // Runs every supported call through the official client. JavaScriptClientIT starts the cluster.
 import assert from 'node:assert/strict';
+import { appendFileSync } from 'node:fs';
 import { after, before, test } from 'node:test';
 import { Client } from '@opensearch-project/opensearch';
 
 const client = new Client({ node: process.env.KAVRA_URL, compression: 'gzip', suggestCompression: true });
+// JavaScriptClientIT compares this log with the server's routes.
+client.on('response', (_, { meta, statusCode }) => {
+  const { method, path } = meta.request.params;
+  appendFileSync(process.env.RESPONSE_LOG, `${method} ${path} ${statusCode}\n`);
+});
 const index = 'listings';
 const listings = [
-  { id: '0', title: 'Red running shoes', brand: 'acme', price: 59.99, stock: 3, added: '2026-01-05' },
+  { id: '0', title: 'Red running shoes', brand: 'acme', price: 59.99, stock: 3, added: '2026-01-05', variants: [{ size: 38 }, { size: 40 }] },
   { id: '1', title: 'Blue running jacket', brand: 'acme', price: 120, stock: 0, added: '2026-02-05' },
-  { id: '2', title: 'Café sofa', brand: 'brio', price: 80.5, stock: 7 },
+  { id: '2', title: 'Café sofa', brand: 'brio', price: 80.5, stock: 7, rank: 2 },
 ];
 
 const search = async (body) => (await client.search({ index, body })).body;
@@ -23,6 +29,8 @@ before(async () => {
     title: { type: 'text', analyzer: 'shop', fields: { raw: { type: 'keyword' } } },
     brand: { type: 'keyword' },
     price: { type: 'scaled_float', scaling_factor: 100 },
+    rank: { type: 'rank_feature' },
+    variants: { type: 'nested' },
   };
   await client.indices.create({ index, body: { settings: { analysis }, mappings: { properties } } });
   const summary = await client.helpers.bulk({
@@ -42,6 +50,25 @@ test('describes the cluster', async () => {
   assert.equal((await client.cat.nodes({ format: 'json' })).body.length, health.body.number_of_nodes);
   assert.match((await client.cat.indices({ index, v: true, h: 'index,docs.count' })).body, /^index +docs.count\nlistings +3\n$/);
   assert.equal((await client.cat.shards({ index, format: 'json', s: 'prirep' })).body[0].prirep, 'p');
+});
+
+test('finds what exists', async () => {
+  await client.indices.putAlias({ index, name: 'catalogue' });
+  assert.equal((await client.indices.exists({ index })).body, true);
+  assert.equal((await client.indices.existsAlias({ name: 'catalogue' })).body, true);
+  assert.equal((await client.exists({ index, id: '0' })).body, true);
+  assert.equal((await client.existsSource({ index, id: '0' })).body, true);
+  assert.equal((await client.existsSource({ index, id: 'absent' })).body, false);
+});
+
+test('blocks writes', async () => {
+  const request = { index: 'blocked', body: { stock: 1 }, refresh: true };
+  await client.index(request);
+  assert.deepEqual((await client.indices.addBlock({ index: 'blocked', block: 'write' })).body.indices, [{ name: 'blocked', blocked: true }]);
+  await assert.rejects(client.index(request), { statusCode: 403 });
+  await client.indices.putSettings({ index: 'blocked', body: { 'index.blocks.write': false } });
+  await client.index(request);
+  assert.equal((await client.indices.stats({ index: 'blocked' })).body._all.primaries.docs.count, 2);
 });
 
 test('manages indices and aliases', async () => {
@@ -97,6 +124,7 @@ test('writes and reads documents', async () => {
 });
 
 const acme = { term: { brand: 'acme' } };
+const size40 = { path: 'variants', query: { term: { 'variants.size': 40 } } };
 const inStock = { range: { stock: { gt: 0 } } };
 for (const [query, expectedIds] of [
   [acme, ['0', '1']],
@@ -113,6 +141,15 @@ for (const [query, expectedIds] of [
   [{ prefix: { 'title.raw': 'Red' } }, ['0']],
   [{ wildcard: { brand: '*r?o' } }, ['2']],
   [{ bool: { should: [acme, inStock], minimum_should_match: 2 } }, ['0']],
+  [{ match_none: {} }, []],
+  [{ match_bool_prefix: { title: 'red ja' } }, ['0', '1']],
+  [{ simple_query_string: { query: 'running + blue', fields: ['title'] } }, ['1']],
+  [{ query_string: { query: 'brand:acme AND stock:>0' } }, ['0']],
+  [{ fuzzy: { brand: 'biro' } }, ['2']],
+  [{ regexp: { brand: 'b.*o' } }, ['2']],
+  [{ nested: size40 }, ['0']],
+  [{ boosting: { positive: acme, negative: inStock, negative_boost: 0.5 } }, ['0', '1']],
+  [{ rank_feature: { field: 'rank' } }, ['2']],
   [{ constant_score: { filter: acme } }, ['0', '1']],
   [{ dis_max: { queries: [acme, inStock] } }, ['0', '1', '2']],
   [{ function_score: { query: acme, functions: [{ field_value_factor: { field: 'stock' }, weight: 2 }] } }, ['0', '1']],
@@ -152,6 +189,39 @@ test('aggregates, before the post filter', async () => {
   assert.deepEqual(metrics.map((name) => aggregations.acme[name].value), [0, 3, 3, 1.5, 2]);
 });
 
+test('aggregates dates, filters, variants and hits', async () => {
+  const { aggregations } = await search({
+    query: acme,
+    aggs: {
+      months: { date_histogram: { field: 'added', calendar_interval: 'month', format: 'yyyy-MM' } },
+      availability: { filters: { filters: { inStock } } },
+      all: { global: {}, aggs: { brands: { cardinality: { field: 'brand' } } } },
+      variants: { nested: { path: 'variants' }, aggs: { listings: { reverse_nested: {} } } },
+      stock: { extended_stats: { field: 'stock' } },
+      cheapest: { top_hits: { size: 1, sort: ['price'] } },
+    },
+  });
+  assert.deepEqual(aggregations.months.buckets.map((bucket) => bucket.key_as_string), ['2026-01', '2026-02']);
+  assert.deepEqual(aggregations.availability.buckets, { inStock: { doc_count: 1 } });
+  assert.deepEqual(aggregations.all, { doc_count: 3, brands: { value: 2 } });
+  assert.deepEqual(aggregations.variants, { doc_count: 2, listings: { doc_count: 1 } });
+  assert.equal(aggregations.stock.std_deviation, 1.5);
+  assert.deepEqual(listIds(aggregations.cheapest), ['0']);
+});
+
+test('collapses, rescores, suggests and explains', async () => {
+  const collapsed = await search({ sort: ['price'], collapse: { field: 'brand', inner_hits: { name: 'group', sort: ['stock'] } } });
+  assert.deepEqual(collapsed.hits.hits.map((hit) => listIds(hit.inner_hits.group)), [['1', '0'], ['2']]);
+  const nested = await search({ query: { nested: { ...size40, inner_hits: {} } }, docvalue_fields: ['stock'] });
+  assert.deepEqual(nested.hits.hits[0].inner_hits.variants.hits.hits.map((hit) => hit._source), [{ size: 40 }]);
+  assert.deepEqual(nested.hits.hits[0].fields, { stock: [3] });
+  const query = { function_score: { field_value_factor: { field: 'stock' } } };
+  assert.deepEqual((await search({ rescore: { query: { rescore_query: query } } })).hits.hits.map((hit) => hit._score), [8, 4, 1]);
+  assert.equal((await client.explain({ index, id: '2', body: { query } })).body.explanation.value, 7);
+  const { suggest } = await search({ suggest: { text: 'blue jackat', words: { term: { field: 'title' } }, phrases: { phrase: { field: 'title' } } } });
+  assert.deepEqual([suggest.words[1].options[0].text, suggest.phrases[0].options[0].text], ['jacket', 'blue jacket']);
+});
+
 test('runs several searches, of which one fails', async () => {
   const { responses } = (await client.msearch({ body: [{ index }, { query: acme }, { index: 'absent' }, {}] })).body;
   assert.deepEqual(responses.map((response) => response.status), [200, 404]);
@@ -163,4 +233,60 @@ test('copies an index with the scroll and bulk helpers, and deletes by query', a
   await client.helpers.bulk({ datasource, onDocument: (listing) => ({ index: { _index: 'copy', _id: listing.id } }), refresh: 'wait_for' });
   assert.equal((await client.deleteByQuery({ index: 'copy', refresh: true, body: { query: acme } })).body.deleted, 2);
   assert.deepEqual(listIds((await client.search({ index: 'copy' })).body), ['2']);
+});
+
+test('searches with the search and msearch helpers', async () => {
+  const body = { query: acme, sort: ['price'] };
+  assert.deepEqual(await client.helpers.search({ index, body }), listings.slice(0, 2));
+  const helper = client.helpers.msearch();
+  const result = helper.search({ index }, body);
+  helper.stop();
+  assert.deepEqual((await result).documents, listings.slice(0, 2));
+});
+
+test('runs every action of the bulk helper, and both scroll helpers, with default options', async () => {
+  const index = 'items';
+  // 6 MB fill more than one request of the helper.
+  const items = Array.from({ length: 1500 }, (_, number) => ({ number, text: 'description '.repeat(340) }));
+  const getAddress = (item) => ({ _index: index, _id: String(item.number) });
+  const runBulk = async (datasource, onDocument) => {
+    const { successful, failed } = await client.helpers.bulk({ datasource, onDocument });
+    assert.deepEqual({ successful, failed }, { successful: datasource.length, failed: 0 });
+  };
+  await runBulk(items, (item) => ({ [item.number % 2 ? 'index' : 'create']: getAddress(item) }));
+  const updates = items.map(({ number }) => ({ number, text: 'updated' }));
+  await runBulk(updates, (item) => [{ update: getAddress(item) }, {}]);
+  await runBulk(updates.slice(505), (item) => ({ delete: getAddress(item) }));
+  await client.indices.refresh({ index });
+
+  const documents = [];
+  for await (const document of client.helpers.scrollDocuments({ index })) documents.push(document);
+  assert.deepEqual(documents.sort((a, b) => a.number - b.number), updates.slice(0, 505));
+  const pageSizes = [];
+  for await (const page of client.helpers.scrollSearch({ index })) pageSizes.push(page.documents.length);
+  assert.deepEqual(pageSizes, [...Array(50).fill(10), 5]);
+});
+
+test('takes and restores a snapshot', async () => {
+  const { snapshot } = client;
+  const repository = 'main';
+  const address = { repository, snapshot: 'first' };
+  const listNames = async () => (await snapshot.get({ repository, snapshot: '_all' })).body.snapshots.map((entry) => entry.snapshot);
+  const definition = { type: 'fs', settings: { location: 'javascript' } };
+  await snapshot.createRepository({ repository, body: definition });
+  assert.deepEqual((await snapshot.getRepository()).body, { main: definition });
+  const { nodes } = (await snapshot.verifyRepository({ repository })).body;
+  assert.equal(Object.keys(nodes).length, (await client.cluster.health()).body.number_of_nodes);
+
+  assert.equal((await snapshot.create({ ...address, wait_for_completion: true, body: { indices: index } })).body.snapshot.state, 'SUCCESS');
+  assert.deepEqual(await listNames(), ['first']);
+  assert.equal((await snapshot.status(address)).body.snapshots[0].state, 'SUCCESS');
+  const body = { rename_pattern: index, rename_replacement: 'restored', include_aliases: false };
+  assert.deepEqual((await snapshot.restore({ ...address, wait_for_completion: true, body })).body.snapshot.indices, ['restored']);
+  assert.deepEqual((await client.getSource({ index: 'restored', id: '0' })).body, listings[0]);
+
+  await snapshot.delete(address);
+  assert.deepEqual(await listNames(), []);
+  await snapshot.deleteRepository({ repository });
+  assert.deepEqual((await snapshot.getRepository()).body, {});
 });

@@ -4,6 +4,7 @@ import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -21,7 +22,11 @@ record ApiTarget(RestClient client, Optional<TestCluster> cluster) implements Au
       }
       return target;
     }
-    TestCluster cluster = TestCluster.start(directory, nodeCount);
+    TestCluster cluster =
+        TestCluster.start(
+            directory,
+            nodeCount,
+            Map.of("path.repo", directory.resolve("repositories").toString()));
     return new ApiTarget(cluster.getClient(nodeCount - 1), Optional.of(cluster));
   }
 

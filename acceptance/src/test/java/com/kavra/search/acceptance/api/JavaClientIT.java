@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.kavra.search.server.http.RouteCoverage;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -11,9 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.HttpRequest;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -34,16 +40,19 @@ import org.opensearch.client.opensearch._types.mapping.DynamicMapping;
 import org.opensearch.client.opensearch._types.query_dsl.FieldValueFactorModifier;
 import org.opensearch.client.opensearch._types.query_dsl.Operator;
 import org.opensearch.client.opensearch._types.query_dsl.Query;
+import org.opensearch.client.opensearch.cluster.health.ClusterHealthLevel;
 import org.opensearch.client.opensearch.core.BulkRequest;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.bulk.BulkResponseItem;
 import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.opensearch.indices.add_block.IndicesBlockOptions;
 import org.opensearch.client.opensearch.indices.analyze.AnalyzeToken;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /** Runs every supported call through the official Java client, which checks response shapes. */
-class JavaClientIT {
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class JavaClientIT implements JavaClientSearchCases, JavaClientTransferCases {
   public record Listing(String title, String brand, Double price, Integer stock) {}
 
   private static final String INDEX = "listings";
@@ -52,6 +61,8 @@ class JavaClientIT {
           new Listing("Red running shoes", "acme", 59.99, 3),
           new Listing("Blue running jacket", "acme", 120.0, 0),
           new Listing("Café table", "brio", 80.5, 7));
+
+  private static final RouteCoverage COVERAGE = new RouteCoverage();
 
   private static ApiTarget target;
   private static OpenSearchTransport transport;
@@ -64,6 +75,14 @@ class JavaClientIT {
         ApacheHttpClient5TransportBuilder.builder(
                 HttpHost.create(URI.create(target.client().baseUrl())))
             .setCompressionEnabled(true)
+            .setHttpClientConfigCallback(
+                builder ->
+                    builder.addResponseInterceptorLast(
+                        (response, _, context) -> {
+                          HttpRequest request = HttpCoreContext.cast(context).getRequest();
+                          COVERAGE.recordResponse(
+                              request.getMethod(), request.getPath(), response.getCode());
+                        }))
             .build();
     client = new OpenSearchClient(transport);
     client
@@ -101,12 +120,52 @@ class JavaClientIT {
       bulk.operations(o -> o.index(i -> i.id("" + LISTINGS.indexOf(listing)).document(listing)));
     }
     assertThat(client.bulk(bulk.build()).errors()).isFalse();
+    JavaClientSearchCases.createShirts(client);
   }
 
   @AfterAll
   static void stopCluster() throws IOException {
     transport.close();
     target.close();
+  }
+
+  @Override
+  public OpenSearchClient getClient() {
+    return client;
+  }
+
+  /** Depends on the requests of the other tests. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void hasCalledEveryRoute() {
+    assertThat(COVERAGE.getMissingCalls()).as("routes without a successful call").isEmpty();
+  }
+
+  @Test
+  void findsWhatExists() throws IOException {
+    client.indices().putAlias(a -> a.index(INDEX).name("catalogue"));
+
+    assertThat(client.indices().exists(e -> e.index(INDEX)).value()).isTrue();
+    assertThat(client.indices().existsAlias(e -> e.name("catalogue")).value()).isTrue();
+    assertThat(client.exists(e -> e.index(INDEX).id("0")).value()).isTrue();
+    assertThat(client.existsSource(e -> e.index(INDEX).id("0")).value()).isTrue();
+    assertThat(client.existsSource(e -> e.index(INDEX).id("absent")).value()).isFalse();
+    assertThat(client.get(g -> g.index(INDEX).id("absent"), Listing.class).found()).isFalse();
+  }
+
+  @Test
+  void blocksWrites() throws IOException {
+    client.indices().create(c -> c.index("blocked"));
+    var response =
+        client.indices().addBlock(b -> b.index("blocked").block(IndicesBlockOptions.Write));
+
+    assertThat(response.indices())
+        .extracting(i -> i.name(), i -> i.blocked())
+        .containsExactly(tuple("blocked", true));
+    var bulk = client.bulk(b -> b.operations(o -> o.delete(d -> d.index("blocked").id("1"))));
+    assertThat(bulk.items().getFirst().status()).isEqualTo(403);
+    client.indices().putSettings(s -> s.index("blocked").settings(v -> v.blocksWrite(false)));
+    assertThat(client.delete(d -> d.index("blocked").id("1")).result()).isEqualTo(Result.NotFound);
   }
 
   @Test
@@ -120,8 +179,10 @@ class JavaClientIT {
                 h ->
                     h.index(INDEX)
                         .waitForStatus(HealthStatus.Yellow)
+                        .level(ClusterHealthLevel.Indices)
                         .waitForNoRelocatingShards(true));
     assertThat(health.timedOut()).isFalse();
+    assertThat(health.indices()).containsOnlyKeys(INDEX);
     assertThat(client.cat().nodes().valueBody()).hasSize(health.numberOfNodes());
     assertThat(client.cat().indices(c -> c.index(INDEX)).valueBody().getFirst().docsCount())
         .isEqualTo("3");

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps methods and paths to handlers. All routes are registered before the server starts. */
@@ -26,6 +27,13 @@ public final class Router {
         variableChild = new Node();
       }
       return variableChild;
+    }
+
+    Stream<Endpoint> listEndpoints() {
+      Stream<Node> children =
+          Stream.concat(literalChildren.values().stream(), Stream.ofNullable(variableChild));
+      return Stream.concat(
+          endpointsByMethod.values().stream(), children.flatMap(Node::listEndpoints));
     }
   }
 
@@ -49,6 +57,10 @@ public final class Router {
         }
       }
     }
+  }
+
+  Stream<Route> listRoutes() {
+    return root.listEndpoints().map(Endpoint::route).distinct();
   }
 
   /** Returns whether {@code uri} has exactly the path of a {@link Role#PUBLIC} route. */

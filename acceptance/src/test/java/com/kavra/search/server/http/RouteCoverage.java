@@ -1,0 +1,50 @@
+package com.kavra.search.server.http;
+
+import static java.util.stream.Collectors.toCollection;
+
+import com.google.common.reflect.Reflection;
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.server.rest.RestApi;
+import com.kavra.search.server.rest.document.WriteEndpoints;
+import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
+import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/** Tracks which routes of the OpenSearch API have had no successful request. Thread-safe. */
+public final class RouteCoverage {
+  private final Router router = createRouter();
+  private final Set<String> missingCalls =
+      router
+          .listRoutes()
+          .flatMap(route -> route.methods().stream().map(method -> describeCall(route, method)))
+          .collect(toCollection(ConcurrentSkipListSet::new));
+
+  public void recordResponse(String method, String uri, int status) {
+    if (status < 300) {
+      Route route = router.resolve(method, RequestTarget.parse(uri)).route();
+      missingCalls.remove(describeCall(route, method));
+    }
+  }
+
+  public Set<String> getMissingCalls() {
+    return missingCalls;
+  }
+
+  /**
+   * Clients have one call for a route's HEAD, and one for its other methods, which are synonyms.
+   */
+  private static String describeCall(Route route, String method) {
+    return (method.equals("HEAD") ? method : route.methods().getFirst()) + " " + route.paths();
+  }
+
+  /** No handler runs, so the endpoints need no node. */
+  private static Router createRouter() {
+    Router router = new Router();
+    SearchCoordinator searches = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
+    RestApi.register(router, "node", null, null, new WriteEndpoints(null, null), searches);
+    new RepositoryEndpoints(null, null).register(router);
+    new SnapshotEndpoints(null, null).register(router);
+    return router;
+  }
+}
