@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.search.naive.NaiveAggregations;
+import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.storage.EngineHarness;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Examples of what {@link SearchPropertyTest} does not model: synonyms, highlights and limits. */
 class SearchFeaturesTest {
@@ -188,6 +191,31 @@ class SearchFeaturesTest {
         .isInstanceOfSatisfying(
             KavraException.class,
             error -> assertThat(error.getType().getHttpStatus()).isEqualTo(400));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "_id:1\\ 2|1 2",
+        "_id:1\\u00202^3|1 2",
+        "_id:(1 2)|1,2",
+        "_id:(1\\ 2 3\\\\ 4)|1 2,3\\,4",
+        "_id:\"1 2\"|1 2"
+      })
+  void queryStringSplitsIdsOnlyAtUnescapedSpaces(String text, String expectedIds) {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("size", 0);
+    body.withObject("/query/query_string").put("query", text);
+
+    CompiledSearch search =
+        CompiledSearch.compile(
+            SearchRequestParser.parse(Json.MAPPER.writeValueAsBytes(body)),
+            new IndexId(1),
+            EngineHarness.parseSchema("{}"),
+            0);
+
+    assertThat(search.getQuery())
+        .isEqualTo(new QueryPlan.InIds(List.of(expectedIds.split(",", -1))));
   }
 
   @Test

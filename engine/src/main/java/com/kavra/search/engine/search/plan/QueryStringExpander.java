@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.kavra.search.model.query.QueryParser.checkSearchable;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.kavra.search.engine.analysis.PatternNormalizer;
@@ -16,10 +15,13 @@ import com.kavra.search.model.query.BoostedField;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.DateTimeException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.lucene.queryparser.charstream.CharStream;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.queryparser.classic.QueryParser;
 import org.apache.lucene.queryparser.classic.Token;
@@ -32,11 +34,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryStringExpander extends QueryParser {
   private static final Pattern COMPARISON = Pattern.compile("([<>])(=?)(.+)");
+
+  /** An escape sequence, whose group has the length of its value. */
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u...)?(.)", Pattern.DOTALL);
+
   private static final int MAX_PATTERN_LENGTH = 1000;
 
   private final SearchQuery.QueryString query;
   private final OperandBuilder operands;
   private final Map<FieldMapping, Float> defaultFields;
+
+  /** Precedes the tokens that {@link #splitTerms} has not read. */
+  private Token splitToken = token;
 
   QueryStringExpander(SearchQuery.QueryString query, Mapping mapping, TextQueryCompiler texts) {
     super(null, null);
@@ -65,6 +74,12 @@ final class QueryStringExpander extends QueryParser {
           words.text(),
           String.valueOf(Throwables.getRootCause(e).getMessage()).lines().findFirst().orElse(""));
     }
+  }
+
+  @Override
+  public void ReInit(CharStream stream) {
+    super.ReInit(stream);
+    splitToken = token;
   }
 
   @Override
@@ -182,13 +197,33 @@ final class QueryStringExpander extends QueryParser {
       case "_id" ->
           OperandBuilder.wrapQuery(
               new SearchQuery.Ids(
-                  Splitter.on(' ').limit(isQuoted ? 1 : Integer.MAX_VALUE).splitToList(text), 1));
+                  isQuoted || !text.contains(" ") ? List.of(text) : splitTerms(text), 1));
       case null, default ->
           isQuoted
               ? operands.matchPhrase(
                   resolveFields(fieldName), text, query.words().tieBreaker(), slop)
               : operands.matchText(resolveFields(fieldName), text, query.words().type(), slop);
     };
+  }
+
+  /**
+   * Returns the terms that the parser has just joined into {@code text}. An escaped space is part
+   * of its term.
+   */
+  private List<String> splitTerms(String text) {
+    Deque<String> escapedTerms = new ArrayDeque<>();
+    while (!splitToken.equals(token)) {
+      splitToken = splitToken.next;
+      if (splitToken.kind == TERM) {
+        escapedTerms.push(splitToken.image);
+      }
+    }
+    Deque<String> terms = new ArrayDeque<>();
+    for (int end = text.length(); end > 0; end -= terms.getFirst().length() + 1) {
+      int length = ESCAPE.matcher(escapedTerms.pop()).replaceAll("$1").length();
+      terms.addFirst(text.substring(end - length, end));
+    }
+    return List.copyOf(terms);
   }
 
   private Map<FieldMapping, Float> resolveFields(@Nullable String fieldName) {
