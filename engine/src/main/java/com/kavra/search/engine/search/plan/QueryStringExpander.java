@@ -221,7 +221,8 @@ final class QueryStringExpander extends QueryParser {
     Deque<String> terms = new ArrayDeque<>();
     for (int end = text.length(); end > 0; end -= terms.getFirst().length() + 1) {
       int length = ESCAPE.matcher(escapedTerms.pop()).replaceAll("$1").length();
-      terms.addFirst(text.substring(end - length, end));
+      // The parser has appended the other terms to the token of the first.
+      terms.addFirst(text.substring(Math.max(0, end - length), end));
     }
     return List.copyOf(terms);
   }
