@@ -6,16 +6,20 @@ and metadata replicas stop briefly. The document counts stayed correct.
 
 ## Cause
 
-The log compares the free disk space with the reserve, without the buffered documents that are still to be flushed.
-Merges and exports check the free space before they write. Flushes and checkpoints do not, and a snapshot starts with a
+The log compared the free disk space with the reserve, without the buffered documents that were still to be flushed.
+Merges and exports checked the free space before they wrote. Flushes and checkpoints did not, and a snapshot starts with a
 checkpoint.
 
 ## Fix
 
-Open; none was attempted. A flush that does not fit could wait. For the snapshot to succeed, leaders must also count the
-write buffer against the free space.
+- A disk counts as almost full once the node's write buffers would leave under half of the reserve. Buffers of up to 32 MiB
+  leave the threshold at 64 MiB.
+- Each block of an engine's file must leave 8 MiB, or the size of the file if that is less. A higher floor would refuse the
+  checkpoints and rewrites that free a full disk.
+
+Cost: with a large write buffer, writes are refused earlier by its size. Each block of 2 MiB takes one more system call.
 
 ## Test
 
-`ScarceDiskFlushTest.flushWritesLessThanTheFreeDiskSpace` and `checkpointWritesLessThanTheFreeDiskSpace` are expected to
-fail: the engine writes 9.3 and 8.1 MB to a disk that reports 3 MiB free. They show the cause, and take no snapshot.
+In `ScarceDiskFlushTest` the engine wrote 9.3 and 8.1 MB to a disk that reported 3 MiB free.
+`LogStoreTest.unflushedDataMayTakeHalfOfTheReserve` checks the threshold.

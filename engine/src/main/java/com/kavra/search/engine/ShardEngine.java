@@ -82,6 +82,29 @@ public interface ShardEngine extends AutoCloseable {
     return 0;
   }
 
+  /**
+   * Returns whether the node's columns are so far past their limit that no tombstone of an unknown
+   * id fits.
+   */
+  default boolean isTombstoneLimitReached() {
+    return false;
+  }
+
+  /** Returns the size of the write buffers of all of the node's engines. */
+  default long getNodeBufferBytes() {
+    return 0;
+  }
+
+  /** Counts the heap of the shard's sessions and moves against the node's limit. */
+  default void setMetadataBytes(long byteCount) {}
+
+  /**
+   * Returns this shard's share of that limit, or {@code Long.MAX_VALUE} while the node is below it.
+   */
+  default long getMetadataShareBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the heap that the node's engines leave for requests and log entries. */
   default long getFreeHeapBytes() {
     return Long.MAX_VALUE;

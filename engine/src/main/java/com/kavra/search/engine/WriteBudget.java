@@ -19,11 +19,19 @@ public record WriteBudget(
    *
    * @param reachedColumnLimitBytes if not 0, a node's columns have reached this limit, and every
    *     write that would add a document gets 429
+   * @param isTombstoneLimitReached whether a delete of an id without a document or tombstone gets
+   *     429
    * @param freeBytes a large document whose analysis needs more gets 429
    */
-  public record HeapState(long reachedColumnLimitBytes, long freeBytes) {
+  public record HeapState(
+      long reachedColumnLimitBytes, boolean isTombstoneLimitReached, long freeBytes) {
     /** The state of every entry before version 3. */
     public static final HeapState UNLIMITED = new HeapState(0, Long.MAX_VALUE);
+
+    /** Creates a state in which every delete is applied. */
+    public HeapState(long reachedColumnLimitBytes, long freeBytes) {
+      this(reachedColumnLimitBytes, /* isTombstoneLimitReached= */ false, freeBytes);
+    }
   }
 
   /** The budget of an entry of format version 1, any write of which may have been acknowledged. */

@@ -7,6 +7,7 @@ import com.kavra.search.model.NodeId;
  *
  * @param isBacklogStalled see {@link StateMachine#isBacklogStalled}
  * @param reachedMemoryLimitBytes see {@link StateMachine#getReachedMemoryLimitBytes}
+ * @param isHardMemoryLimitReached see {@link StateMachine#isHardMemoryLimitReached}
  * @param freeHeapBytes see {@link StateMachine#getFreeHeapBytes}
  */
 public record FollowerProgress(
@@ -15,5 +16,6 @@ public record FollowerProgress(
     long backlogBytes,
     boolean isBacklogStalled,
     long reachedMemoryLimitBytes,
+    boolean isHardMemoryLimitReached,
     long freeHeapBytes,
     long maxHeapBytes) {}

@@ -124,6 +124,22 @@ public interface StateMachine<R> {
     return 0;
   }
 
+  /**
+   * Returns whether stored data has reached a second, higher limit than that of {@link
+   * #getReachedMemoryLimitBytes}. Followers report it to the leader.
+   */
+  default boolean isHardMemoryLimitReached() {
+    return false;
+  }
+
+  /**
+   * Returns the size of the applied data that the state machines of the node have yet to write to
+   * its disk.
+   */
+  default long getUnflushedBytes() {
+    return 0;
+  }
+
   /** Like {@link #isBacklogOverrun}, for the memory of stored data. */
   default boolean isMemoryOverrun() {
     return false;

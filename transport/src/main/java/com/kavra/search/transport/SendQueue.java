@@ -9,7 +9,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +24,9 @@ final class SendQueue<T extends SendQueue.Item> {
   /** Charged for each frame besides its bytes, so that the number of frames is bounded too. */
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
+  private static final SendBudget BUDGET =
+      new SendBudget(MAX_QUEUED_BYTES, Runtime.getRuntime().maxMemory() / 4);
+
   /** Something that holds a frame's body. */
   interface Item {
     BinaryWriter frame();
@@ -35,7 +37,7 @@ final class SendQueue<T extends SendQueue.Item> {
   private final Consumer<List<T>> batchConsumer;
   private final Queue<T> items = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private final SendBudget.Account account = BUDGET.openAccount();
 
   /** Confined to the event loop. */
   private long lastDrainPollCount = -1;
@@ -52,8 +54,7 @@ final class SendQueue<T extends SendQueue.Item> {
     if (item.frame().getSize() > Frames.MAX_FRAME_BYTES) {
       return false;
     }
-    if (queuedBytes.getAndAdd(getCharge(item)) >= MAX_QUEUED_BYTES) {
-      discard(item);
+    if (!account.tryAddBytes(getCharge(item))) {
       return false;
     }
     items.add(item);
@@ -62,13 +63,15 @@ final class SendQueue<T extends SendQueue.Item> {
       return true;
     } catch (RejectedExecutionException e) {
       isDrainScheduled.set(false);
-      items.clear();
+      for (T queued = items.poll(); queued != null; queued = items.poll()) {
+        discard(queued);
+      }
       return false;
     }
   }
 
   void discard(T item) {
-    queuedBytes.addAndGet(-getCharge(item));
+    account.releaseBytes(getCharge(item));
   }
 
   /** Writes and flushes {@code batch}. Called on the event loop. */
@@ -82,7 +85,7 @@ final class SendQueue<T extends SendQueue.Item> {
       appendFrame(output, item.frame());
     }
     long charge = bodyBytes + (long) batch.size() * FRAME_OVERHEAD_BYTES;
-    channel.writeAndFlush(output).addListener(_ -> queuedBytes.addAndGet(-charge));
+    channel.writeAndFlush(output).addListener(_ -> account.releaseBytes(charge));
   }
 
   /** Writes one frame ahead of everything that is queued. */

@@ -90,7 +90,7 @@ public final class DataDirectory {
     boolean foundsCluster = bootstrap && isEmpty(root);
     NodeId newNodeId = NodeId.generate(random);
     DurableFiles.createDirectories(root);
-    DurableFiles.deleteRecursively(root.resolve(TRASH));
+    emptyTrash(root);
     if (Files.exists(root.resolve(MEMBER))) {
       try {
         return new DataDirectory(root);
@@ -190,8 +190,7 @@ public final class DataDirectory {
   /** Deletes a replica. A crash leaves all of it or none. */
   void deleteGroup(GroupId groupId) throws IOException {
     if (Files.exists(getGroupDirectory(groupId))) {
-      Path discarded = root.resolve(TRASH).resolve(groupId.name());
-      DurableFiles.deleteRecursively(discarded);
+      Path discarded = findUnusedTrashPath(root, groupId.name());
       moveDirectory(getGroupDirectory(groupId), discarded);
       DurableFiles.deleteRecursively(discarded);
     }
@@ -290,7 +289,7 @@ public final class DataDirectory {
   }
 
   private static void createMember(Path root, NodeId nodeId, ClusterMap map) throws IOException {
-    Path staging = root.resolve(TRASH).resolve(MEMBER);
+    Path staging = findUnusedTrashPath(root, MEMBER);
     DurableFiles.createDirectories(staging.resolve(GROUPS));
     for (int fileNumber = 0; fileNumber < EPOCH_FILE_COUNT; fileNumber++) {
       getEpochFile(staging, fileNumber)
@@ -298,6 +297,25 @@ public final class DataDirectory {
     }
     getMembershipFile(staging).replace(new StoredMembership(nodeId, map.toUpdate(), List.of()));
     moveDirectory(staging, root.resolve(MEMBER));
+  }
+
+  /** Nothing reads the trash, so files that cannot be deleted only take disk space. */
+  private static void emptyTrash(Path root) {
+    for (Path entry : listEntries(root.resolve(TRASH))) {
+      try {
+        DurableFiles.deleteRecursively(entry);
+      } catch (IOException | UncheckedIOException e) {
+        LOGGER.warn("Cannot delete {}. Delete it to free its disk space", entry, e);
+      }
+    }
+  }
+
+  private static Path findUnusedTrashPath(Path root, String name) {
+    Path path = root.resolve(TRASH).resolve(name);
+    for (int suffix = 1; Files.exists(path); suffix++) {
+      path = path.resolveSibling(name + "." + suffix);
+    }
+    return path;
   }
 
   private static ClusterMap createFirstMap(NodeInfo founder, RandomGenerator random) {

@@ -7,11 +7,13 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.state.ImportStore;
 import com.kavra.search.cluster.shard.state.ImportStore.DamagedExportException;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.FileDownload;
 import com.kavra.search.replication.files.FileTransfer;
 import com.kavra.search.replication.files.InsufficientSpaceException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -26,6 +28,11 @@ import org.slf4j.LoggerFactory;
 final class ImportDownloader {
   private static final Logger LOG = LoggerFactory.getLogger(ImportDownloader.class);
 
+  /**
+   * An export whose columns do not fit the heap is deleted, so each attempt downloads all of it.
+   */
+  private static final Duration MEMORY_RETRY_DELAY = Duration.ofSeconds(10);
+
   private final ShardReplica replica;
   private final FileTransfer fileTransfer;
   private final ImportStore imports;
@@ -37,6 +44,7 @@ final class ImportDownloader {
     boolean isCancelled;
     boolean hasUnreportedDamage;
     boolean isOutOfSpace;
+    boolean isRetryDelayed;
 
     /** The bytes that were copied when the last attempt failed, or -1. */
     long bytesAtFailure = -1;
@@ -65,7 +73,7 @@ final class ImportDownloader {
     }
     StageMessage.State state = StageMessage.State.READY;
     if (!imports.isPrepared(export)) {
-      if (!staging.isRunning) {
+      if (!staging.isRunning && !staging.isRetryDelayed) {
         startAttempt(source, request, staging);
       }
       StageMessage.State failedState =
@@ -120,8 +128,16 @@ final class ImportDownloader {
                         KavraException.unwrap(failure).toString());
                     staging.hasUnreportedDamage =
                         KavraException.unwrap(failure) instanceof DamagedExportException;
+                    boolean isOutOfMemory =
+                        KavraException.from(failure).getType() == ErrorType.TOO_LARGE;
                     staging.isOutOfSpace =
-                        KavraException.unwrap(failure) instanceof InsufficientSpaceException;
+                        isOutOfMemory
+                            || KavraException.unwrap(failure) instanceof InsufficientSpaceException;
+                    if (isOutOfMemory) {
+                      staging.isRetryDelayed = true;
+                      replica.scheduleWhileOpen(
+                          MEMORY_RETRY_DELAY, () -> staging.isRetryDelayed = false);
+                    }
                     staging.bytesAtFailure =
                         Math.max(staging.bytesAtFailure, staging.getCopiedBytes());
                   }

@@ -17,6 +17,7 @@ import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.recovery.RecoveryParticipant;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.shard.LearnerUpdater;
+import com.kavra.search.cluster.shard.MetadataMemoryLimiter;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.snapshot.DownloadService;
@@ -103,6 +104,8 @@ public final class ClusterNode {
             resources.engineFactory(),
             resources.fileExecutor(),
             settings.shard());
+    shardService.addOpenListener(
+        replica -> MetadataMemoryLimiter.startChecks(replica, shardClient));
     LearnerUpdater.start(shardService, mapSource, environment.executor());
     writeCoordinator =
         new WriteCoordinator(

@@ -78,14 +78,18 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
   WriteBudget createBudget() {
     long heapBytes = MAX_HEAP_BYTES;
     long columnLimitBytes = engine.getReachedColumnLimitBytes();
+    boolean isTombstoneLimitReached = engine.isTombstoneLimitReached();
     for (FollowerProgress follower : followers) {
       heapBytes = Math.min(heapBytes, follower.maxHeapBytes());
     }
     for (FollowerProgress follower : filterVotingFollowers()) {
       columnLimitBytes = Math.max(columnLimitBytes, follower.reachedMemoryLimitBytes());
+      isTombstoneLimitReached |= follower.isHardMemoryLimitReached();
     }
     return WriteBudget.createForHeap(heapBytes)
-        .withHeapState(new WriteBudget.HeapState(columnLimitBytes, computeFreeHeapBytes()));
+        .withHeapState(
+            new WriteBudget.HeapState(
+                columnLimitBytes, isTombstoneLimitReached, computeFreeHeapBytes()));
   }
 
   private LeaderReply.@Nullable Failed<BatchResult> findSizeRefusal(WriteBatch batch) {

@@ -9,12 +9,14 @@ import com.kavra.search.replication.GroupId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.apache.lucene.tests.mockfile.FilterFileSystemProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -103,6 +105,31 @@ class DataDirectoryTest {
 
     Files.move(hidden, file, StandardCopyOption.REPLACE_EXISTING);
     assertThat(open(false).getNodeId()).isEqualTo(nodeId);
+  }
+
+  @Test
+  void undeletableTrashStopsNeitherAStartNorALaterDeletion() throws IOException {
+    Files.createDirectories(root.resolve("trash/member/undeletable"));
+    Files.createDirectories(root.resolve("trash/shard-3/undeletable"));
+    Path deletable = Files.createDirectories(root.resolve("trash/shard-4"));
+    Path faultyRoot =
+        new FilterFileSystemProvider("undeletable://", root.getFileSystem()) {
+          @Override
+          public void delete(Path path) throws IOException {
+            if (path.endsWith("undeletable")) {
+              throw new AccessDeniedException(path.toString());
+            }
+            super.delete(path);
+          }
+        }.wrapPath(root);
+
+    DataDirectory directory = DataDirectory.open(faultyRoot, NODE, /* bootstrap= */ true, random);
+    directory.prepareGroupDirectory(GROUP_ID, /* isNew= */ true);
+    directory.deleteGroup(GROUP_ID);
+
+    assertThat(directory.listGroups()).isEmpty();
+    assertThat(deletable).doesNotExist();
+    assertThat(root.resolve("member/undeletable")).doesNotExist();
   }
 
   @Test

@@ -70,11 +70,12 @@ final class ReplicaHeapsTest {
             VOTERS,
             List.of(
                 createProgress(1, "idle"),
-                new FollowerProgress(VOTERS.get(2), 1, 0, false, 56 << 20, 48 << 20, HEAP_BYTES)));
+                new FollowerProgress(
+                    VOTERS.get(2), 1, 0, false, 56 << 20, true, 48 << 20, HEAP_BYTES)));
     byte[] entry = new ShardEntry.Writes(1, false, heaps.createBudget(), List.of()).encode();
 
     assertThat(((ShardEntry.Writes) ShardEntry.decode(entry)).budget().heapState())
-        .isEqualTo(new WriteBudget.HeapState(56 << 20, 48 << 20));
+        .isEqualTo(new WriteBudget.HeapState(56 << 20, true, 48 << 20));
     assertThat(heaps.findRefusal(createBatch(3 << 20))).isNull();
     assertThat(heaps.findRefusal(createBatch(5 << 20)))
         .returns(LeaderReply.Reason.BUSY, LeaderReply.Failed::reason)
@@ -89,7 +90,7 @@ final class ReplicaHeapsTest {
   @Test
   void fullSearchReplicaRefusesNoWrite() {
     FollowerProgress searchReplica =
-        new FollowerProgress(new NodeId(3), 1, 0, false, 56 << 20, 1, HEAP_BYTES);
+        new FollowerProgress(new NodeId(3), 1, 0, false, 56 << 20, true, 1, HEAP_BYTES);
 
     assertThat(
             new ReplicaHeaps(engine, VOTERS, List.of(createProgress(1, "idle"), searchReplica))
@@ -105,6 +106,7 @@ final class ReplicaHeapsTest {
         state.equals("idle") ? 0 : 1,
         state.equals("stalled"),
         0,
+        false,
         HEAP_BYTES,
         HEAP_BYTES);
   }

@@ -96,6 +96,11 @@ final class ClusterModel {
     termTable = copyVotingTerms(sampleTermIds, sampleTable, termIdsByHash);
   }
 
+  long getMemoryBytes() {
+    // A hash table that is half full has four integers for each term.
+    return Integer.BYTES * (termTable.length + 4L * termIdsByHash.size());
+  }
+
   /** Sets {@code ranks[offset + document]} for every document of {@code field}. */
   void computeRanks(TextField field, int[] ranks, int offset, Runnable cancellationCheck) {
     Classifier classifier = new Classifier(termTable);

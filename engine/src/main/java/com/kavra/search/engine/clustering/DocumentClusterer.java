@@ -1,5 +1,8 @@
 package com.kavra.search.engine.clustering;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.permutation.DocumentOrder;
@@ -17,8 +20,15 @@ public final class DocumentClusterer {
   /** A model is replaced after this many documents, since the catalogue changes over time. */
   private static final long MAX_ORDERED_COUNT = 32_000_000;
 
-  @GuardedBy("this")
-  private @Nullable TrainedModel current;
+  /** The current model of each engine of the node. A merge trains an evicted one again. */
+  private static final Cache<DocumentClusterer, TrainedModel> MODELS =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+          .<DocumentClusterer, TrainedModel>weigher(
+              (_, model) -> Ints.saturatedCast(model.estimateMemoryBytes()))
+          .build();
 
   @GuardedBy("this")
   private long orderedCount;
@@ -57,7 +67,7 @@ public final class DocumentClusterer {
             ordinal,
             documentCount);
     synchronized (this) {
-      current = model;
+      MODELS.put(this, model);
       orderedCount = 0;
     }
     return model;
@@ -65,6 +75,7 @@ public final class DocumentClusterer {
 
   /** Returns null if a merge of {@code documentCount} documents should train a better model. */
   private synchronized @Nullable TrainedModel tryReuseModel(int ordinal, int documentCount) {
+    TrainedModel current = MODELS.getIfPresent(this);
     if (current == null || current.fieldOrdinal() != ordinal) {
       return null;
     }

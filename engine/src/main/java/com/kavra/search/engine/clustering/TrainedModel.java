@@ -21,6 +21,15 @@ record TrainedModel(
     this(model, fieldOrdinal, documentCount, new MapMaker().weakKeys().makeMap());
   }
 
+  /**
+   * Includes the ranks of twice {@code documentCount} documents, from which a merge trains a new
+   * model.
+   */
+  long estimateMemoryBytes() {
+    long runCount = 2L * Math.min(documentCount, ClusterModel.LAST_RANK);
+    return model.getMemoryBytes() + runCount * 2 * Integer.BYTES;
+  }
+
   /** Returns the rank of each address of a live document of {@code leaves}. */
   int[] computeRanks(List<LeafContent> leaves, InputRanges ranges, Runnable cancellationCheck) {
     int[] ranks = new int[ranges.getAddressCount()];

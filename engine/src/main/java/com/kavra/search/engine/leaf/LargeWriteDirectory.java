@@ -33,6 +33,12 @@ final class LargeWriteDirectory extends MMapDirectory {
   private static final int SYNC_INTERVAL_BYTES = PageCache.RELEASE_INTERVAL_BYTES;
   private static final int CHECKSUM_BUFFER_BYTES = 16 << 10;
 
+  /**
+   * The end of the disk reserve, which the logs need for deletes and for changes of the cluster
+   * map.
+   */
+  private static final long LOG_RESERVE_BYTES = 8 << 20;
+
   private final boolean isSearched;
 
   /** Unless {@code isSearched}, the files that this instance writes give way in the page cache. */
@@ -116,7 +122,23 @@ final class LargeWriteDirectory extends MMapDirectory {
       }
     }
 
+    /**
+     * A smaller file leaves only its own size, because a checkpoint or merge may be what frees the
+     * disk.
+     */
+    private void checkFreeSpace() throws IOException {
+      long requiredBytes =
+          block.position() + Math.min(LOG_RESERVE_BYTES, channel.position() + block.position());
+      long freeBytes = directory.toFile().getUsableSpace();
+      if (freeBytes < requiredBytes) {
+        throw new IOException(
+            "No space left on device: the next block of %s needs %d free bytes, but the disk has %d"
+                .formatted(path, requiredBytes, freeBytes));
+      }
+    }
+
     private void writeBlock() throws IOException {
+      checkFreeSpace();
       block.flip();
       while (block.hasRemaining()) {
         FileWriteMonitor.runWrite(() -> channel.write(block));

@@ -242,6 +242,26 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
+  public boolean isTombstoneLimitReached() {
+    return context.memory().isTombstoneLimitReached();
+  }
+
+  @Override
+  public long getNodeBufferBytes() {
+    return context.memory().getBufferBytes();
+  }
+
+  @Override
+  public void setMetadataBytes(long byteCount) {
+    meter.setMetadataBytes(byteCount);
+  }
+
+  @Override
+  public long getMetadataShareBytes() {
+    return context.memory().getMetadataShareBytes();
+  }
+
+  @Override
   public long getFreeHeapBytes() {
     return context.memory().getFreeHeapBytes();
   }

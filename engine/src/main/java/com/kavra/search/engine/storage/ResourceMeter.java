@@ -135,6 +135,12 @@ final class ResourceMeter {
             oldestFrozen == null ? 0 : oldestFrozen.getFrozenNanos());
   }
 
+  void setMetadataBytes(long byteCount) {
+    if (!context.closed().get()) {
+      account.setMetadataBytes(byteCount);
+    }
+  }
+
   void close() {
     account.close();
   }

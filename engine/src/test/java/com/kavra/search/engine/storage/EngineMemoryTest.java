@@ -147,6 +147,50 @@ final class EngineMemoryTest {
   }
 
   @Test
+  void tombstonesOfUnknownIdsHaveALimit() throws IOException {
+    ShardEngine engine = openEngine(null);
+    int documentCount = 0;
+    while (engine.getReachedColumnLimitBytes() == 0) {
+      applyWrite(
+          engine, EngineHarness.createIndex(Integer.toString(documentCount++), ARRAY_SOURCE));
+      runTasks();
+    }
+    int tombstoneCount = 0;
+    while (!engine.isTombstoneLimitReached() && tombstoneCount < 1_000_000) {
+      applyWrite(engine, EngineHarness.createDelete("unknown" + tombstoneCount++));
+      runTasks();
+    }
+    assertThat(tombstoneCount).isBetween(100_000, 999_999);
+
+    WriteBudget budget =
+        EngineHarness.BUDGET.withHeapState(
+            new WriteBudget.HeapState(18 << 20, true, Long.MAX_VALUE));
+    assertThat(applyWrite(engine, EngineHarness.createDelete("other"), budget))
+        .isInstanceOfSatisfying(
+            OperationOutcome.Failure.class,
+            failure ->
+                assertThat(failure.error())
+                    .hasMessageContaining("limit of 18874368 bytes")
+                    .returns(ErrorType.BUSY, KavraException::getType));
+    assertThat(engine.getDocumentState(PARTITION, "other")).isNull();
+    assertThat(List.of("1", "unknown1"))
+        .map(id -> applyWrite(engine, EngineHarness.createDelete(id), budget))
+        .hasOnlyElementsOfType(OperationOutcome.Success.class);
+  }
+
+  @Test
+  void sessionsAndMovesOfAllEnginesShareOneLimit() throws IOException {
+    ShardEngine first = openEngine(null);
+    ShardEngine second = openEngine(null);
+    first.setMetadataBytes(8 << 20);
+    assertThat(first.getMetadataShareBytes()).isEqualTo(Long.MAX_VALUE);
+    second.setMetadataBytes(8 << 20);
+    assertThat(first.getMetadataShareBytes()).isBetween(5L << 20, 6L << 20);
+    second.close();
+    assertThat(first.getMetadataShareBytes()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void largeDocumentIsRefusedByTheFreeHeapInItsEntry() throws IOException {
     ShardEngine engine = openEngine(null);
     WriteOperation write =

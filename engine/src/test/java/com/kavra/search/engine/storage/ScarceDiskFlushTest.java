@@ -13,7 +13,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log needs the last free bytes of a disk for deletes and for changes of the cluster map. */
 final class ScarceDiskFlushTest {
@@ -23,9 +22,6 @@ final class ScarceDiskFlushTest {
   private long freeDiskBytes = 1L << 30;
 
   @Test
-  @ExpectedToFail(
-      value = "a flush ignores the free disk space, and so consumes the disk reserve",
-      withExceptions = AssertionError.class)
   void flushWritesLessThanTheFreeDiskSpace(@TempDir Path directory) throws IOException {
     try (EngineHarness harness =
         new EngineHarness(
@@ -42,9 +38,6 @@ final class ScarceDiskFlushTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a checkpoint ignores the free disk space, and so consumes the disk reserve",
-      withExceptions = AssertionError.class)
   void checkpointWritesLessThanTheFreeDiskSpace(@TempDir Path directory) throws IOException {
     try (EngineHarness harness =
         new EngineHarness(
@@ -59,6 +52,26 @@ final class ScarceDiskFlushTest {
       harness.runAllTasks();
 
       assertThat(sumFileBytes(directory) - initialBytes).isLessThan(SCARCE_DISK_BYTES);
+    }
+  }
+
+  @Test
+  void checkpointThatDidNotFitSucceedsOnceSpaceIsFreed(@TempDir Path directory) throws IOException {
+    try (EngineHarness harness =
+        new EngineHarness(
+            ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes),
+            EngineHarness.createSettings(DOCUMENT_COUNT))) {
+      bufferDocuments(harness, DOCUMENT_COUNT + 1);
+      String expectedSource = harness.getSource("7");
+      freeDiskBytes = SCARCE_DISK_BYTES;
+      var checkpoint =
+          harness.getEngine().writeCheckpoint(harness.createDirectoryName(), new byte[0]);
+      harness.runAllTasks();
+      assertThat(checkpoint.exceptionNow()).hasMessageContaining("the disk has 3145728");
+
+      freeDiskBytes = 1L << 30;
+      harness.reopen(harness.writeCheckpoint());
+      assertThat(harness.getSource("7")).isEqualTo(expectedSource);
     }
   }
 

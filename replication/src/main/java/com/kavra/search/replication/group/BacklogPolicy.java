@@ -18,12 +18,16 @@ record BacklogPolicy(
   boolean shouldPauseApplying(boolean isLeader) {
     boolean isCatchingUp = !isLeader && !appliedLog.getPublishedState().isRecovered();
     if (!appliedLog.mayBeLogVoter(localNode)) {
-      return stateMachine.getBacklogBytes() > 0 || stateMachine.isMemoryOverrun();
+      return stateMachine.getBacklogBytes() > 0 || isPausedForMemory();
     }
     return stateMachine.getBacklogBytes() > 0
         && (isCatchingUp
             || log.isStalled()
             || (!isLeader && stateMachine.isBacklogStalled() && stateMachine.isBacklogOverrun()));
+  }
+
+  boolean isPausedForMemory() {
+    return !appliedLog.mayBeLogVoter(localNode) && stateMachine.isMemoryOverrun();
   }
 
   long getReportedBacklogBytes() {

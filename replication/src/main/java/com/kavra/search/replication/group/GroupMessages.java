@@ -23,6 +23,7 @@ final class GroupMessages {
       long backlogBytes,
       boolean isBacklogStalled,
       long reachedMemoryLimitBytes,
+      boolean isHardMemoryLimitReached,
       long freeHeapBytes,
       long maxHeapBytes) {}
 
@@ -58,6 +59,7 @@ final class GroupMessages {
                     .writeVarLong(report.backlogBytes)
                     .writeBoolean(report.isBacklogStalled)
                     .writeVarLong(report.reachedMemoryLimitBytes)
+                    .writeBoolean(report.isHardMemoryLimitReached)
                     .writeVarLong(report.freeHeapBytes)
                     .writeVarLong(report.maxHeapBytes);
               },
@@ -69,6 +71,7 @@ final class GroupMessages {
                       reader.readVarLong(),
                       reader.readBoolean(),
                       reader.readVarLong(),
+                      reader.readBoolean(),
                       reader.readVarLong(),
                       reader.readVarLong())));
 

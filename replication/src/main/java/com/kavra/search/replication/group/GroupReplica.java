@@ -38,6 +38,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
+  /** How long a replica that has paused for its memory waits for the node to free some. */
+  private static final int MAX_PAUSED_TICK_COUNT = 60;
+
   /** After this many bytes, the replica publishes and lets other tasks run. */
   private static final int MAX_APPLY_RUN_BYTES = 128 << 10;
 
@@ -57,6 +60,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private @Nullable Throwable failure;
   private volatile GroupStatus status;
   private boolean isReplayPrepared;
+  private int pausedTickCount;
 
   GroupReplica(
       GroupContext context,
@@ -235,6 +239,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
             report.backlogBytes(),
             report.isBacklogStalled(),
             report.reachedMemoryLimitBytes(),
+            report.isHardMemoryLimitReached(),
             report.freeHeapBytes(),
             report.maxHeapBytes());
     context.executor().execute(() -> recordProgress(progress, report.election()));
@@ -314,6 +319,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       return;
     }
     announceState();
+    log.setUnflushedBytes(stateMachine.getUnflushedBytes());
     checkpointWriter.checkLogSize(appliedLog.getIndex());
   }
 
@@ -468,6 +474,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     context.executor().schedule(TICK_INTERVAL, this::runTick);
     leadership.reportProgress(backlogPolicy);
     backlogPolicy.probeDiskIfBacklogged();
+    log.setUnflushedBytes(stateMachine.getUnflushedBytes());
+    requestCheckpointIfPaused();
     context.executor().execute(this::applyCommittedEntries);
     leadership.expireReports();
     checkpointWriter.onTick();
@@ -475,6 +483,26 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     leadership.runIfLeader(
         leader ->
             leader.onTick(checkpointInstaller.isApplyBlocked(), stateMachine.isBacklogStalled()));
+  }
+
+  /**
+   * A replica that has paused for its memory cannot reach the later commands that would free it, so
+   * it copies a checkpoint that includes them.
+   */
+  private void requestCheckpointIfPaused() {
+    if (!backlogPolicy.isPausedForMemory() || checkpointInstaller.isApplyBlocked()) {
+      pausedTickCount = 0;
+      return;
+    }
+    long commitIndex = log.getDurableCommitIndex();
+    if (commitIndex > appliedLog.getIndex() && ++pausedTickCount >= MAX_PAUSED_TICK_COUNT) {
+      LOGGER.warn(
+          "The replica of {} lacks the memory to apply entry {}, and requests a later checkpoint",
+          context.groupId(),
+          appliedLog.getIndex() + 1);
+      pausedTickCount = 0;
+      checkpointInstaller.requestForStateMachine(commitIndex);
+    }
   }
 
   private void updateStatus() {

@@ -146,6 +146,7 @@ final class Leadership<R> {
               backlogPolicy.getReportedBacklogBytes(),
               backlogPolicy.stateMachine().isBacklogStalled(),
               backlogPolicy.stateMachine().getReachedMemoryLimitBytes(),
+              backlogPolicy.stateMachine().isHardMemoryLimitReached(),
               backlogPolicy.stateMachine().getFreeHeapBytes(),
               MAX_HEAP_BYTES);
       context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);

@@ -112,6 +112,11 @@ public interface ReplicatedLog {
    */
   boolean hasDiskReserve();
 
+  /**
+   * Counts {@code byteCount}, which state machines have yet to write, against the free disk space.
+   */
+  default void setUnflushedBytes(long byteCount) {}
+
   /** Writes to the disk, so that {@link #isStalled} covers it even if nothing is appended. */
   void probeDisk();
 

@@ -163,6 +163,11 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void setUnflushedBytes(long byteCount) {
+    store.setUnflushedBytes(byteCount);
+  }
+
+  @Override
   public long getDurableCommitIndex() {
     synchronized (store) {
       return Math.min(member.getCommitIndex(), store.getDurableIndex());

@@ -260,9 +260,11 @@ final class Replicator {
         .execute(
             () -> {
               try {
-                List<LogEntry> entries =
-                    store.readFromDisk(firstIndex, lastIndex, MAX_MESSAGE_BYTES);
-                member.runIfActive(() -> sendEntriesFromDisk(firstIndex, entries));
+                store.readWithinMemoryLimit(
+                    firstIndex,
+                    lastIndex,
+                    MAX_MESSAGE_BYTES,
+                    entries -> member.runIfActive(() -> sendEntriesFromDisk(firstIndex, entries)));
               } catch (RuntimeException e) {
                 member.runIfActive(() -> member.onStorageFailure(e));
               }

@@ -53,6 +53,7 @@ public final class MemoryEngine implements ShardEngine {
   private final EngineObserver observer;
   private final Map<PartitionId, MemoryPartition> partitions = new TreeMap<>();
   private byte[] sourcePadding = {};
+  private long metadataShareBytes = Long.MAX_VALUE;
   private long maxDocumentCount = Long.MAX_VALUE;
 
   MemoryEngine(
@@ -195,6 +196,23 @@ public final class MemoryEngine implements ShardEngine {
   /** Makes the columns overrun their limit while more documents than this are live. */
   public void setMaxDocumentCount(long documentCount) {
     maxDocumentCount = documentCount;
+  }
+
+  public void setMetadataShareBytes(long byteCount) {
+    metadataShareBytes = byteCount;
+  }
+
+  @Override
+  public long getMetadataShareBytes() {
+    return metadataShareBytes;
+  }
+
+  @Override
+  public CompletableFuture<PreparedImport> prepareNewImport(Path directory) {
+    return isColumnLimitOverrun()
+        ? CompletableFuture.failedFuture(
+            new KavraException(ErrorType.TOO_LARGE, "the columns exceed their limit"))
+        : prepareImport(directory);
   }
 
   @Override

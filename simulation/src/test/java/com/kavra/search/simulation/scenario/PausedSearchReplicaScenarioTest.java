@@ -7,8 +7,6 @@ import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.engine.MemoryEngine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A search replica pauses for its column memory, and then most documents are deleted. */
 final class PausedSearchReplicaScenarioTest {
@@ -35,9 +33,6 @@ final class PausedSearchReplicaScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a paused search replica does not apply the deletes that would free its columns",
-      withExceptions = AssertionFailedError.class)
   void replicaResumesAfterDeletes() {
     assertGreenAfterRepairDelay();
   }

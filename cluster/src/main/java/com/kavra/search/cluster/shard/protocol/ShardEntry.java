@@ -82,6 +82,7 @@ public sealed interface ShardEntry {
           WriteBudget.HeapState heapState = writes.budget().heapState();
           writer
               .writeVarLong(heapState.reachedColumnLimitBytes())
+              .writeBoolean(heapState.isTombstoneLimitReached())
               .writeVarLong(heapState.freeBytes());
         }
         writer.writeList(writes.batches(), WriteBatch.CODEC::write);
@@ -105,7 +106,8 @@ public sealed interface ShardEntry {
                     reader.readVarLong(),
                     reader.readVarLong(),
                     version.isAtLeast(EntryVersion.V3)
-                        ? new WriteBudget.HeapState(reader.readVarLong(), reader.readVarLong())
+                        ? new WriteBudget.HeapState(
+                            reader.readVarLong(), reader.readBoolean(), reader.readVarLong())
                         : WriteBudget.HeapState.UNLIMITED,
                     version),
             reader.readList(WriteBatch.CODEC::read))

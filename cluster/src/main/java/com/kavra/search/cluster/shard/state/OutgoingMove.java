@@ -18,10 +18,14 @@ import java.util.TreeMap;
  * Confined to the writer thread.
  */
 public final class OutgoingMove {
+  /** Two map entries, a boxed number and the headers of a string. */
+  private static final int ID_OVERHEAD_BYTES = 136;
+
   private final MoveId id;
   private final Map<String, Long> sequenceNumbersById = new HashMap<>();
   private final SortedMap<Long, String> idsBySequenceNumber = new TreeMap<>();
   private boolean isAbortRequested;
+  private long memoryBytes;
 
   OutgoingMove(MoveId id) {
     this.id = id;
@@ -48,14 +52,28 @@ public final class OutgoingMove {
             idsBySequenceNumber.lastKey() + 1 - firstSequenceNumber, 0, idsBySequenceNumber.size());
   }
 
+  /** Returns the heap of the changed ids. */
+  public long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  /** No change is sent after this request, so the ids are dropped even if the target is down. */
   void requestAbort() {
     isAbortRequested = true;
+    sequenceNumbersById.clear();
+    idsBySequenceNumber.clear();
+    memoryBytes = 0;
   }
 
   void recordChange(String documentId, long sequenceNumber) {
+    if (isAbortRequested) {
+      return;
+    }
     Long previousNumber = sequenceNumbersById.put(documentId, sequenceNumber);
     if (previousNumber != null) {
       idsBySequenceNumber.remove(previousNumber);
+    } else {
+      memoryBytes += ID_OVERHEAD_BYTES + 2L * documentId.length();
     }
     idsBySequenceNumber.put(sequenceNumber, documentId);
   }

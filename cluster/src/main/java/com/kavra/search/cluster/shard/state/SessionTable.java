@@ -6,6 +6,8 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -25,7 +27,11 @@ final class SessionTable {
 
   private static final int LOG_INDEX_BITS = 42;
 
+  /** The map entry and the object headers of a session, or of a result. */
+  private static final int OVERHEAD_BYTES = 128;
+
   private final SortedMap<Long, Session> sessions = new TreeMap<>();
+  private long resultBytes;
 
   private static final class Session {
     final SortedMap<Long, RetainedResult> resultsBySequenceNumber = new TreeMap<>();
@@ -41,11 +47,12 @@ final class SessionTable {
   /** Opens a session, and returns its id. */
   long openSession(long recoveryNumber, long logIndex) {
     if (sessions.size() >= MAX_SESSION_COUNT) {
-      sessions.remove(
+      Map.Entry<Long, Session> oldest =
           Collections.min(
-                  sessions.entrySet(),
-                  Comparator.comparingLong(entry -> entry.getValue().lastUsedIndex))
-              .getKey());
+              sessions.entrySet(),
+              Comparator.comparingLong(entry -> entry.getValue().lastUsedIndex));
+      removeResults(oldest.getValue().resultsBySequenceNumber);
+      sessions.remove(oldest.getKey());
     }
     long sessionId = recoveryNumber << LOG_INDEX_BITS | logIndex;
     sessions.put(sessionId, new Session(0, logIndex));
@@ -64,15 +71,14 @@ final class SessionTable {
     session.lastUsedIndex = logIndex;
     if (batch.lowWatermark() > session.lowWatermark) {
       session.lowWatermark = batch.lowWatermark();
-      session.resultsBySequenceNumber.headMap(session.lowWatermark).clear();
+      removeResults(session.resultsBySequenceNumber.headMap(session.lowWatermark));
     }
     RetainedResult retained = session.resultsBySequenceNumber.get(batch.sequenceNumber());
     if (retained != null) {
       return retained.toBatchResult();
     }
     BatchResult result = applier.get();
-    session.resultsBySequenceNumber.put(
-        batch.sequenceNumber(), RetainedResult.create(result, batch.writeCount()));
+    addResult(session, batch.sequenceNumber(), RetainedResult.create(result, batch.writeCount()));
     return result;
   }
 
@@ -81,7 +87,27 @@ final class SessionTable {
   }
 
   void expireSessionsIdleSince(long logIndex) {
-    sessions.values().removeIf(session -> session.lastUsedIndex <= logIndex);
+    for (Iterator<Session> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
+      Session session = iterator.next();
+      if (session.lastUsedIndex <= logIndex) {
+        removeResults(session.resultsBySequenceNumber);
+        iterator.remove();
+      }
+    }
+  }
+
+  long getMemoryBytes() {
+    return resultBytes + (long) OVERHEAD_BYTES * sessions.size();
+  }
+
+  private void addResult(Session session, long sequenceNumber, RetainedResult result) {
+    session.resultsBySequenceNumber.put(sequenceNumber, result);
+    resultBytes += OVERHEAD_BYTES + result.bytes().length;
+  }
+
+  private void removeResults(SortedMap<Long, RetainedResult> results) {
+    results.values().forEach(result -> resultBytes -= OVERHEAD_BYTES + result.bytes().length);
+    results.clear();
   }
 
   void writeTo(BinaryWriter writer) {
@@ -106,7 +132,8 @@ final class SessionTable {
       long sessionId = reader.readVarLong();
       Session session = new Session(reader.readVarLong(), reader.readVarLong());
       for (int resultCount = reader.readVarInt(); resultCount > 0; resultCount--) {
-        session.resultsBySequenceNumber.put(
+        table.addResult(
+            session,
             reader.readVarLong(),
             RetainedResult.create(BatchResult.CODEC.read(reader), /* writeCount= */ 0));
       }

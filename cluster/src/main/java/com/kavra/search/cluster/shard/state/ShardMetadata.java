@@ -92,6 +92,26 @@ public final class ShardMetadata {
     return sessions.hasSessionIdleSince(logIndex);
   }
 
+  /** Returns the heap of the write sessions and their results. */
+  public long getSessionBytes() {
+    return sessions.getMemoryBytes();
+  }
+
+  /**
+   * Returns the heap of the changed ids of outgoing moves, and of the change parts of incoming
+   * ones.
+   */
+  public long computeMoveBytes() {
+    long byteCount = 0;
+    for (OutgoingMove move : outgoingMoves.values()) {
+      byteCount += move.getMemoryBytes();
+    }
+    for (byte[] part : changeParts.values()) {
+      byteCount += part.length;
+    }
+    return byteCount;
+  }
+
   /** Returns where {@code move} stands on this shard as its source, or null if it has not begun. */
   public @Nullable MovePhase findSourcePhase(MoveId move) {
     PartitionState state = partitions.getState(move.partition());

@@ -52,6 +52,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private volatile Content content;
   private volatile @Nullable ShardSnapshot snapshot;
   private Runnable publishAction = () -> {};
+  private Runnable tickAction = () -> {};
   private long publishedIndex;
   private boolean hasAppliedWithoutFiles;
   private long lastIndexOfPeers = Long.MAX_VALUE;
@@ -184,6 +185,11 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     publishAction = action;
   }
 
+  /** Sets an action that runs about once a second. */
+  public void setTickAction(Runnable action) {
+    tickAction = action;
+  }
+
   /** Returns the newest snapshot with a reference, or null before the first and after closing. */
   public @Nullable ShardSnapshot acquireSnapshot() {
     ShardSnapshot current = snapshot;
@@ -240,6 +246,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
             metadata.isIndexDeleted(),
             metadata.getPartitions(),
             getEngine().createSnapshot()));
+    getEngine().setMetadataBytes(metadata.getSessionBytes() + metadata.computeMoveBytes());
     publishAction.run();
     if (isControlStateChanged) {
       isControlStateChanged = false;
@@ -269,6 +276,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   @Override
   public void onTick(long nowNanos) {
     getEngine().runPeriodicChecks(nowNanos);
+    tickAction.run();
   }
 
   @Override
@@ -354,6 +362,16 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   @Override
   public long getReachedMemoryLimitBytes() {
     return getEngine().getReachedColumnLimitBytes();
+  }
+
+  @Override
+  public boolean isHardMemoryLimitReached() {
+    return getEngine().isTombstoneLimitReached();
+  }
+
+  @Override
+  public long getUnflushedBytes() {
+    return getEngine().getNodeBufferBytes();
   }
 
   @Override

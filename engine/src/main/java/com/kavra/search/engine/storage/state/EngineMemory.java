@@ -31,6 +31,9 @@ public final class EngineMemory {
   /** Leaves room for the writes that were in flight when a node reached the column limit. */
   private static final double MAX_IMPORT_COLUMN_RATIO = 1.2;
 
+  /** Deletes of unknown ids continue past the column limit, and each adds a tombstone. */
+  private static final double MAX_TOMBSTONE_COLUMN_RATIO = 1.25;
+
   /** Updates in place are never refused, and one may take a column from 4 to 8 bytes a document. */
   private static final double MAX_WIDENED_COLUMN_RATIO = 1.3;
 
@@ -66,6 +69,8 @@ public final class EngineMemory {
   private final AtomicLong wideningBytes = new AtomicLong();
   private final AtomicLong undoBytes = new AtomicLong();
   private final AtomicLong preparedBytes = new AtomicLong();
+  private final AtomicLong metadataBytes = new AtomicLong();
+  private final AtomicInteger metadataOwnerCount = new AtomicInteger();
   private final AtomicInteger failingEngineCount = new AtomicInteger();
 
   /** The columns of the directories that could not be opened. Their owners retry within seconds. */
@@ -108,6 +113,23 @@ public final class EngineMemory {
    */
   public long getBacklogBytes() {
     return backlogBytes.get();
+  }
+
+  /** Returns the heap of all buffer chunks, which is more than their files will take. */
+  public long getBufferBytes() {
+    return Math.max(0, backlogBytes.get() - undoBytes.get()) + growingBytes.get();
+  }
+
+  /**
+   * Returns the size past which a shard must free sessions or moves, because of the node's other
+   * ones.
+   */
+  public long getMetadataShareBytes() {
+    long limitBytes =
+        Math.clamp(poolBytes - segmentBytes.get() - heapBytes / 8, heapBytes / 16, heapBytes / 4);
+    return metadataBytes.get() <= limitBytes
+        ? Long.MAX_VALUE
+        : limitBytes / Math.max(1, metadataOwnerCount.get());
   }
 
   /** Returns the current limit of {@link #getBacklogBytes}. */
@@ -186,6 +208,10 @@ public final class EngineMemory {
     double widenedBytes = (double) (getColumnBytes() + wideningBytes.get());
     return Math.max((double) getColumnBytes(), widenedBytes / MAX_WIDENED_COLUMN_RATIO)
         >= ratio * (double) columnLimitBytes;
+  }
+
+  public boolean isTombstoneLimitReached() {
+    return hasReachedColumnLimit(MAX_TOMBSTONE_COLUMN_RATIO);
   }
 
   /** Returns whether the columns are further past their limit than refusals let them grow. */
@@ -290,6 +316,7 @@ public final class EngineMemory {
         + growingBytes.get()
         + backlogBytes.get()
         + removedLeafBytes.get()
+        + metadataBytes.get()
         + mergeBudget.getReservedHeapBytes();
   }
 
@@ -313,6 +340,7 @@ public final class EngineMemory {
     private long ownWideningBytes;
     private long ownSegmentBytes;
     private long ownBufferedColumnBytes;
+    private long ownMetadataBytes;
     private boolean isFlushFailing;
     private @Nullable Mapping ownMapping;
 
@@ -367,6 +395,12 @@ public final class EngineMemory {
       ownWideningBytes = replacePart(wideningBytes, ownWideningBytes, byteCount);
     }
 
+    /** Sets the heap of a shard's sessions and moves. */
+    public void setMetadataBytes(long byteCount) {
+      metadataOwnerCount.addAndGet(Long.signum(byteCount) - Long.signum(ownMetadataBytes));
+      ownMetadataBytes = replacePart(metadataBytes, ownMetadataBytes, byteCount);
+    }
+
     public void setFlushFailing(boolean isFailing) {
       if (isFailing != isFlushFailing) {
         failingEngineCount.addAndGet(isFailing ? 1 : -1);
@@ -381,6 +415,7 @@ public final class EngineMemory {
       setColumnBytes(0, 0);
       setColumnIndexBytes(0);
       setWideningBytes(0);
+      setMetadataBytes(0);
       setFlushFailing(false);
       setMapping(null);
     }

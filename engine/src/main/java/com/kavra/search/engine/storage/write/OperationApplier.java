@@ -124,6 +124,12 @@ final class OperationApplier {
   /** Deleting a missing document leaves a tombstone too, which external versions rely on. */
   private OperationOutcome applyDelete(long timestampMillis) {
     long version = computeNextVersion();
+    WriteBudget.HeapState heapState = meter.getBudget().heapState();
+    if (current == null && heapState.isTombstoneLimitReached()) {
+      throw ErrorType.BUSY.createException(
+          "[%s]: the document does not exist, and its tombstone would take the columns on a node of the shard further past their limit of %d bytes; retry after shard.tombstone_retention, delete documents or indices, or raise the heap size",
+          operation.id(), heapState.reachedColumnLimitBytes());
+    }
     long seqNo = partition.takeSequenceNumber();
     store.remove(current);
     store.addTombstone(write.key, partition.getPartitionOrdinal(), timestampMillis, version, seqNo);

@@ -1,5 +1,7 @@
 package com.kavra.search.replication.raft.storage;
 
+import com.google.common.primitives.Ints;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -9,12 +11,30 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class LogMemory {
   private final long cacheLimitBytes;
+  private final int readLimitBytes;
+  private final Semaphore readPermits;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicInteger nonEmptyCacheCount = new AtomicInteger();
 
   /** Entries that are not durable yet may raise the total to twice {@code cacheLimitBytes}. */
   public LogMemory(long cacheLimitBytes) {
     this.cacheLimitBytes = cacheLimitBytes;
+    readLimitBytes = Ints.saturatedCast(cacheLimitBytes / 4);
+    readPermits = new Semaphore(readLimitBytes, /* fair= */ true);
+  }
+
+  /**
+   * Runs {@code read}, which holds {@code byteCount} of entries from the disk until it returns.
+   * Blocks while other reads hold a quarter of the cache limit. A larger read runs alone.
+   */
+  public void runWithReadPermit(int byteCount, Runnable read) {
+    int permitCount = Math.min(byteCount, readLimitBytes);
+    readPermits.acquireUninterruptibly(permitCount);
+    try {
+      read.run();
+    } finally {
+      readPermits.release(permitCount);
+    }
   }
 
   void recordSizeChange(long oldBytes, long newBytes) {

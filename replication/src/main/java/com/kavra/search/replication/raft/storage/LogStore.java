@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +74,7 @@ public final class LogStore {
   /** The last measurement, less the entries that were appended since. */
   private long freeDiskBytes = Long.MAX_VALUE;
 
+  private volatile long unflushedBytes;
   private long remainingCatchUpBytes;
   private boolean isCheckingFreeSpace;
 
@@ -207,8 +209,18 @@ public final class LogStore {
     return freeDiskBytes - entryBytes >= settings.minFreeDiskBytes() / 32;
   }
 
+  /**
+   * Returns whether the disk lacks the reserve, or flushes and checkpoints would leave under half
+   * of it.
+   */
   public boolean isDiskAlmostFull() {
-    return freeDiskBytes < settings.minFreeDiskBytes();
+    return freeDiskBytes < settings.minFreeDiskBytes()
+        || freeDiskBytes - unflushedBytes < settings.minFreeDiskBytes() / 2;
+  }
+
+  /** Sets what the node's state machines have yet to write to this disk. Needs no lock. */
+  public void setUnflushedBytes(long byteCount) {
+    unflushedBytes = byteCount;
   }
 
   /** Returns whether the log may keep entries for a follower. */
@@ -308,6 +320,17 @@ public final class LogStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Passes the result of {@link #readFromDisk} to {@code consumer}, within the node's limit on such
+   * reads.
+   */
+  public void readWithinMemoryLimit(
+      long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> consumer) {
+    memory.runWithReadPermit(
+        measureDiskRead(firstIndex, lastIndex, maxBytes),
+        () -> consumer.accept(readFromDisk(firstIndex, lastIndex, maxBytes)));
   }
 
   /** Returns the size of the result of {@link #readFromDisk}, and blocks like it. */

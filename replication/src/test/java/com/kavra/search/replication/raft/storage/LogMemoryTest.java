@@ -60,6 +60,22 @@ final class LogMemoryTest {
     assertThat(onlyCache.getFirstIndex()).isEqualTo(1);
   }
 
+  @Test
+  void readWaitsWhileALargeOneHoldsTheLimit() throws InterruptedException {
+    LogMemory memory = new LogMemory(100_000);
+    Thread reader = new Thread(() -> memory.runWithReadPermit(1, () -> {}));
+    memory.runWithReadPermit(
+        1 << 20,
+        () -> {
+          reader.start();
+          while (reader.isAlive() && reader.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+          }
+          assertThat(reader.isAlive()).isTrue();
+        });
+    reader.join();
+  }
+
   private static EntryCache createCache(LogMemory memory, int entryCount) {
     EntryCache cache = new EntryCache(1 << 20, memory, 1);
     for (int index = 1; index <= entryCount; index++) {

@@ -162,6 +162,17 @@ final class LogStoreTest implements LogStore.Listener {
     assertThat(readTerms(1)).hasSizeGreaterThanOrEqualTo((int) durableIndex);
   }
 
+  @Test
+  void unflushedDataMayTakeHalfOfTheReserve() {
+    store.checkFreeSpace();
+    runDiskTasks();
+    store.setUnflushedBytes(DISK_BYTES * 3 / 4);
+    assertThat(store.getDiskSpace()).isEqualTo(DiskSpace.SUFFICIENT);
+    store.setUnflushedBytes(DISK_BYTES * 7 / 8);
+    assertThat(store.getDiskSpace()).isEqualTo(DiskSpace.LOW);
+    assertThat(store.hasSpaceFor(PAYLOAD_BYTES)).isTrue();
+  }
+
   private void reopen(LogCheckpoint checkpoint) throws IOException {
     diskTasks.clear();
     store =
