@@ -96,7 +96,7 @@ final class ImportDamagedFileTest extends ImportTestCase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"lamp,brass", "2,Desk,oak,29.99"})
+  @ValueSource(strings = {"lamp,brass", "2,Desk,oak,29.99", "2,Desk,oak,"})
   void shiftedCellsDoNotChangeTheTypeOfAColumn(String damagedLine) throws IOException {
     assertThat(runImport(writeFile("a.csv", "id,price,title\n1,19.99,\n" + damagedLine))).isOne();
     assertThat(server.getDocuments()).isEqualTo(Map.of("1", FIRST_ROW));

@@ -69,6 +69,9 @@ final class ImportMappingTest extends ImportTestCase {
           a.jsonl | {"id":1,"v":89014103211118510720}            | text
           a.jsonl | {"id":1,"v":[1,89014103211118510720]}        | text
           a.jsonl | {"id":1,"v":[100000000000000000000,0.5]}     | double
+          a.csv   | id,v/1,2026-01-02/2,00952                    | text
+          a.csv   | id,v/1,2026-01-02/2,2026-03/3,TBD            | text
+          a.jsonl | {"id":1,"v":["2026-01-02","20260304"]}       | text
           a.jsonl | {"id":1,"v":38}/{"id":2,"v":"XL"}            | text
           a.jsonl | {"id":1,"v":true}/{"id":2,"v":"on request"}  | text
           """)
@@ -125,6 +128,18 @@ final class ImportMappingTest extends ImportTestCase {
         .asString()
         .contains("\"code\":{\"type\":\"text\"");
     assertThat(server.getDocuments().get("1")).contains("\"code\":\"952\"", "\"price\":5.0");
+  }
+
+  @Test
+  void booleanCellDoesNotHideTheTextOfALaterFile() throws IOException {
+    server.setMapping("{}");
+    Path second = writeFile("b.csv", "id,v\n2,false\n3,maybe\n");
+
+    assertThat(runImport(writeFile("a.csv", "id,v\n1,true\n"), second.toString())).isZero();
+    assertThat(server.getMappingUpdates())
+        .singleElement()
+        .asString()
+        .contains("\"v\":{\"type\":\"text\"");
   }
 
   @Test

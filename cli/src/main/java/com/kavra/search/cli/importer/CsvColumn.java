@@ -37,6 +37,7 @@ final class CsvColumn {
   private record CellKind(
       FieldMapping asString,
       boolean isInRange,
+      boolean isBoolean,
       Set<DecimalSeparator> separators,
       boolean fitsFloat) {}
 
@@ -200,6 +201,7 @@ final class CsvColumn {
         new CellKind(
             asString,
             scalar.isInRangeOf(asString),
+            isBooleanCell(cell),
             readings.keySet(),
             readings.values().stream().allMatch(ObservedField::fitsFloat)),
         cell);

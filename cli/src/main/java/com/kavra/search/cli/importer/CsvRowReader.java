@@ -87,6 +87,9 @@ final class CsvRowReader {
       return;
     }
     minCellCount = Math.min(minCellCount, line.cellCount());
+    if (hasExtraCells(line)) {
+      return;
+    }
     for (int i = 0; i < line.cells().size(); i++) {
       if (!line.cells().get(i).isEmpty()) {
         columns.get(i).observeCell(line.cells().get(i), inputName, line.number());
@@ -122,8 +125,7 @@ final class CsvRowReader {
       }
       document.set(columns.get(i).getName(), columns.get(i).convertCell(cell));
     }
-    // Some programs end every row with a delimiter. In a few rows only, it shows shifted cells.
-    if (line.cellCount() > Math.max(table.header().cellCount(), minCellCount)) {
+    if (hasExtraCells(line)) {
       sink.rejectRow(
           getLocation(line),
           "%s has %d cells, but the header has %d"
@@ -140,6 +142,11 @@ final class CsvRowReader {
   /** An unquoted line break or a truncated file gives a row with too few cells. */
   private boolean lacksCells(Line line) {
     return !allowsShortRows && line.cellCount() < columns.size();
+  }
+
+  /** Some programs end every row with a delimiter. In a few rows only, it shows shifted cells. */
+  private boolean hasExtraCells(Line line) {
+    return line.cellCount() > Math.max(table.header().cellCount(), minCellCount);
   }
 
   private String getLocation(Line line) {

@@ -100,13 +100,16 @@ final class ObservedField {
         && field.type() != FieldType.BOOLEAN;
   }
 
-  /** A numeric field would accept a code such as "00952", but index another value. */
-  private static boolean canEncode(FieldMapping field, Scalar scalar) {
+  /** A number or date field would accept a code such as "00952", but index another value. */
+  private boolean canEncode(FieldMapping field, Scalar scalar) {
     if (field.type() == FieldType.TEXT || (isNumber(field) && scalar.text().isEmpty())) {
       return true;
     }
     if (!scalar.isValidFor(field)) {
       return false;
+    }
+    if (field.type() == FieldType.DATE && scalar.token() == JsonToken.VALUE_STRING) {
+      return scalar.inferField(options).equals(field);
     }
     return !isNumber(field)
         || scalar.token().isNumeric()
