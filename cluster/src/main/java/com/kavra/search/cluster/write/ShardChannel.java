@@ -59,6 +59,11 @@ final class ShardChannel {
   private long lastSessionUseNanos;
   private long lastProbeNanos;
 
+  /** The route that the last successful probe found, and when. */
+  private @Nullable LeaderRoute confirmedRoute;
+
+  private long confirmationNanos;
+
   /** The route on which a session is being opened, if one is. */
   private @Nullable LeaderRoute openingRoute;
 
@@ -189,7 +194,10 @@ final class ShardChannel {
 
   private void handleFailure(
       OutstandingBatch batch, LeaderRoute route, LeaderReply.Failed<BatchResult> failure) {
-    LeaderReply.Reason reason = failure.reason();
+    LeaderReply.Reason reason =
+        failure.reason() == LeaderReply.Reason.QUEUE_FULL && !wasConfirmedRecently(route)
+            ? LeaderReply.Reason.NOT_LEADER
+            : failure.reason();
     if (reason == LeaderReply.Reason.NOT_LEADER || reason == LeaderReply.Reason.OUTCOME_UNKNOWN) {
       leaderDirectory.invalidateRoute(shardId, route);
       probeLeader();
@@ -203,7 +211,7 @@ final class ShardChannel {
     } else {
       ErrorType type =
           switch (reason) {
-            case BUSY -> ErrorType.BUSY;
+            case BUSY, QUEUE_FULL -> ErrorType.BUSY;
             case TOO_LARGE -> ErrorType.TOO_LARGE;
             default -> ErrorType.UNAVAILABLE;
           };
@@ -211,6 +219,11 @@ final class ShardChannel {
           type.createException("shard %s refused the write: %s", shardId, failure.message());
       batch.getWaitingGroups().forEach(group -> group.fail(error));
     }
+  }
+
+  private boolean wasConfirmedRecently(LeaderRoute route) {
+    return route.equals(confirmedRoute)
+        && executor.getMonotonicNanos() - confirmationNanos < STALL_THRESHOLD_NANOS;
   }
 
   /** Starts again when the route changes, because a paused leader fails only at the timeout. */
@@ -252,6 +265,8 @@ final class ShardChannel {
             .thenAcceptAsync(
                 leader -> {
                   if (leader.isPresent()) {
+                    confirmedRoute = leader.get().route();
+                    confirmationNanos = executor.getMonotonicNanos();
                     BacklogPacer pacer = new BacklogPacer(executor.getMonotonicNanos());
                     resendBatches(pacer);
                     delayQueuedGroups(pacer);

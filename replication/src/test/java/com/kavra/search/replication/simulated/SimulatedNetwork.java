@@ -63,6 +63,7 @@ public final class SimulatedNetwork {
   private double duplicateProbability;
   private Predicate<String> isDuplicableType = _ -> true;
   private Predicate<String> isDroppedType = _ -> false;
+  private Predicate<Message> isQueueFull = _ -> false;
 
   public SimulatedNetwork(Simulator simulator) {
     this.simulator = simulator;
@@ -134,6 +135,13 @@ public final class SimulatedNetwork {
     isDroppedType = isDropped;
   }
 
+  /**
+   * Fails the requests that {@code isRefused} accepts at their sender, as a full send queue does.
+   */
+  public void refuseRequests(Predicate<Message> isRefused) {
+    isQueueFull = isRefused;
+  }
+
   /** Shows {@code listener} every request and one-way message as it is sent. */
   public void addListener(Consumer<Message> listener) {
     listeners.add(listener);
@@ -143,6 +151,10 @@ public final class SimulatedNetwork {
   public Hold holdMessages(Predicate<Message> isHeld) {
     holds.add(new Hold(isHeld));
     return holds.getLast();
+  }
+
+  boolean isQueueFull(Message message) {
+    return isQueueFull.test(message);
   }
 
   SimulatedTransport findTransport(String host) {

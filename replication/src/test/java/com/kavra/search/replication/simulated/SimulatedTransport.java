@@ -128,9 +128,13 @@ final class SimulatedTransport implements Transport {
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
+    var message = new SimulatedNetwork.Message(type.name(), host, targetHost, request);
+    if (network.isQueueFull(message)) {
+      return CompletableFuture.failedFuture(createFailure(type, Reason.QUEUE_FULL));
+    }
     Call<R> call = new Call<>(this, type, createResponse(type, timeout));
     network.transmitMessage(
-        new SimulatedNetwork.Message(type.name(), host, targetHost, request),
+        message,
         () -> {
           SimulatedTransport target = network.findTransport(targetHost);
           if (target == null || !target.localNode.equals(listener.localNode)) {

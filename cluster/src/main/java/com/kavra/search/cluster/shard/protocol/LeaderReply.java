@@ -25,6 +25,9 @@ public sealed interface LeaderReply<T> {
     UNAVAILABLE,
     /** The write would not fit the heap of a voter that holds nothing else. */
     TOO_LARGE,
+
+    /** The queue of messages to the node is full, so the node may be paused or cut off. */
+    QUEUE_FULL,
     /** The request reached the log and was not confirmed. */
     OUTCOME_UNKNOWN
   }
@@ -50,7 +53,7 @@ public sealed interface LeaderReply<T> {
     } else if (cause instanceof TransportException error && !error.mayHaveBeenDelivered()) {
       reason =
           error.getReason() == TransportException.Reason.QUEUE_FULL
-              ? Reason.BUSY
+              ? Reason.QUEUE_FULL
               : Reason.NOT_LEADER;
     }
     return new Failed<>(reason, String.valueOf(cause.getMessage()));
