@@ -1,18 +1,27 @@
-# A move waits with green health if no voter can export its partition
+# A move waited with green health if no voter could export its partition
 
 Found by the project's own records, as the remainder of [a leader without disk space](bug-full-leader-cannot-export.md).
-In the simulation, the move is still pending after three minutes, and health is green. It completes once space is freed.
+
+## Symptom
+
+In the simulation, the move was still pending after three minutes. Health was green, and only the log named the cause.
 
 ## Cause
 
-An export is written to the source's disk before the target copies it. `ExportBatcher` passes the leadership on after
-repeated failures, but the retries have no limit, and health ignores them.
+An export is written to the source's disk before the target copies it. The retries had no limit, and their failures did not reach
+the controller.
 
 ## Fix
 
-Open; none was attempted. Health could report a failing export. To complete the move, the source would have to export a
-partition in parts.
+The status of a move has a `failure`, which names a failed export or a target without space, and makes its source yellow. The
+controller keeps it through changes of leader.
+
+The move still continues by itself once there is space. Aborting it would free nothing, and the planner would start it again.
+
+## Cost
+
+None known.
 
 ## Test
 
-`FullSourceScenarioTest.moveEndsOrHealthReportsIt` is expected to fail. `moveCompletesOnceTheVotersHaveSpace` is the control.
+`FullSourceScenarioTest` and `FullTargetScenarioTest`.

@@ -71,6 +71,11 @@ final class MoveCoordinator {
     return statuses.getOrDefault(move.id(), MoveStatus.of(MovePhase.EXPORTING));
   }
 
+  boolean hasFailingMove(ClusterMap map, ShardId source) {
+    return map.getMoves().stream()
+        .anyMatch(move -> move.source().equals(source) && getStatus(move).failure() != null);
+  }
+
   void reconcile(ClusterMap map) {
     statuses.keySet().removeIf(moveId -> map.findMove(moveId) == null);
     map.getMoves()
@@ -92,7 +97,10 @@ final class MoveCoordinator {
             : context.shardClient().startMove(source, id, map.getShard(move.target()));
     return reply.thenComposeAsync(
         status -> {
-          statuses.put(moveId, status);
+          // A new leader of the source has not tried to export yet.
+          boolean keepsFailure = status.phase() == MovePhase.EXPORTING && status.failure() == null;
+          statuses.put(
+              moveId, keepsFailure ? status.withFailure(getStatus(move).failure()) : status);
           if (!status.phase().isFinal()) {
             return context.awaitDelay(POLL_INTERVAL);
           }

@@ -130,6 +130,7 @@ final class StatusBuilder {
     } else {
       health =
           activeReplicas.size() < copyCount
+                  || moves.hasFailingMove(map, shard.id())
                   || !areHealthy(shard.getServingReplicas(), ShardService.toGroupId(shard.id()))
               ? Health.YELLOW
               : Health.GREEN;

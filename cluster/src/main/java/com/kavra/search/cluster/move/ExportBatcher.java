@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.move;
 
+import com.google.common.base.Throwables;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -44,6 +45,8 @@ final class ExportBatcher {
   /** The failed passes of one partition since the last success. */
   private int failureCount;
 
+  private @Nullable String lastFailure;
+
   /** Halved after a failure, since a smaller pass needs less disk space. */
   private int partitionLimit = MAX_PARTITION_COUNT;
 
@@ -59,6 +62,11 @@ final class ExportBatcher {
     }
   }
 
+  /** Returns why even a single partition could not be exported in the last pass, or null. */
+  @Nullable String findFailure() {
+    return lastFailure;
+  }
+
   private void startPass() {
     CompletableFuture<Void> filesWritten = new CompletableFuture<>();
     Map<PartitionId, Path> directories = new LinkedHashMap<>();
@@ -70,6 +78,7 @@ final class ExportBatcher {
     }
     if (directories.isEmpty()) {
       isPassPending = false;
+      lastFailure = null;
       partitionLimit = MAX_PARTITION_COUNT;
       return;
     }
@@ -80,9 +89,13 @@ final class ExportBatcher {
                 (_, failure) -> {
                   if (failure == null) {
                     failureCount = 0;
+                    lastFailure = null;
                     filesWritten.complete(null);
                   } else {
                     if (directories.size() == 1) {
+                      lastFailure =
+                          "the source cannot export a partition: "
+                              + Throwables.getRootCause(failure);
                       recordSinglePartitionFailure();
                     }
                     partitionLimit = Math.ceilDiv(directories.size(), 2);

@@ -148,10 +148,14 @@ final class MoveDriver {
   MoveStatus getStatus(MovePhase loggedPhase) {
     long pendingChangeCount = outgoing.countChangedIds(targetSequenceNumber);
     if (loggedPhase == MovePhase.EXPORTING && !isImported) {
-      return export == null ? MoveStatus.of(loggedPhase) : export.getStatus(pendingChangeCount);
+      MoveStatus status =
+          export == null ? MoveStatus.of(loggedPhase) : export.getStatus(pendingChangeCount);
+      return status.phase() == MovePhase.EXPORTING
+          ? status.withFailure(batcher.findFailure())
+          : status;
     }
     MovePhase phase = loggedPhase == MovePhase.EXPORTING ? MovePhase.CATCHING_UP : loggedPhase;
-    return new MoveStatus(phase, copiedBytes, copiedBytes, pendingChangeCount, 0);
+    return new MoveStatus(phase, copiedBytes, copiedBytes, pendingChangeCount, 0, null);
   }
 
   private void chooseStep(TargetState state) {

@@ -65,6 +65,7 @@ final class PartitionExport {
 
   private boolean mayUpload;
   private boolean isDamaged;
+  private boolean isWaitingForSpace;
   private long copyStartNanos;
   private long copiedBytes;
   private long totalBytes;
@@ -157,15 +158,20 @@ final class PartitionExport {
   }
 
   MoveStatus getStatus(long pendingChangeCount) {
-    if (!filesShared.isDone()) {
-      return new MoveStatus(MovePhase.EXPORTING, 0, 0, pendingChangeCount, -1);
+    if (filesShared.state() != CompletableFuture.State.SUCCESS) {
+      return new MoveStatus(MovePhase.EXPORTING, 0, 0, pendingChangeCount, -1, null);
     }
     long remainingMillis =
         copiedBytes == 0
             ? -1
             : (long) ((double) getElapsedMillis() * (totalBytes - copiedBytes) / copiedBytes);
     return new MoveStatus(
-        MovePhase.COPYING, copiedBytes, totalBytes, pendingChangeCount, remainingMillis);
+        MovePhase.COPYING,
+        copiedBytes,
+        totalBytes,
+        pendingChangeCount,
+        remainingMillis,
+        isWaitingForSpace ? "a replica of the target lacks the space for the partition" : null);
   }
 
   boolean hasFailingVoter() {
@@ -241,6 +247,7 @@ final class PartitionExport {
     List<NodeId> readyVoters = new ArrayList<>();
     boolean isWaiting = false;
     boolean isDownloading = false;
+    isWaitingForSpace = false;
     for (int i = 0; i < replicas.size(); i++) {
       NodeId replica = replicas.get(i);
       StageMessage.State state = replies.get(i).state();
@@ -258,7 +265,7 @@ final class PartitionExport {
       }
       if (state != StageMessage.State.RUNNING && state != StageMessage.State.READY) {
         // Without this replica, the partition would have permanently fewer copies.
-        isWaiting |= replicasWithoutSpace.contains(replica);
+        isWaitingForSpace |= replicasWithoutSpace.contains(replica);
         isWaiting |=
             nowNanos - failingSinceNanos.computeIfAbsent(replica, _ -> nowNanos)
                 < FAILING_VOTER_TIMEOUT_NANOS;
@@ -271,13 +278,13 @@ final class PartitionExport {
       }
       totalBytes = Math.max(totalBytes, replies.get(i).totalBytes());
     }
-    isWaiting |=
+    isWaitingForSpace |=
         !replicasWithoutSpace.isEmpty() && voters.size() < sourceGroup.getStatus().voters().size();
     if (!isDownloading) {
       releaseUploadPermit();
     }
     copiedBytes = replies.stream().mapToLong(Progress::copiedBytes).sum() / replies.size();
-    return isWaiting || readyVoters.size() * 2 <= voters.size()
+    return isWaiting || isWaitingForSpace || readyVoters.size() * 2 <= voters.size()
         ? Optional.empty()
         : Optional.of(new ShardCommand.Import(id, readyVoters, schema));
   }

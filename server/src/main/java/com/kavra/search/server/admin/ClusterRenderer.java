@@ -93,6 +93,7 @@ final class ClusterRenderer {
           .put("source_shard", move.source().value())
           .put("target_shard", move.target().value())
           .put("phase", formatEnum(progress.phase()))
+          .put("failure", progress.failure())
           .put("copied_bytes", progress.copiedBytes())
           .put("total_bytes", progress.totalBytes())
           .put("pending_changes", progress.pendingChangeCount())

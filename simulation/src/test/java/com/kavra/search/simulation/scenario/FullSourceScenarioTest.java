@@ -2,6 +2,7 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ShardInfo;
@@ -15,8 +16,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A move whose source's voters have the disk reserve, but no space to export the partition. */
 final class FullSourceScenarioTest {
@@ -53,9 +52,6 @@ final class FullSourceScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a move waits with green health while no voter has the disk space for its export",
-      withExceptions = AssertionFailedError.class)
   void moveEndsOrHealthReportsIt() {
     var admin = cluster.findController().orElseThrow().getClusterNode().getAdmin();
     Health health = simulator.waitFor(admin.fetchStatus()).health();
@@ -67,11 +63,24 @@ final class FullSourceScenarioTest {
   }
 
   @Test
+  void moveReportsItsCauseThroughChangesOfLeader() {
+    for (int second = 0; second < 120; second++) {
+      assertThat(fetchStatus().moves().getFirst().status().failure()).contains("out of disk space");
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
   void moveCompletesOnceTheVotersHaveSpace() {
     sourceVoters.forEach(node -> node.getMachine().freeDisk());
 
     simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
     assertThat(getMappedOwner()).isEqualTo(target);
+    cluster.waitUntilSettled();
+  }
+
+  private ClusterStatus fetchStatus() {
+    return simulator.waitFor(NodeClient.connectToController(cluster).getAdmin().fetchStatus());
   }
 
   private ShardId getMappedOwner() {

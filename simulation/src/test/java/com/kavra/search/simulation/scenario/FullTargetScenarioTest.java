@@ -32,6 +32,15 @@ final class FullTargetScenarioTest {
             });
     scenario.simulator.runFor(Duration.ofSeconds(20));
     assertThat(scenario.getMappedOwner()).isEqualTo(scenario.source);
+    assertThat(
+            scenario
+                .simulator
+                .waitFor(scenario.getAdmin().fetchStatus())
+                .moves()
+                .getFirst()
+                .status()
+                .failure())
+        .contains("lacks the space");
 
     scenario.cluster.addNode();
     scenario.simulator.waitFor(scenario.getAdmin().drainNodes(List.of(follower.getName())));

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.shard.ownership;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The progress of a move. A final phase is quorum-applied; everything else is informational.
  *
@@ -7,15 +9,22 @@ package com.kavra.search.cluster.shard.ownership;
  * @param totalBytes the size of the exported files, or 0 while it is unknown
  * @param pendingChangeCount documents that changed on the source and have not reached the target
  * @param estimatedRemainingMillis the time left for the copy at its rate so far, or -1 if unknown
+ * @param failure what keeps the move from continuing until an operator acts, or null
  */
 public record MoveStatus(
     MovePhase phase,
     long copiedBytes,
     long totalBytes,
     long pendingChangeCount,
-    long estimatedRemainingMillis) {
+    long estimatedRemainingMillis,
+    @Nullable String failure) {
   /** Returns a status that has no figures. */
   public static MoveStatus of(MovePhase phase) {
-    return new MoveStatus(phase, 0, 0, 0, phase.isFinal() ? 0 : -1);
+    return new MoveStatus(phase, 0, 0, 0, phase.isFinal() ? 0 : -1, null);
+  }
+
+  public MoveStatus withFailure(@Nullable String newFailure) {
+    return new MoveStatus(
+        phase, copiedBytes, totalBytes, pendingChangeCount, estimatedRemainingMillis, newFailure);
   }
 }
