@@ -62,10 +62,7 @@ public final class MoveScheduler {
         .filter(
             move ->
                 Stream.of(move.source(), move.target())
-                    .allMatch(
-                        shardId ->
-                            VoterPlanner.hasReachableMajority(
-                                map, map.getShard(shardId).getVoters())))
+                    .allMatch(shardId -> hasMajority(map.getShard(shardId))))
         .forEach(this::addMove);
   }
 
@@ -187,7 +184,12 @@ public final class MoveScheduler {
 
   /** Voter changes go first, because they restore redundancy. */
   private boolean isReady(ShardInfo shard) {
-    return shard.hasPlannedVoters() && VoterPlanner.hasReachableMajority(map, shard.getVoters());
+    return shard.hasPlannedVoters() && hasMajority(shard);
+  }
+
+  private boolean hasMajority(ShardInfo shard) {
+    return !map.isShardAbandoned(shard.id())
+        && VoterPlanner.hasReachableMajority(map, shard.getVoters());
   }
 
   private Stream<NodeId> getNodes(ShardId source, ShardId target) {

@@ -1,0 +1,24 @@
+# The moves of an abandoned shard blocked other moves
+
+Found by a model reading the code, and reproduced in a unit test.
+
+## Symptom
+
+Moves from or to an abandoned shard counted against the limits of their nodes until the index was deleted, so other moves on those
+nodes could not start.
+
+## Cause
+
+`MoveScheduler` exempted only shards without a reachable majority. The nodes of an abandoned shard can be reachable.
+
+## Fix
+
+An abandoned shard counts as having no majority. Its moves use no capacity, and no new one starts.
+
+## Cost
+
+None known.
+
+## Test
+
+`MoveSchedulerTest`.
