@@ -13,7 +13,7 @@ A node stored the opening of an index only with its next periodic write, after u
 
 ## Fix
 
-It stores that change at once. A crash between the change and that write can still leave the older map.
+It stores that change at once. [A later fix](bug-recover-deletes-new-index.md) covers a crash before that write.
 
 ## Cost
 

@@ -101,6 +101,13 @@ public interface StateMachine<R> {
   }
 
   /**
+   * Returns whether the files of such a command are still stored apart from a checkpoint. Blocks.
+   */
+  default boolean hasFiles(byte[] command) {
+    return false;
+  }
+
+  /**
    * Returns whether there is a backlog that cannot shrink, because file writes fail or hang. Called
    * on any thread.
    */

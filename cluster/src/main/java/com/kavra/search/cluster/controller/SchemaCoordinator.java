@@ -2,6 +2,7 @@ package com.kavra.search.cluster.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.kavra.search.cluster.membership.MembershipMessages;
 import com.kavra.search.cluster.planner.CreationPacing;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
@@ -10,6 +11,7 @@ import com.kavra.search.model.cluster.AppliedRequest;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
@@ -33,6 +35,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SchemaCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(SchemaCoordinator.class);
+
+  private static final Duration MAP_STORE_TIMEOUT = Duration.ofSeconds(2);
 
   private final ControllerContext context;
 
@@ -144,6 +148,8 @@ final class SchemaCoordinator {
             .forEach(
                 shard ->
                     confirmations.add(context.shardClient().changeSchema(shard, index.schema())));
+      } else {
+        confirmations.add(storeMapOnHosts(map, index.id()));
       }
     }
     for (IndexId indexId : change.deletedIndices()) {
@@ -153,6 +159,24 @@ final class SchemaCoordinator {
       }
     }
     return confirmations;
+  }
+
+  /**
+   * A recovery may continue from the stored map of any host, and drops an index that this map shows
+   * as unfinished. A host that does not answer delays the index by at most the timeout.
+   */
+  private CompletableFuture<Void> storeMapOnHosts(ClusterMap map, IndexId indexId) {
+    List<NodeInfo> hosts =
+        map.getShards(indexId).stream()
+            .flatMap(shard -> shard.membership().getHosts().stream())
+            .distinct()
+            .filter(map::isReachable)
+            .map(map::getNode)
+            .toList();
+    return context
+        .environment()
+        .askNodes(hosts, MembershipMessages.STORE_MAP, true, MAP_STORE_TIMEOUT)
+        .thenAccept(_ -> {});
   }
 
   /**

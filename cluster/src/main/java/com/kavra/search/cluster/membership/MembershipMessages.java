@@ -22,6 +22,10 @@ public final class MembershipMessages {
   public static final MessageType<JoinRequest, MapUpdate> JOIN =
       new MessageType<>("membership.join", Codec.ofRecord(JoinRequest.class), MapUpdate.CODEC);
 
+  /** From the controller. Answered once the receiver has fetched its map and stored it. */
+  public static final MessageType<Boolean, Boolean> STORE_MAP =
+      MessageType.ofRecords("membership.store_map", Boolean.class, Boolean.class);
+
   private MembershipMessages() {}
 
   /** Carries the updates that the node is believed to lack. */

@@ -37,6 +37,7 @@ public final class MembershipService {
   private final NodeEnvironment environment;
   private final DataDirectory directory;
   private final LocalClusterMap localMap;
+  private final MapExchange mapExchange;
   private final NodeInfo localNode;
   private final int maxReplicaCount;
   private final ClusterJoiner joiner;
@@ -61,6 +62,7 @@ public final class MembershipService {
     this.environment = environment;
     this.directory = directory;
     this.localMap = localMap;
+    this.mapExchange = mapExchange;
     this.localNode = localNode;
     maxReplicaCount = host.getMaxReplicaCount();
     checkIdentityUnchanged(directory.getInitialMap().findNode(localNode.id()), localNode);
@@ -90,6 +92,9 @@ public final class MembershipService {
             (sender, poll) ->
                 CompletableFuture.supplyAsync(
                     () -> handlePoll(sender, poll, getReports), environment.executor()));
+    environment
+        .transport()
+        .register(MembershipMessages.STORE_MAP, (sender, _) -> storeMapOfPeer(sender));
     epochMonitor.start();
     reconciler.start();
     joiner.requestJoin();
@@ -126,9 +131,12 @@ public final class MembershipService {
     return reconciler.getDamagedCheckpoints();
   }
 
-  /** Completes when the current map would survive a crash. */
-  public CompletableFuture<Void> storeNewestMap() {
-    return reconciler.storeNewestMap();
+  /** Fetches the map of {@code peer}, and completes when it would survive a crash. Thread-safe. */
+  public CompletableFuture<Boolean> storeMapOfPeer(NodeId peer) {
+    return mapExchange
+        .fetchFromPeer(peer)
+        .thenComposeAsync(_ -> reconciler.storeNewestMap(), environment.executor())
+        .thenApply(_ -> true);
   }
 
   /** Deletes a replica that the local map does not list, while no metadata group exists. */

@@ -63,7 +63,7 @@ public final class MetadataReplica {
         .recoverState()
         .exceptionallyCompose(
             failure ->
-                KavraException.unwrap(failure) instanceof CorruptCheckpointException
+                KavraException.unwrap(failure) instanceof CorruptCheckpointException damage
                     ? replication
                         .restoreCheckpoint(
                             GROUP_ID,
@@ -72,6 +72,7 @@ public final class MetadataReplica {
                             stateMachine,
                             executor)
                         .thenApply(Optional::of)
+                        .exceptionallyCompose(cause -> failedFuture(damage.attachTo(cause)))
                     : failedFuture(failure))
         .thenCompose(
             groupState ->

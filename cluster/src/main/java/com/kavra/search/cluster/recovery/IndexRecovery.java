@@ -122,25 +122,17 @@ final class IndexRecovery {
   }
 
   private CompletableFuture<Void> applySurvey(IndexSurvey survey) {
-    IndexRepair repair = new MapRepair(survey).planRepair();
+    IndexRepair repair = MapRepair.planRepair(survey);
     return repair.changes().isEmpty()
             && repair.schema().epoch() == survey.map().getNewestDefinition(indexId).schema().epoch()
         ? removeDuplicates(survey)
         : groups.admin().repairIndex(repair).thenCompose(_ -> repairIndex());
   }
 
-  /**
-   * A target without a copy can never serve, since its nodes are expelled or have lost its log
-   * (I10).
-   */
   private CompletableFuture<Void> reclaimMoves(ClusterMap map) {
     return awaitAll(
         map.getMoves().stream()
-            .filter(
-                move ->
-                    hasNoCopy(move.target())
-                        && !hasNoCopy(move.source())
-                        && IndexSurvey.hasEmptyTarget(map, move))
+            .filter(move -> hasNoCopy(move.target()) && IndexSurvey.canReclaim(map, move))
             .map(move -> reclaimMove(map, move)));
   }
 

@@ -123,8 +123,23 @@ record IndexSurvey(
     return new PartitionCopy(copy.content().id(), locateShard.apply(map.getShard(copy.shardId())));
   }
 
-  /** Only a move into an empty shard is reclaimed. Any other shard is kept, and may be reopened. */
-  static boolean hasEmptyTarget(ClusterMap map, MoveInfo move) {
-    return !map.getRouting(move.indexId()).getPartitionsByShard().containsKey(move.target());
+  /**
+   * Returns whether a shard without a copy is kept, and may be reopened. It then owns a partition,
+   * or receives one from a source that cannot reclaim it.
+   */
+  static boolean isShardKept(ClusterMap map, ShardId shardId) {
+    return map.getRouting(map.getShard(shardId).indexId())
+            .getPartitionsByShard()
+            .containsKey(shardId)
+        || map.getMoves().stream()
+            .anyMatch(move -> move.target().equals(shardId) && map.isShardAbandoned(move.source()));
+  }
+
+  /**
+   * Returns whether the target of {@code move} never serves again (I10). The change that abandons a
+   * shard also records the moves into it that are complete.
+   */
+  static boolean canReclaim(ClusterMap map, MoveInfo move) {
+    return map.isShardAbandoned(move.target()) && !isShardKept(map, move.target());
   }
 }

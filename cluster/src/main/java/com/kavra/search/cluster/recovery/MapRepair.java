@@ -15,36 +15,55 @@ import com.kavra.search.model.cluster.GenerationState;
 import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
+import com.kavra.search.model.cluster.ShardInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 
 /**
  * Derives the owners of an index's partitions from its shards. After the loss of a majority, the
  * map and each shard's log may end at different times, so none of them alone is right. Used once.
  *
  * <p>A shard that has kept its majority keeps what it owns. Any other partition goes to the
- * suspended shard with the highest {@code _seq_no}, which continues across moves.
+ * suspended shard with the highest {@code _seq_no}, which continues across moves. An abandoned
+ * shard that may be reopened yields none to a suspended one, since its log would still own it.
  */
 final class MapRepair {
   private final IndexSurvey survey;
   private final IndexId indexId;
+  private final Set<ShardId> reopenableShards;
   private final SortedMap<PartitionId, List<Copy>> copiesByPartition;
   private final List<MapChange> changes = new ArrayList<>();
 
   /** The surveyed map with {@link #changes}. */
   private ClusterMap map;
 
-  MapRepair(IndexSurvey survey) {
+  private MapRepair(IndexSurvey survey, Set<ShardId> reopenableShards) {
     this.survey = survey;
+    this.reopenableShards = reopenableShards;
     indexId = survey.indexId();
     map = survey.map();
     copiesByPartition = survey.groupCopiesByPartition();
   }
 
-  IndexRepair planRepair() {
+  /** The first pass finds the shards that are kept even if they yield every partition they can. */
+  static IndexRepair planRepair(IndexSurvey survey) {
+    ClusterMap map =
+        survey.map().applyChanges(new MapRepair(survey, Set.of()).planChanges().changes());
+    Set<ShardId> reopenableShards =
+        map.getShards(survey.indexId()).stream()
+            .filter(shard -> !map.getExpelledNodes().containsAll(shard.membership().getHosts()))
+            .map(ShardInfo::id)
+            .filter(shardId -> survey.hasNoCopy(shardId) && IndexSurvey.isShardKept(map, shardId))
+            .collect(Collectors.toSet());
+    return new MapRepair(survey, reopenableShards).planChanges();
+  }
+
+  private IndexRepair planChanges() {
     addMissingGenerations();
     copiesByPartition.forEach(this::repairOwner);
     survey.lostShards().stream().filter(survey::hasNoCopy).forEach(this::removeOrAbandonShard);
@@ -88,7 +107,7 @@ final class MapRepair {
         addChange(new MapChange.RemoveMove(move.get().id()));
         mappedOwner = move.get().target();
       } else if (survey.hasNoCopy(move.get().target())
-          && IndexSurvey.hasEmptyTarget(survey.map(), move.get())) {
+          && IndexSurvey.canReclaim(survey.map(), move.get())) {
         // The source has reclaimed the partition before the survey.
         addChange(new MapChange.RemoveMove(move.get().id()));
       } else if (!isSourceStale(move.get(), copies)) {
@@ -135,7 +154,7 @@ final class MapRepair {
         .or(
             () ->
                 held.stream()
-                    .filter(Copy::isSuspended)
+                    .filter(copy -> copy.isSuspended() && !reopenableShards.contains(mappedOwner))
                     .max(
                         Comparator.comparing((Copy copy) -> copy.content().isComplete())
                             .thenComparingLong(copy -> copy.content().nextSequenceNumber())

@@ -103,7 +103,7 @@ public final class RecoveryAdmin {
         .thenCompose(_ -> recoverShardsOfNewMap(confirmedSurvivors));
   }
 
-  /** An empty shard stays closed, because the moves into it may have been reclaimed. */
+  /** A shard that is not kept stays closed, because the moves into it may have been reclaimed. */
   private CompletableFuture<Boolean> reopenShards(IndexId indexId) {
     ClusterMap map = mapSource.getMap();
     IndexRouting routing = map.getRouting(indexId);
@@ -117,10 +117,7 @@ public final class RecoveryAdmin {
                 routing.getAllGenerations(),
                 map.getShards(indexId).stream()
                     .map(ShardInfo::id)
-                    .filter(
-                        id ->
-                            map.isShardAbandoned(id)
-                                && routing.getPartitionsByShard().containsKey(id))
+                    .filter(id -> map.isShardAbandoned(id) && IndexSurvey.isShardKept(map, id))
                     .<MapChange>map(MapChange.ReopenShard::new)
                     .toList(),
                 map.getIndex(indexId).schema()))

@@ -19,7 +19,7 @@ final class RecoveryMessages {
   static final MessageType<MapChange.ExpelNodes, Boolean> EXPEL =
       MessageType.ofRecords("recovery.expel", MapChange.ExpelNodes.class, Boolean.class);
 
-  /** Fails with a 503 until the receiver's replica is open. */
+  /** Fails with a 503 until the receiver's replica is open, or with a 409 if it cannot open. */
   static final MessageType<GroupId, ReplicaPosition> GET_POSITION =
       MessageType.ofRecords("recovery.get_position", GroupId.class, ReplicaPosition.class);
 
@@ -30,9 +30,17 @@ final class RecoveryMessages {
   static final MessageType<DuplicateCheck, Boolean> REMOVE_DUPLICATES =
       MessageType.ofRecords("recovery.remove_duplicates", DuplicateCheck.class, Boolean.class);
 
-  /** Makes the receiver found a new metadata group from its own map. */
-  static final MessageType<Boolean, Boolean> BOOTSTRAP_METADATA_GROUP =
-      MessageType.ofRecords("recovery.found_metadata_group", Boolean.class, Boolean.class);
+  /** Makes the receiver remove every host of the metadata group from its own map. */
+  static final MessageType<Boolean, Boolean> REMOVE_METADATA_HOSTS =
+      MessageType.ofRecords("recovery.remove_metadata_hosts", Boolean.class, Boolean.class);
+
+  /** Makes the receiver store the sender's map, of the given version, and delete its replica. */
+  static final MessageType<Long, Boolean> DELETE_METADATA_REPLICA =
+      MessageType.ofRecords("recovery.delete_metadata_replica", Long.class, Boolean.class);
+
+  /** Makes the receiver found a new metadata group from its own map, of the given version. */
+  static final MessageType<Long, Boolean> BOOTSTRAP_METADATA_GROUP =
+      MessageType.ofRecords("recovery.found_metadata_group", Long.class, Boolean.class);
 
   /**
    * One node's state.
@@ -40,12 +48,14 @@ final class RecoveryMessages {
    * @param unusableReplicas the groups whose log is damaged on the node
    * @param damagedCheckpoints the groups whose checkpoint is damaged there
    * @param ledGroups the groups of several voters that it leads
+   * @param caughtUpGroups the groups whose replica there has caught up since it was opened
    */
   record Survey(
       long mapVersion,
       List<GroupId> unusableReplicas,
       List<GroupId> damagedCheckpoints,
-      List<GroupId> ledGroups) {}
+      List<GroupId> ledGroups,
+      List<GroupId> caughtUpGroups) {}
 
   record ReplicaPosition(
       NodeId nodeId, LogPosition lastEntry, int preparedImportCount, long appliedIndex) {}

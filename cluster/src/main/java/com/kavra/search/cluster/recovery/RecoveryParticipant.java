@@ -23,6 +23,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.MessageType;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,18 +82,22 @@ public record RecoveryParticipant(
                     localMap.getMap().getVersion(),
                     membership.getUnusableReplicas(),
                     membership.getDamagedCheckpoints(),
-                    listLedGroups())));
+                    listLedGroups(),
+                    listGroups(status -> status.isRecovered() && status.failure() == null))));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(RecoveryMessages.GET_POSITION, (_, groupId) -> readPosition(groupId));
     Map<DuplicateCheck, CompletableFuture<Boolean>> removals = new HashMap<>();
     registerHandler(RecoveryMessages.REMOVE_DUPLICATES, (_, check) -> pollRemoval(removals, check));
     registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
     registerHandler(
+        RecoveryMessages.REMOVE_METADATA_HOSTS, (_, _) -> replaceMetadataGroup(List.of()));
+    registerHandler(RecoveryMessages.DELETE_METADATA_REPLICA, this::deleteMetadataReplica);
+    registerHandler(
         RecoveryMessages.BOOTSTRAP_METADATA_GROUP,
-        (_, _) ->
-            membership
-                .deleteRemovedReplica(MetadataReplica.GROUP_ID)
-                .thenApply(_ -> bootstrapMetadataGroup()));
+        (_, mapVersion) -> {
+          checkMapVersion(mapVersion);
+          return replaceMetadataGroup(List.of(environment.getLocalNodeId()));
+        });
   }
 
   /**
@@ -110,6 +116,10 @@ public record RecoveryParticipant(
 
   /** Omits groups with one voter, which an interrupted recovery may have left suspended. */
   private List<GroupId> listLedGroups() {
+    return listGroups(status -> status.isLeader() && status.voters().size() > 1);
+  }
+
+  private List<GroupId> listGroups(Predicate<GroupStatus> filter) {
     return Stream.concat(
             Stream.of(MetadataReplica.GROUP_ID),
             shardService.getReplicas().stream()
@@ -117,9 +127,7 @@ public record RecoveryParticipant(
         .filter(
             groupId -> {
               ReplicatedGroup<?> group = findGroup.apply(groupId);
-              return group != null
-                  && group.getStatus().isLeader()
-                  && group.getStatus().voters().size() > 1;
+              return group != null && filter.test(group.getStatus());
             })
         .toList();
   }
@@ -164,9 +172,7 @@ public record RecoveryParticipant(
     return CompletableFuture.runAsync(
             () -> directory.writeExpelledNodes(environment.transport().getExpelledNodes()),
             environment.fileExecutor())
-        .thenCompose(_ -> mapSource.fetchFromPeer(sender))
-        .thenComposeAsync(_ -> membership.storeNewestMap(), environment.executor())
-        .thenApply(_ -> true);
+        .thenCompose(_ -> membership.storeMapOfPeer(sender));
   }
 
   /** A request that arrives after its recovery is in the map would split the regrown group. */
@@ -222,10 +228,32 @@ public record RecoveryParticipant(
     return replica;
   }
 
-  private boolean bootstrapMetadataGroup() {
-    MapChange groupCreation =
-        new MapChange.PutMetadataGroup(
-            GroupMembership.create(List.of(environment.getLocalNodeId())));
+  /** The map is stored first, or this node would create an empty replica of the old group. */
+  private CompletableFuture<Boolean> deleteMetadataReplica(NodeId sender, long mapVersion) {
+    return mapSource
+        .fetchFromPeer(sender)
+        .thenRun(() -> checkMapVersion(mapVersion))
+        .thenCompose(_ -> membership.storeMapOfPeer(sender))
+        .thenComposeAsync(
+            _ -> {
+              checkMapVersion(mapVersion);
+              return membership.deleteRemovedReplica(MetadataReplica.GROUP_ID);
+            },
+            environment.executor())
+        .thenApply(_ -> true);
+  }
+
+  /** Refuses a request that arrives after a new metadata group was founded. */
+  private void checkMapVersion(long expectedVersion) {
+    if (localMap.getMap().getVersion() != expectedVersion) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "the cluster map has version %d instead of %d; request the plan again",
+          localMap.getMap().getVersion(), expectedVersion);
+    }
+  }
+
+  private CompletableFuture<Boolean> replaceMetadataGroup(List<NodeId> voters) {
+    MapChange groupCreation = new MapChange.PutMetadataGroup(GroupMembership.create(voters));
     ClusterMap map = localMap.getMap();
     localMap.applyUpdates(
         List.of(
@@ -235,16 +263,31 @@ public record RecoveryParticipant(
                         new MapChange.ExpelNodes(environment.transport().getExpelledNodes()),
                         groupCreation))
                 .toUpdate()));
-    return true;
+    return completedFuture(true);
   }
 
   private ReplicatedGroup<?> getGroup(GroupId groupId) {
     ReplicatedGroup<?> group = findGroup.apply(groupId);
+    if (group == null && isBeyondRepair(groupId)) {
+      throw ErrorType.VERSION_CONFLICT.createException(
+          "the replica of %s is damaged; request the plan again", groupId);
+    }
     if (group == null) {
       throw ErrorType.UNAVAILABLE.createException(
           "the replica of %s does not open; see that node's log", groupId);
     }
     return group;
+  }
+
+  /** A restarted node finds damage only after the expulsion, when the plan is already confirmed. */
+  private boolean isBeyondRepair(GroupId groupId) {
+    GroupMembership group = RecoveryPlan.findMembership(localMap.getMap(), groupId);
+    return membership.getUnusableReplicas().contains(groupId)
+        || (membership.getDamagedCheckpoints().contains(groupId)
+            && group != null
+            && group.getHosts().stream()
+                .filter(host -> !host.equals(environment.getLocalNodeId()))
+                .allMatch(environment.transport().getExpelledNodes()::contains));
   }
 
   private <Q, R> void registerHandler(MessageType<Q, R> type, RequestHandler<Q, R> handler) {

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.recovery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.kavra.search.cluster.metadata.MetadataReplica;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,7 @@ public record RecoveryPlan(
    * A group without a majority.
    *
    * @param shard null for the metadata group
-   * @param survivors the nodes that answer and have a complete copy
+   * @param survivors the nodes that answer and have a complete copy, even if the map lists a joiner
    * @param candidates those, and the ones that were still copying
    */
   public record LostGroup(
@@ -108,18 +110,25 @@ public record RecoveryPlan(
             .filter(host -> isUsable.test(host, getGroupId(shard)))
             .toList();
     List<NodeId> completeCopies = shard == null ? membership.voters() : shard.getServingReplicas();
-    List<NodeId> survivors = candidates.stream().filter(completeCopies::contains).toList();
-    if (shard != null
-        && (map.isShardAbandoned(shard.id())
-            || (survivors.isEmpty() ? candidates : survivors)
-                .stream()
-                    .map(surveys::get)
-                    .allMatch(
-                        survey ->
-                            survey != null
-                                && survey.damagedCheckpoints().contains(getGroupId(shard))))) {
+    if (shard != null && map.isShardAbandoned(shard.id())) {
       return Optional.of(new LostGroup(shard, membership, List.of(), List.of()));
     }
+
+    GroupId groupId = getGroupId(shard);
+    Set<NodeId> damagedNodes =
+        Maps.filterValues(surveys, survey -> survey.damagedCheckpoints().contains(groupId))
+            .keySet();
+    Set<NodeId> caughtUpNodes =
+        Maps.filterValues(surveys, survey -> survey.caughtUpGroups().contains(groupId)).keySet();
+    List<NodeId> listedCopies = candidates.stream().filter(completeCopies::contains).toList();
+    if (damagedNodes.containsAll(listedCopies.isEmpty() ? candidates : listedCopies)) {
+      List<NodeId> joiners = candidates.stream().filter(caughtUpNodes::contains).toList();
+      return Optional.of(new LostGroup(shard, membership, joiners, joiners));
+    }
+    List<NodeId> survivors =
+        candidates.stream()
+            .filter(node -> listedCopies.contains(node) || caughtUpNodes.contains(node))
+            .toList();
     // During a change, the log may count the joiners beside the old voters, or the reverse.
     boolean mayBeBetweenVoterSets =
         membership.isChanging()

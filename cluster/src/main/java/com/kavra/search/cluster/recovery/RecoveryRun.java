@@ -9,13 +9,14 @@ import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,16 +103,28 @@ final class RecoveryRun {
                       ? completedFuture(null)
                       : groups.continueGroup(survivor.get(), List.of()));
     }
-    NodeId founder =
-        surveys.keySet().stream()
-            .filter(nodeId -> !group.membership().isHostedBy(nodeId))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    ErrorType.UNAVAILABLE.createException(
-                        "every remaining node has an unusable replica of the metadata group"));
     return groups
-        .sendRequest(founder, RecoveryMessages.BOOTSTRAP_METADATA_GROUP, true)
+        .sendRequest(
+            groups.environment().getLocalNodeId(), RecoveryMessages.REMOVE_METADATA_HOSTS, true)
+        .thenCompose(_ -> foundMetadataGroup(group));
+  }
+
+  /** Every old replica is deleted first, since the new group's log uses the same terms again. */
+  private CompletableFuture<Void> foundMetadataGroup(LostGroup group) {
+    long mapVersion = mapSource.getMap().getVersion();
+    NodeId founder =
+        Collections.min(surveys.keySet(), Comparator.comparing(group.membership()::isHostedBy));
+    return Futures.collectAll(
+            surveys.keySet().stream()
+                .map(
+                    nodeId ->
+                        groups.retryWhileUnavailable(
+                            () ->
+                                groups.sendRequest(
+                                    nodeId, RecoveryMessages.DELETE_METADATA_REPLICA, mapVersion)))
+                .toList())
+        .thenCompose(
+            _ -> groups.sendRequest(founder, RecoveryMessages.BOOTSTRAP_METADATA_GROUP, mapVersion))
         .thenCompose(_ -> mapSource.fetchFromPeer(founder))
         .thenCompose(_ -> admin.recordRecovery(plan.expelledNodes(), null));
   }

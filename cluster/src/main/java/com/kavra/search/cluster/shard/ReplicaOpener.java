@@ -60,12 +60,7 @@ record ReplicaOpener(
                             machine,
                             writerExecutor)
                         .thenApply(groupState -> new RecoveredState(machine, groupState))))
-        .exceptionallyCompose(
-            failure ->
-                failedFuture(
-                    KavraException.unwrap(failure) instanceof KavraException error
-                        ? new KavraException(error.getType(), error.getMessage(), damage)
-                        : failure));
+        .exceptionallyCompose(failure -> failedFuture(damage.attachTo(failure)));
   }
 
   private CompletableFuture<ShardReplica> openGroup(

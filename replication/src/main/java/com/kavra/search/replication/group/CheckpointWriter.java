@@ -146,6 +146,7 @@ final class CheckpointWriter {
                       bytesSinceCheckpoint = 0;
                       retentionMarks.clear();
                       onInstalled.accept(durableCheckpoint);
+                      new CheckpointPositionFile(context).writePosition(durableCheckpoint.log());
                       return durableCheckpoint;
                     },
                     context.executor()));
@@ -250,8 +251,9 @@ final class CheckpointWriter {
   private CompletableFuture<GroupCheckpoint> writeCheckpoint() {
     GroupCheckpoint checkpoint = appliedState.get();
     long coveredBytes = bytesSinceCheckpoint;
-    return stateMachine
-        .writeCheckpoint(checkpoint.encode())
+    CompletableFuture<Void> positionWrite =
+        new CheckpointPositionFile(context).writePosition(checkpoint.log());
+    return CompletableFuture.allOf(positionWrite, stateMachine.writeCheckpoint(checkpoint.encode()))
         .thenApplyAsync(
             _ -> {
               durableCheckpoint = checkpoint;

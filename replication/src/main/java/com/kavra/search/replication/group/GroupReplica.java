@@ -395,7 +395,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
             isReplayPrepared = true;
             stateMachine.prepareReplay(new CommittedCommands(log, entry.index()));
           }
-          applyRecord(data);
+          if (!tryApplyRecord(data)) {
+            break;
+          }
         }
       } catch (CheckpointRequiredException e) {
         LOGGER.info(
@@ -415,7 +417,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     return runBytes > 0;
   }
 
-  private void applyRecord(LogEntry.Data entry) {
+  /** Returns false if the outcome depends on entries that the log has yet to receive. */
+  private boolean tryApplyRecord(LogEntry.Data entry) {
     VoterState voters = appliedLog.getVoters();
     switch (GroupRecord.decode(entry.payload())) {
       case GroupRecord.Command(byte[] command) ->
@@ -425,6 +428,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       case GroupRecord.Election(long previousNonce, long nonce) -> {
         if (previousNonce != appliedLog.getElection().nonce()
             && !ForcedVoterChange.isCommittedAfter(log, entry.index())) {
+          if (!recoveryCheck.isReadIndexCommitted(appliedLog)) {
+            return false;
+          }
           throw ElectionId.createDivergenceException(
               context.groupId(), appliedLog.getElection().term());
         }
@@ -434,6 +440,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       case GroupRecord.VotersConfirmed(long votersIndex) ->
           appliedLog.setVoters(voters.withConfirmation(votersIndex));
     }
+    return true;
   }
 
   /** Passes the state that the state machine has published on to everyone who waits for it. */

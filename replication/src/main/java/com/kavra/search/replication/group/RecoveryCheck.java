@@ -33,6 +33,12 @@ final class RecoveryCheck {
     return appliedLog.getIndex() >= readIndex && appliedLog.getVoters().isKnown();
   }
 
+  /** Returns whether the log has received what the group had committed when this replica opened. */
+  boolean isReadIndexCommitted(AppliedLog appliedLog) {
+    return appliedLog.getIndex() >= readIndex
+        || (readIndex != UNKNOWN_INDEX && !log.readCommitted(readIndex, 1).isEmpty());
+  }
+
   /** Asks the current leader until it answers, or until this or {@link #stop} is called again. */
   void start() {
     requestReadIndex(++seriesId, FIRST_RETRY_DELAY);

@@ -171,20 +171,24 @@ public final class ReplicationService {
 
   /**
    * The new checkpoint must reach the start of the log, and every entry whose files only the
-   * damaged checkpoint may still hold.
+   * damaged checkpoint may still hold. A peer without a leader reaches only entries that are known
+   * to be committed.
    */
   private GroupMessages.CheckpointRequest createRestoreRequest(
       GroupContext context, StateMachine<?> stateMachine) {
     Path logDirectory = context.getLogDirectory();
-    Predicate<LogEntry> needsFiles =
-        entry ->
-            entry instanceof LogEntry.Data data
-                && GroupRecord.decode(data.payload()) instanceof GroupRecord.Command(byte[] command)
-                && stateMachine.needsFiles(command);
     try {
+      long committedIndex = readCommittedIndex(context);
+      Predicate<LogEntry> needsFiles =
+          entry ->
+              entry instanceof LogEntry.Data data
+                  && GroupRecord.decode(data.payload())
+                      instanceof GroupRecord.Command(byte[] command)
+                  && stateMachine.needsFiles(command)
+                  && (entry.index() <= committedIndex || !stateMachine.hasFiles(command));
       LogPosition base = logFactory.readBasePosition(logDirectory);
       LogPosition minimum = logFactory.findLastPosition(logDirectory, needsFiles).orElse(base);
-      boolean isCommitted = minimum.index() <= durableIndexes.getIndex(context.groupId());
+      boolean isCommitted = minimum.index() <= committedIndex;
       return new GroupMessages.CheckpointRequest(
           context.groupId(), minimum.index(), isCommitted ? minimum : base);
     } catch (UnreadableLogException e) {
@@ -192,6 +196,21 @@ public final class ReplicationService {
     } catch (IOException e) {
       throw new CorruptLogException("cannot list the log in " + logDirectory, e);
     }
+  }
+
+  /** A checkpoint can precede the log's fsync, so only the entries of its own term are certain. */
+  private long readCommittedIndex(GroupContext context) throws IOException {
+    long durableIndex = durableIndexes.getIndex(context.groupId());
+    LogPosition checkpoint = new CheckpointPositionFile(context).readPosition().orElse(null);
+    if (checkpoint == null || checkpoint.index() <= durableIndex) {
+      return durableIndex;
+    }
+    return logFactory
+        .findLastPosition(
+            context.getLogDirectory(),
+            entry -> entry.term() == checkpoint.term() && entry.index() <= checkpoint.index())
+        .map(position -> Math.max(position.index(), durableIndex))
+        .orElse(durableIndex);
   }
 
   private void registerHandlers() {

@@ -74,7 +74,7 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
     if (shard == null) {
       return "Changes to indices, mappings, aliases and partition owners that no remaining node received are lost.";
     }
-    if (map.isBeingRestored(map.getIndex(shard.indexId()))) {
+    if (map.isBeingRestored(map.getNewestDefinition(shard.indexId()))) {
       return "The restore of its index fails. Start it again afterwards.";
     }
     if (!plan.canForceVoters()) {

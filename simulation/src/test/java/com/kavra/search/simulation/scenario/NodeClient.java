@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -15,9 +16,11 @@ import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.workload.InsertWorkload;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Sends requests for any index through one node. JSON arguments use single quotes. */
@@ -111,6 +114,28 @@ record NodeClient(SimulatedCluster cluster, SimulatedNode node) {
                     failure == null
                         ? 200
                         : KavraException.from(failure).getType().getHttpStatus()));
+  }
+
+  RecoveryPlan planRecovery() {
+    return cluster.getSimulator().waitFor(node.getClusterNode().getRecoveryAdmin().planRecovery());
+  }
+
+  void runRecovery() {
+    String code = planRecovery().computeConfirmationCode();
+    cluster.getSimulator().waitFor(node.getClusterNode().getRecoveryAdmin().recoverGroups(code));
+  }
+
+  long countDocuments(String expression) {
+    return cluster
+        .getSimulator()
+        .waitFor(InsertWorkload.countDocuments(node.getClusterNode(), expression));
+  }
+
+  /** Writes the ids below {@code count}, and requires that {@code index} then has only those. */
+  void fillIndex(String index, int count) {
+    InsertWorkload workload = new InsertWorkload();
+    IntStream.range(0, count).forEach(_ -> workload.addId());
+    workload.writeAllAndCheckCount(cluster.getSimulator(), node.getClusterNode(), index);
   }
 
   /** Keeps this node's map stale until it fetches one. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -85,6 +86,43 @@ final class ReplicaRepairScenarioTest {
     node.ensureRunning();
 
     scenario.checkSettledState();
+  }
+
+  /** The crash precedes the next disk epoch, so no node has stored that the import is committed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void checkpointsAreRestoredAfterACrashRightAfterAnImport(boolean isImportInCheckpoints) {
+    Scenario scenario =
+        new Scenario(seed, SimulationSettings.DEFAULT.withReplication(ReplicationSettings.DEFAULT));
+    List<SimulatedNode> hosts =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> node.findReplica(scenario.target) != null)
+            .toList();
+    List<SimulatedNode> damaged = hosts.subList(0, 2);
+    Runnable writeCheckpoints =
+        () ->
+            damaged.forEach(
+                node ->
+                    scenario.simulator.waitFor(
+                        node.findReplica(scenario.target).getGroup().writeCheckpoint()));
+    writeCheckpoints.run();
+    scenario.startMove(scenario.target);
+    scenario.simulator.waitUntil(() -> scenario.getPhase(scenario.source) == PartitionPhase.MOVED);
+    if (isImportInCheckpoints) {
+      writeCheckpoints.run();
+    }
+
+    hosts.forEach(SimulatedNode::crash);
+    String checkpoints =
+        "member/groups/" + ShardService.toGroupId(scenario.target) + "/checkpoints";
+    damaged.forEach(
+        node ->
+            DiskImage.capture(node.getDataDirectory().resolve(checkpoints))
+                .damageFiles("")
+                .restore());
+    hosts.forEach(SimulatedNode::ensureRunning);
+
+    scenario.assertInvariantsAndNoClientError();
   }
 
   @Test

@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore ends whatever fails, with all of its indices or with none. */
@@ -77,6 +79,44 @@ final class RestoreScenarioTest {
     victim.restart();
 
     assertThat(victim.getMap().getIndices()).allMatch(IndexMetadata::open);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoveryKeepsAnIndexThatOpenedJustBeforeACrash(boolean isRestored) {
+    String name = "restored-listings";
+    if (isRestored) {
+      scenario.startRestore("first", "{}");
+    } else {
+      scenario.client.getClusterNode().getAdmin().autoCreateIndex(name);
+    }
+    simulator.waitUntil(
+        () ->
+            victim.getMap().getIndices().size() > 2
+                && victim.getReplicas().size() == victim.getMap().getShards().size());
+    // The node's polls and its metadata log fall behind, while its shards stay current.
+    cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.toHost().equals(victim.getName())
+                    && (message.typeName().equals("membership.poll")
+                        || message
+                            .body()
+                            .toString()
+                            .contains("groupId=" + MetadataReplica.GROUP_ID)));
+    simulator.waitUntil(
+        () -> cluster.getNewestMap().getIndices().stream().allMatch(IndexMetadata::open));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    victim.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    NodeClient client = new NodeClient(cluster, victim);
+    client.runRecovery();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(client.countDocuments(name))
+        .isEqualTo(isRestored ? SnapshotScenario.DOCUMENT_COUNT : 0);
   }
 
   @Test

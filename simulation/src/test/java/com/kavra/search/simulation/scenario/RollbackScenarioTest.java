@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -26,15 +27,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * invariants.
  */
 final class RollbackScenarioTest {
-  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
-  private final Simulator simulator = cluster.getSimulator();
-  private final SimulatedNode intact = cluster.getNodes().get(0);
-  private final SimulatedNode restored = cluster.getNodes().get(1);
-  private final SimulatedNode outdated = cluster.getNodes().get(2);
+  private SimulatedCluster cluster;
+  private Simulator simulator;
+  private SimulatedNode intact;
+  private SimulatedNode restored;
+  private SimulatedNode outdated;
   private Workload workload;
 
   @BeforeEach
   void createIndex() {
+    startCluster(SimulationSettings.DEFAULT);
+  }
+
+  private void startCluster(SimulationSettings settings) {
+    cluster = SimulatedCluster.start(1, 3, settings);
+    simulator = cluster.getSimulator();
+    intact = cluster.getNodes().get(0);
+    restored = cluster.getNodes().get(1);
+    outdated = cluster.getNodes().get(2);
     cluster.createIndex(1, 1);
     workload = new Workload(cluster);
     writeDocuments(intact, 1);
@@ -84,6 +94,33 @@ final class RollbackScenarioTest {
     // Its log keeps its own ten writes, and has received those of the other side that follow them.
     assertThat(intact.getReplicas().getFirst().getReport().documentCount())
         .isEqualTo(Math.max(10, laterWriteCount));
+  }
+
+  @Test
+  void joinersReplayADivergenceThatARecoveryHasEnded() {
+    startCluster(SimulationSettings.DEFAULT.withReplication(ReplicationSettings.DEFAULT));
+    rollBackAndStartTwoNodes(restored.getDataDirectory());
+    writeDocuments(outdated, 20);
+    intact.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(15));
+    assertThat(canServeReads(intact)).isFalse();
+    // These elections separate the first divergent record from that of the recovery.
+    simulator.runFor(Duration.ofMinutes(5));
+    List.of(restored, outdated).forEach(SimulatedNode::crash);
+    new NodeClient(cluster, intact).runRecovery();
+
+    List<SimulatedNode> joiners = List.of(cluster.addNode(), cluster.addNode());
+
+    assertThat(
+            simulator.runUntil(
+                () ->
+                    joiners.stream()
+                        .flatMap(node -> node.getReplicas().stream())
+                        .anyMatch(replica -> replica.getGroup().getStatus().failure() != null),
+                Duration.ofSeconds(30)))
+        .as("a joiner has stopped")
+        .isFalse();
+    assertThat(joiners).allMatch(this::canServeReads);
   }
 
   /** Returns the term of the writes that the rollback removes. */

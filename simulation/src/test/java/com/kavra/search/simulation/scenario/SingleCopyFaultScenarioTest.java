@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.scenario;
 
+import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.ShardService;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Read errors and damage on the only copy of a shard. */
 final class SingleCopyFaultScenarioTest {
@@ -120,6 +123,40 @@ final class SingleCopyFaultScenarioTest {
     simulator.runFor(Duration.ofSeconds(10));
 
     assertListedForRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node", "log", "checkpoints"})
+  void joinerThatHasCaughtUpKeepsTheDocuments(String lostPart) {
+    NodeClient nodeClient = new NodeClient(cluster, client);
+    nodeClient.fillIndex(SimulatedCluster.INDEX_NAME, 20);
+    simulator.waitFor(host.findReplica(shard).getGroup().writeCheckpoint());
+    nodeClient
+        .getAdmin()
+        .updateSettings(SimulatedCluster.INDEX_NAME, parseJson("{'number_of_replicas': 1}"));
+    simulator.waitUntil(
+        () ->
+            cluster.getNodes().stream()
+                    .map(node -> node.findReplica(shard))
+                    .filter(
+                        replica -> replica != null && replica.getGroup().getStatus().isRecovered())
+                    .count()
+                == 2);
+    host.crash();
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getNewestMap().getShard(shard).getVoters()).containsExactly(host.getId());
+
+    if (!lostPart.equals("node")) {
+      DiskImage.capture(replicaDirectory.resolve(lostPart)).damageFiles("").restore();
+      host.ensureRunning();
+      simulator.runFor(Duration.ofSeconds(10));
+    }
+    // The joiner supplies a checkpoint without a recovery.
+    if (!lostPart.equals("checkpoints")) {
+      nodeClient.runRecovery();
+    }
+
+    assertThat(nodeClient.countDocuments(SimulatedCluster.INDEX_NAME)).isEqualTo(20);
   }
 
   private void assertListedForRecovery() {

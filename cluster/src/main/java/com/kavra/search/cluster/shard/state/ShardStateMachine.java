@@ -25,11 +25,13 @@ import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -333,9 +335,23 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
 
   @Override
   public boolean needsFiles(byte[] command) {
-    return ShardEntry.decode(command) instanceof ShardEntry.Command entry
-        && (entry.command() instanceof ShardCommand.Import
-            || entry.command() instanceof ShardCommand.Restore);
+    return findExport(command).isPresent();
+  }
+
+  @Override
+  public boolean hasFiles(byte[] command) {
+    return findExport(command).map(imports::getPath).filter(Files::isDirectory).isPresent();
+  }
+
+  private static Optional<ExportId> findExport(byte[] command) {
+    if (!(ShardEntry.decode(command) instanceof ShardEntry.Command entry)) {
+      return Optional.empty();
+    }
+    return switch (entry.command()) {
+      case ShardCommand.Import request -> Optional.of(request.export());
+      case ShardCommand.Restore request -> Optional.of(request.export());
+      default -> Optional.empty();
+    };
   }
 
   @Override
