@@ -40,4 +40,4 @@ group whose replicas have diverged needs an operator.
 
 ## Test
 
-`RollbackScenarioTest`. Its `rolledBackDiskDoesNotVote` is expected to fail.
+`RollbackScenarioTest`. Its `rolledBackDiskDoesNotVote` and `diskFromTheLastSecondDoesNotVote` are expected to fail.

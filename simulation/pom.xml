@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.kavra.search</groupId>
       <artifactId>kavra-cluster</artifactId>
       <scope>test</scope>
     </dependency>

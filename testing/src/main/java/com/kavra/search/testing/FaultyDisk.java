@@ -36,6 +36,8 @@ public final class FaultyDisk {
 
   private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
+  private volatile boolean isFailing;
+
   public FaultyDisk(Path directory) {
     realRoot = directory.toAbsolutePath();
     provider = new FaultyFileSystemProvider(directory.getFileSystem(), this);
@@ -58,6 +60,11 @@ public final class FaultyDisk {
   /** Fails the next write to a file that {@code filter} accepts. */
   public void failNextWrite(Predicate<Path> filter) {
     writeFault.set(filter);
+  }
+
+  /** Sets whether every modification and fsync fails. Reads continue. */
+  public void setFailing(boolean isFailing) {
+    this.isFailing = isFailing;
   }
 
   /** Returns how many writes and fsyncs have been made to fail. */
@@ -105,6 +112,9 @@ public final class FaultyDisk {
   <T> T runModification(Path realPath, IOSupplier<T> modification) throws IOException {
     if (containsPath(realPath)) {
       resumption.join();
+      if (isFailing) {
+        throw new IOException("injected input/output error on " + realPath);
+      }
     }
     powerLock.readLock().lock();
     try {

@@ -41,7 +41,7 @@ public final class FaultyFileSystemProvider extends FilterFileSystemProvider {
   }
 
   FaultyFileSystemProvider(FileSystem realFileSystem, FaultyDisk disk) {
-    super("file", realFileSystem);
+    super(realFileSystem.provider().getScheme(), realFileSystem);
     this.disk = disk;
   }
 

@@ -9,6 +9,7 @@ import com.kavra.search.acceptance.faults.check.Checkers;
 import com.kavra.search.acceptance.faults.check.Violation;
 import com.kavra.search.acceptance.faults.history.History;
 import com.kavra.search.acceptance.faults.workload.RecordedWorkload;
+import com.kavra.search.acceptance.faults.workload.VoterLimit;
 import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,9 +31,19 @@ final class CheckedRound {
   /** On a violation, keeps the index, saves the history in {@code outputDirectory} and throws. */
   static void run(List<RestClient> clients, long seed, Path outputDirectory, FaultPhase faultPhase)
       throws IOException {
+    run(clients, seed, outputDirectory, VoterLimit.THREE, faultPhase);
+  }
+
+  static void run(
+      List<RestClient> clients,
+      long seed,
+      Path outputDirectory,
+      VoterLimit voterLimit,
+      FaultPhase faultPhase)
+      throws IOException {
     String indexName = "faults-" + seed;
     var probe = new ClusterProbe(clients);
-    var workload = new RecordedWorkload(clients, indexName, seed);
+    var workload = new RecordedWorkload(clients, indexName, seed, voterLimit);
     logEvent("time 0 of the history of " + indexName);
     try {
       workload.start();

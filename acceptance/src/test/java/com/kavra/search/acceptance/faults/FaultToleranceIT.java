@@ -7,6 +7,7 @@ import com.kavra.search.acceptance.faults.inject.FaultInjector;
 import com.kavra.search.acceptance.faults.inject.FaultKind;
 import com.kavra.search.acceptance.faults.inject.MinorityCut;
 import com.kavra.search.acceptance.faults.inject.ProxiedCluster;
+import com.kavra.search.acceptance.faults.workload.VoterLimit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,19 +35,32 @@ final class FaultToleranceIT {
 
   @Test
   void keepsEveryPromiseUnderEachKindOfFault() throws IOException {
-    runFaults(1, 4, /* dedicatedNodeCount= */ 0, FaultKind.values().length, List.of());
+    runFaults(
+        1, 4, /* dedicatedNodeCount= */ 0, FaultKind.values().length, List.of(), VoterLimit.THREE);
   }
 
   /** The short default repair delay makes replicas be replaced while their node is only cut off. */
   @Test
   @Tag("long")
   void keepsEveryPromiseUnderManyFaults() throws IOException {
+    runManyFaults(/* defaultNodeCount= */ 5, VoterLimit.THREE);
+  }
+
+  /** With six nodes, shards and the metadata group alternate between three and five voters. */
+  @Test
+  @Tag("long")
+  void keepsEveryPromiseWhileEveryCopyVotes() throws IOException {
+    runManyFaults(/* defaultNodeCount= */ 6, VoterLimit.DEFAULT);
+  }
+
+  private void runManyFaults(int defaultNodeCount, VoterLimit voterLimit) throws IOException {
     runFaults(
         getLongRunSeed(),
-        Integer.getInteger("faults.nodes", 5),
+        Integer.getInteger("faults.nodes", defaultNodeCount),
         Integer.getInteger("faults.dedicated.nodes", 2),
         Integer.getInteger("faults.count", 500),
-        List.of("cluster.repair_delay=" + System.getProperty("faults.repair.delay", "5s")));
+        List.of("cluster.repair_delay=" + System.getProperty("faults.repair.delay", "5s")),
+        voterLimit);
   }
 
   /** One history spans both releases, so every write that the old one acknowledged is checked. */
@@ -100,7 +114,8 @@ final class FaultToleranceIT {
       int nodeCount,
       int dedicatedNodeCount,
       int minFaultCount,
-      List<String> nodeProperties)
+      List<String> nodeProperties,
+      VoterLimit voterLimit)
       throws IOException {
     CheckedRound.logEvent("seed %d, %d nodes in %s".formatted(seed, nodeCount, directory));
     var random = new SplittableRandom(seed);
@@ -115,6 +130,7 @@ final class FaultToleranceIT {
               cluster.getClients(),
               random.nextInt(Integer.MAX_VALUE),
               directory,
+              voterLimit,
               () -> injector.injectUntil(targetCount));
         } catch (ConditionTimeoutException e) {
           // A node that has exited is the likelier cause, and the timeout does not name it.

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.metadata;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.kavra.search.cluster.shard.state.ShardDirectory;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.codec.Codec;
@@ -125,7 +126,7 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
     return new FileSet(
         pinDirectory,
         List.of(CHECKPOINT_FILE_NAME),
-        () -> fileExecutor.execute(() -> DurableFiles.deleteRecursivelyUnchecked(pinDirectory)));
+        () -> ShardDirectory.deleteInBackground(pinDirectory, fileExecutor));
   }
 
   @Override

@@ -18,10 +18,15 @@ final class PlannedCopyCountTest {
   })
   void copiesStayWhileOldNodesDrainAndSomeNewOnesFail(
       int copyCount, int joinerCount, int failingCount) {
+    checkCopyCounts(copyCount, ", \"max_voters\": 3", joinerCount, failingCount);
+    checkCopyCounts(copyCount, "", joinerCount, failingCount);
+  }
+
+  private static void checkCopyCounts(
+      int copyCount, String voterSetting, int joinerCount, int failingCount) {
     PlacementModel model = new PlacementModel(1);
     model.addNodes(copyCount, 1);
-    model.createIndex(
-        "{\"number_of_replicas\": %d, \"max_voters\": 3}".formatted(copyCount - 1), 1);
+    model.createIndex("{\"number_of_replicas\": %d%s}".formatted(copyCount - 1, voterSetting), 1);
     model.addNodes(joinerCount, 1);
     List<NodeInfo> nodes = model.getActiveNodes();
     nodes.reversed().stream()

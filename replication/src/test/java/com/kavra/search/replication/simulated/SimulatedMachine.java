@@ -7,6 +7,7 @@ import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.raft.RaftLogFactory;
 import com.kavra.search.replication.raft.RaftSettings;
 import com.kavra.search.replication.raft.storage.StorageSettings;
+import com.kavra.search.testing.FaultyDisk;
 import com.kavra.search.transport.FencedTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,7 +33,9 @@ public final class SimulatedMachine {
   private final String host;
   private final Path dataDirectory;
   private final Path fillerFile;
+  private final FaultyDisk faultyDisk;
   private boolean hasDiskBeenFull;
+  private boolean hasDiskFailed;
 
   public SimulatedMachine(Simulator simulator, SimulatedNetwork network, String host) {
     this(simulator, network, host, DEFAULT_DISK_BYTES);
@@ -40,10 +43,21 @@ public final class SimulatedMachine {
 
   public SimulatedMachine(
       Simulator simulator, SimulatedNetwork network, String host, long diskBytes) {
+    this(simulator, network, host, diskBytes, /* canDiskFail= */ false);
+  }
+
+  public SimulatedMachine(
+      Simulator simulator,
+      SimulatedNetwork network,
+      String host,
+      long diskBytes,
+      boolean canDiskFail) {
     Configuration disk =
         Configuration.unix().toBuilder().setBlockSize(1024).setMaxSize(diskBytes).build();
-    this.dataDirectory = Jimfs.newFileSystem(disk).getPath("/data");
-    this.fillerFile = dataDirectory.resolveSibling("filler");
+    Path directory = Jimfs.newFileSystem(disk).getPath("/data");
+    this.faultyDisk = canDiskFail ? new FaultyDisk(directory) : null;
+    this.dataDirectory = canDiskFail ? faultyDisk.getRoot() : directory;
+    this.fillerFile = directory.resolveSibling("filler");
     this.simulator = simulator;
     this.network = network;
     this.host = host;
@@ -72,6 +86,16 @@ public final class SimulatedMachine {
 
   public boolean hasDiskBeenFull() {
     return hasDiskBeenFull;
+  }
+
+  /** Sets whether every modification fails with an I/O error. Needs {@code canDiskFail}. */
+  public void setDiskFailing(boolean isFailing) {
+    hasDiskFailed |= isFailing;
+    faultyDisk.setFailing(isFailing);
+  }
+
+  public boolean hasDiskFailed() {
+    return hasDiskFailed;
   }
 
   public void freeDisk() {

@@ -107,6 +107,10 @@ public final class SimulatedProcess {
     crashListeners.clear();
   }
 
+  public boolean isDiskBlocked() {
+    return isDiskBlocked;
+  }
+
   public boolean isCrashed() {
     return isCrashed;
   }

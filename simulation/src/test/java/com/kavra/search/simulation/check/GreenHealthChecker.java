@@ -26,7 +26,7 @@ import java.util.Set;
 
 /**
  * Green health means that the metadata group, and each shard that owns or receives a partition, has
- * all its copies, and that each is open, current and linked to its leader.
+ * all its copies, and that each is open, current, linked to its leader and on a disk that answers.
  *
  * <p>It reads the controller's periodic summary, because a status request would add a poll.
  */
@@ -84,10 +84,14 @@ final class GreenHealthChecker extends Checker {
     List<Defect> defects = new ArrayList<>();
     long activeNodeCount =
         map.getNodes().stream().filter(node -> node.state() == NodeState.ACTIVE).count();
+    // The metadata group must survive as many failures as any index does.
+    int mostVoters =
+        map.getIndices().stream().mapToInt(IndexMetadata::getVoterCount).max().orElse(1);
+    long toleratedFailureCount = (Math.min(mostVoters, activeNodeCount) - 1) / 2;
     addDefects(
         MetadataReplica.GROUP_ID,
         map.getMetadataGroup().voters(),
-        Math.min(3, activeNodeCount),
+        Math.max(Math.min(3, activeNodeCount), 2 * toleratedFailureCount + 1),
         defects);
     for (ShardInfo shard : map.getShards()) {
       if (map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())
@@ -134,6 +138,9 @@ final class GreenHealthChecker extends Checker {
             defects.add(lag);
           } else {
             requiredIndexes.put(lag, highestIndex);
+          }
+          if (node.getProcess().isDiskBlocked()) {
+            defects.add(new Defect(group, node.getId(), "its disk hangs", LAG_DETECTION_TIME));
           }
           if (leaders.stream().allMatch(leader -> isLinkCut(leader, node))) {
             defects.add(

@@ -28,7 +28,7 @@ import java.util.function.Predicate;
  * I11: a node with an emptied, rolled-back or damaged disk opens no affected log under its old id,
  * and founds no cluster. Once the faults have ended, no node runs under the id of a rolled-back
  * disk, unless the cluster had removed that id. A replica stops only with an I/O error on a disk
- * that has been full, or because its own checkpoint is damaged.
+ * that has been full or failing, or because its own checkpoint is damaged.
  *
  * <p>After damage, a group is exempt once its log has committed voters without the node, which then
  * joins as a new member of that group.
@@ -152,7 +152,7 @@ final class I11DiskIdentity extends Checker {
   }
 
   private boolean isInjectedFailure(SimulatedNode node, ShardReplica replica, Throwable failure) {
-    return (node.getMachine().hasDiskBeenFull()
+    return ((node.getMachine().hasDiskBeenFull() || node.getMachine().hasDiskFailed())
             && Throwables.getCausalChain(failure).stream().anyMatch(IOException.class::isInstance))
         || (replicasWithDamagedCheckpoint.contains(replica)
             && failure instanceof CorruptCheckpointException);

@@ -42,7 +42,9 @@ public final class SimulatedCluster {
   private final SimulationSettings settings;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<ClusterObserver> observers = new ArrayList<>();
-  private final Path sharedDirectory = Jimfs.newFileSystem(Configuration.unix()).getPath("/shared");
+  private final Path sharedDirectory =
+      Jimfs.newFileSystem(Configuration.unix().toBuilder().setMaxSize(64 << 20).build())
+          .getPath("/shared");
   private Object lastStatus = "none";
   private int maxLogCount = Integer.MAX_VALUE;
 

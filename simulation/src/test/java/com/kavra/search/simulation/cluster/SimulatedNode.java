@@ -45,7 +45,11 @@ public final class SimulatedNode {
     this.seeds = cluster.getSeeds();
     this.machine =
         new SimulatedMachine(
-            cluster.getSimulator(), cluster.getNetwork(), name, cluster.getSettings().diskBytes());
+            cluster.getSimulator(),
+            cluster.getNetwork(),
+            name,
+            cluster.getSettings().diskBytes(),
+            cluster.getSettings().canDisksFail());
     int port = SimulatedNetwork.getAddress(name).getPort();
     this.description = new NodeDescription(name, "default", name, port - 100, port);
   }

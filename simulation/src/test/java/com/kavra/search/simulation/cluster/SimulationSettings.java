@@ -14,7 +14,8 @@ public record SimulationSettings(
     ShardSettings shard,
     WriteSettings write,
     WaveSettings waves,
-    long diskBytes) {
+    long diskBytes,
+    boolean canDisksFail) {
 
   /** Checkpoints come every few dozen writes, so that restarts and installs use them. */
   public static final SimulationSettings DEFAULT =
@@ -30,29 +31,41 @@ public record SimulationSettings(
           ShardSettings.DEFAULT,
           WriteSettings.DEFAULT,
           WaveSettings.DEFAULT,
-          /* diskBytes= */ 2 << 20);
+          /* diskBytes= */ 2 << 20,
+          /* canDisksFail= */ false);
 
   public SimulationSettings withController(ControllerSettings newController) {
-    return new SimulationSettings(newController, replication, shard, write, waves, diskBytes);
+    return new SimulationSettings(
+        newController, replication, shard, write, waves, diskBytes, canDisksFail);
   }
 
   public SimulationSettings withReplication(ReplicationSettings newReplication) {
-    return new SimulationSettings(controller, newReplication, shard, write, waves, diskBytes);
+    return new SimulationSettings(
+        controller, newReplication, shard, write, waves, diskBytes, canDisksFail);
   }
 
   public SimulationSettings withShard(ShardSettings newShard) {
-    return new SimulationSettings(controller, replication, newShard, write, waves, diskBytes);
+    return new SimulationSettings(
+        controller, replication, newShard, write, waves, diskBytes, canDisksFail);
   }
 
   public SimulationSettings withWrite(WriteSettings newWrite) {
-    return new SimulationSettings(controller, replication, shard, newWrite, waves, diskBytes);
+    return new SimulationSettings(
+        controller, replication, shard, newWrite, waves, diskBytes, canDisksFail);
   }
 
   public SimulationSettings withWaves(WaveSettings newWaves) {
-    return new SimulationSettings(controller, replication, shard, write, newWaves, diskBytes);
+    return new SimulationSettings(
+        controller, replication, shard, write, newWaves, diskBytes, canDisksFail);
   }
 
   public SimulationSettings withDiskBytes(long newDiskBytes) {
-    return new SimulationSettings(controller, replication, shard, write, waves, newDiskBytes);
+    return new SimulationSettings(
+        controller, replication, shard, write, waves, newDiskBytes, canDisksFail);
+  }
+
+  /** Allows {@code SimulatedMachine.setDiskFailing}, which slows every file operation. */
+  public SimulationSettings withFaultyDisks() {
+    return new SimulationSettings(controller, replication, shard, write, waves, diskBytes, true);
   }
 }

@@ -41,7 +41,7 @@ final class AbandonedShardScenarioTest {
     startCluster(3, "{'number_of_replicas': 0, 'partitions_per_generation': 3}");
     SimulatedNode target = getOtherNodes().getFirst();
     SimulatedNode source = getOtherNodes().getLast();
-    startMove(target, source);
+    startMove(/* source= */ target, /* target= */ source);
     waitUntilMovesEnd();
 
     PartitionId unrecorded = startMove(source, target);
@@ -64,7 +64,7 @@ final class AbandonedShardScenarioTest {
     startCluster(3, "{'number_of_replicas': 0, 'partitions_per_generation': 3}");
     SimulatedNode target = getOtherNodes().getFirst();
     SimulatedNode source = getOtherNodes().getLast();
-    startMove(target, source);
+    startMove(/* source= */ target, /* target= */ source);
     waitUntilMovesEnd();
 
     activateMoveAndCrashTarget(source, target);

@@ -43,6 +43,14 @@ final class CopyCountScenarioTest {
   }
 
   @Test
+  void fiveCopiesSurviveTheLossOfAnyTwoOfSixNodesAndTheirDisks() {
+    cluster.addNode();
+    cluster.waitUntilSettled();
+
+    fiveCopiesSurviveTheLossOfAnyTwoNodesAndTheirDisks();
+  }
+
+  @Test
   void twoOfFiveCopiesAcknowledgeNoWrite() {
     scenario.updateSettings("{\"number_of_replicas\": 4}");
     cluster.waitUntilSettled();

@@ -11,22 +11,25 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardState;
-import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
-import com.kavra.search.simulation.fault.FaultInjector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -65,18 +68,9 @@ final class LastingFaultTest {
     }
   }
 
-  enum Fault {
-    CRASH,
-    ISOLATION,
-    OUTBOUND_CUT,
-    INBOUND_CUT,
-    CUT_FROM_ONE_NODE,
-    CUT_FROM_OTHER_SHARD,
-    HUNG_DISK,
-    SLOW_DISK,
-    /** Every write that needs space fails. */
-    FULL_DISK
-  }
+  /** The faults of the seeded runs. A failing disk needs other settings, and has its own runs. */
+  private static final List<LastingFault> SEEDED_FAULTS =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(LastingFault.FAILING_DISK)));
 
   static LongStream listShortSeeds() {
     return LongStream.range(0, 45);
@@ -90,13 +84,42 @@ final class LastingFaultTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listShortSeeds")
   void operationEndsAndRequestsAreServed(long seed) {
-    SplittableRandom random = new SplittableRandom(seed).split();
+
     // The counts are coprime, so 45 consecutive seeds have every combination.
     Operation operation = Operation.values()[(int) (seed % Operation.values().length)];
-    Fault fault = Fault.values()[(int) (seed % Fault.values().length)];
-    int step = random.nextInt(1, new Run(seed, operation).countSteps() + 1);
+    checkRandomStep(seed, operation, SEEDED_FAULTS.get((int) (seed % SEEDED_FAULTS.size())));
+  }
 
-    new Run(seed, operation).checkFaultAtStep(fault, step);
+  @ParameterizedTest
+  @EnumSource
+  void operationEndsDespiteAFailingDisk(Operation operation) {
+    checkRandomStep(operation.ordinal(), operation, LastingFault.FAILING_DISK);
+  }
+
+  @Tag("long")
+  @TestFactory
+  Stream<DynamicTest> operationEndsWithEachFaultAtEachStep() {
+    long firstSeed = Long.getLong("kavra.first.seed", 0);
+    return Stream.of(Operation.values())
+        .flatMap(
+            operation ->
+                Stream.of(LastingFault.values())
+                    .flatMap(
+                        fault -> createStepTests(firstSeed + fault.ordinal(), operation, fault)));
+  }
+
+  private static Stream<DynamicTest> createStepTests(
+      long seed, Operation operation, LastingFault fault) {
+    return DynamicTest.stream(
+        IntStream.rangeClosed(1, new Run(seed, operation, fault).countSteps()).boxed(),
+        step -> "%s at step %d of %s".formatted(fault, step, operation),
+        step -> new Run(seed, operation, fault).checkFaultAtStep(step));
+  }
+
+  private static void checkRandomStep(long seed, Operation operation, LastingFault fault) {
+    SplittableRandom stepRandom = new SplittableRandom(seed).split();
+    int step = stepRandom.nextInt(1, new Run(seed, operation, fault).countSteps() + 1);
+    new Run(seed, operation, fault).checkFaultAtStep(step);
   }
 
   @Tag("long")
@@ -110,6 +133,7 @@ final class LastingFaultTest {
   private static final class Run {
     private final long seed;
     private final Operation operation;
+    private final LastingFault fault;
     private final Scenario scenario;
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -121,10 +145,11 @@ final class LastingFaultTest {
     private int stepMessageCount;
     private boolean hasEnded;
 
-    Run(long seed, Operation operation) {
+    Run(long seed, Operation operation, LastingFault fault) {
+      this.fault = fault;
       this.seed = seed;
       this.operation = operation;
-      scenario = new Scenario(seed);
+      scenario = new Scenario(seed, fault.getSettings());
       cluster = scenario.cluster;
       simulator = scenario.simulator;
       SplittableRandom random = simulator.getRandom();
@@ -161,12 +186,12 @@ final class LastingFaultTest {
       return getStepCount();
     }
 
-    void checkFaultAtStep(Fault fault, int step) {
+    void checkFaultAtStep(int step) {
       String description =
           "seed %d: %s of %s at step %d of %s".formatted(seed, fault, faultyNode, step, operation);
       simulator.runUntil(() -> getStepCount() >= step, Duration.ofMinutes(1));
-      injectFault(fault);
-      if (fault == Fault.FULL_DISK) {
+      fault.injectFault(cluster, faultyNode, healthyNodes, otherShardNodes);
+      if (fault == LastingFault.FULL_DISK) {
         simulator.schedule(COMPLETION_TIMEOUT.dividedBy(3), this::drainFaultyJoiner);
       }
       simulator.runFor(Duration.ofSeconds(10));
@@ -185,7 +210,7 @@ final class LastingFaultTest {
       scenario.workload.stop();
       assertThat(scenario.workload.getFailures()).as(description).isEmpty();
 
-      new FaultInjector(cluster).endAllFaults();
+      fault.endFault(cluster, faultyNode);
       cluster.waitUntilSettled();
       if (operation != Operation.CREATION) {
         scenario.assertInvariantsAndNoClientError();
@@ -220,23 +245,6 @@ final class LastingFaultTest {
 
     private int getStepCount() {
       return stepMessageCount + (int) (cluster.getNewestMap().getVersion() - firstMapVersion);
-    }
-
-    private void injectFault(Fault fault) {
-      SimulatedNetwork network = cluster.getNetwork();
-      String name = faultyNode.getName();
-      switch (fault) {
-        case CRASH -> faultyNode.crash();
-        case ISOLATION -> cluster.isolateNode(faultyNode);
-        case OUTBOUND_CUT -> healthyNodes.forEach(node -> network.cutOneWay(name, node.getName()));
-        case INBOUND_CUT -> healthyNodes.forEach(node -> network.cutOneWay(node.getName(), name));
-        case CUT_FROM_ONE_NODE -> network.cutBothWays(name, healthyNodes.getFirst().getName());
-        case CUT_FROM_OTHER_SHARD ->
-            otherShardNodes.forEach(node -> network.cutBothWays(name, node.getName()));
-        case HUNG_DISK -> faultyNode.getProcess().blockDisk();
-        case SLOW_DISK -> faultyNode.getProcess().setMaxDiskDelay(Duration.ofSeconds(2));
-        case FULL_DISK -> faultyNode.getMachine().fillDisk(/* freeBytes= */ 0);
-      }
     }
 
     /** The planner starts its next step after a delay, so the map must be idle for some time. */

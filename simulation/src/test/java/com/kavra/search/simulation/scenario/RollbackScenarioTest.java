@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * One of three voters misses some writes. Another is rolled back to before them, and those two
@@ -67,6 +68,30 @@ final class RollbackScenarioTest {
   @ExpectedToFail("the rollback of a whole disk is not detected while no running peer remembers it")
   void rolledBackDiskDoesNotVote() {
     rollBackAndStartTwoNodes(restored.getDataDirectory());
+
+    assertThat(canServeReads(outdated)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a copy of a disk from the last second before a crash is not detected",
+      withExceptions = AssertionFailedError.class)
+  void diskFromTheLastSecondDoesNotVote() {
+    var entries =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().startsWith("raft.")
+                        && message.toHost().equals(outdated.getName()));
+    writeDocuments(intact, 1);
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    writeDocuments(intact, 2);
+    List.of(intact, restored).forEach(SimulatedNode::crash);
+    entries.stopHolding();
+    backup.restore();
+    restored.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(10));
 
     assertThat(canServeReads(outdated)).isFalse();
   }

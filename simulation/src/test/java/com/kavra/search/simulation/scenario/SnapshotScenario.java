@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -111,6 +112,10 @@ final class SnapshotScenario {
 
   /** Starts to restore each index, and each alias, with the prefix {@code restored-}. */
   SnapshotJob startRestore(String name, String settings) {
+    return simulator.waitFor(requestRestore(name, settings));
+  }
+
+  CompletableFuture<SnapshotJob> requestRestore(String name, String settings) {
     RestoreOptions options =
         new RestoreOptions(
             map -> List.copyOf(map.getIndices()),
@@ -118,7 +123,7 @@ final class SnapshotScenario {
             true,
             "restored-"::concat,
             IndexSettings.parse(Json.MAPPER.readTree(settings)));
-    return simulator.waitFor(getAdmin().startRestore(getSnapshot(name), options));
+    return getAdmin().startRestore(getSnapshot(name), options);
   }
 
   /** Waits until {@code job} has ended, and returns its failure, which is empty after a success. */

@@ -17,13 +17,16 @@ final class RandomOperator {
   private final List<RestClient> clients;
   private final String indexName;
   private final RandomGenerator random;
+  private final VoterLimit voterLimit;
   private int moveCount;
   private int abortCount;
   private int rolloverCount;
   private int addedFieldCount;
   private int replicaCountChangeCount;
 
-  RandomOperator(List<RestClient> clients, String indexName, RandomGenerator random) {
+  RandomOperator(
+      List<RestClient> clients, String indexName, RandomGenerator random, VoterLimit voterLimit) {
+    this.voterLimit = voterLimit;
     this.clients = clients;
     this.indexName = indexName;
     this.random = random;
@@ -50,11 +53,9 @@ final class RandomOperator {
         .formatted(moveCount, abortCount, rolloverCount, addedFieldCount, replicaCountChangeCount);
   }
 
-  /** Adds or removes search replicas. One node is spare, so that the copies fit during a drain. */
+  /** Adds or removes copies. One node is spare, so that the copies fit during a drain. */
   private void changeReplicaCount(RestClient client) {
-    String settings =
-        "{\"number_of_replicas\":%d,\"max_voters\":3}"
-            .formatted(random.nextInt(2, Math.max(3, clients.size() - 1)));
+    String settings = voterLimit.createSettings(random.nextInt(2, Math.max(3, clients.size() - 1)));
     replicaCountChangeCount += countSuccess(client.put("/" + indexName + "/_settings", settings));
   }
 

@@ -62,12 +62,13 @@ public final class RecordedWorkload {
   private final List<NameWorkload> nameWorkloads;
   private volatile int lastWrittenKey;
 
-  public RecordedWorkload(List<RestClient> nodeClients, String indexName, long seed) {
+  public RecordedWorkload(
+      List<RestClient> nodeClients, String indexName, long seed, VoterLimit voterLimit) {
     this.indexName = indexName;
     seedRandom = new SplittableRandom(seed);
     List<RestClient> clients =
         nodeClients.stream().map(client -> client.withTimeout(CLIENT_TIMEOUT)).toList();
-    operator = new RandomOperator(clients, indexName, seedRandom.split());
+    operator = new RandomOperator(clients, indexName, seedRandom.split(), voterLimit);
     fillerLoader = new FillerLoader(clients, indexName, seedRandom.split());
     nameWorkloads =
         List.of(

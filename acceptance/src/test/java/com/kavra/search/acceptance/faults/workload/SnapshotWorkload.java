@@ -36,7 +36,7 @@ public final class SnapshotWorkload {
   private volatile int acknowledgedCount;
 
   /** Creates the index and the repository, and starts the clients. */
-  public SnapshotWorkload(List<RestClient> clients, long seed) {
+  public SnapshotWorkload(List<RestClient> clients, long seed, VoterLimit voterLimit) {
     this.clients = clients;
     SplittableRandom random = new SplittableRandom(seed);
     clients
@@ -50,7 +50,7 @@ public final class SnapshotWorkload {
         .getFirst()
         .put("/_snapshot/backups", "{\"type\":\"fs\",\"settings\":{\"location\":\".\"}}")
         .requireSuccess();
-    operator = new RandomOperator(clients, INDEX, random.split());
+    operator = new RandomOperator(clients, INDEX, random.split(), voterLimit);
     loops.startLoop(OPERATOR_INTERVAL, operator::runStep);
     startClient(BULK_INTERVAL, random.split(), (client, _) -> insertDocuments(client));
     startClient(SNAPSHOT_INTERVAL, random.split(), this::createOrDeleteSnapshot);

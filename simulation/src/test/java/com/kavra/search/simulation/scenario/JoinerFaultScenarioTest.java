@@ -1,0 +1,51 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.ShardId;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Two of three voters are drained, and one of their two replacements has a lasting fault. */
+final class JoinerFaultScenarioTest {
+  @ParameterizedTest
+  @EnumSource
+  void threeNodesKeepEveryDocument(LastingFault fault) {
+    SimulatedCluster cluster = SimulatedCluster.start(fault.ordinal(), 3, fault.getSettings());
+    Simulator simulator = cluster.getSimulator();
+    cluster.createIndex(1, 1);
+    NodeClient client = NodeClient.connectToController(cluster);
+    client.fillIndex(SimulatedCluster.INDEX_NAME, 200);
+    List<SimulatedNode> voters = List.copyOf(cluster.getNodes());
+    SimulatedNode faultyNode = cluster.addNode();
+    cluster.addNode();
+    cluster.waitUntilSettled();
+    ShardId shard = voters.getFirst().getReplicas().getFirst().getShardId();
+
+    client.getAdmin().drainNodes(List.of(voters.get(0).getName(), voters.get(1).getName()));
+    simulator.waitUntil(() -> faultyNode.findReplica(shard) != null);
+    fault.injectFault(
+        cluster,
+        faultyNode,
+        cluster.getNodes().stream().filter(node -> !node.equals(faultyNode)).toList(),
+        voters);
+
+    for (int step = 0; step < 1500; step++) {
+      simulator.runFor(Duration.ofMillis(100));
+      assertThat(cluster.getNodes())
+          .filteredOn(
+              node ->
+                  node.getReplicas().stream()
+                      .anyMatch(replica -> replica.getReport().documentCount() == 200))
+          .hasSizeGreaterThanOrEqualTo(3);
+    }
+    fault.endFault(cluster, faultyNode);
+    cluster.waitUntilSettled();
+    assertThat(client.countDocuments(SimulatedCluster.INDEX_NAME)).isEqualTo(200);
+  }
+}
