@@ -32,6 +32,9 @@ public final class VoterPlanner {
   private static final int MIN_NODES_FOR_LARGE_METADATA_GROUP = 9;
   static final int MAX_INCOMING_COPIES_PER_NODE = 2;
 
+  /** Lower, so that copies that keep failing cannot block all others. */
+  private static final int MAX_RETRIED_COPIES_PER_NODE = 1;
+
   private VoterPlanner() {}
 
   /** Returns the changes that start the next voter change of each group that needs one. */
@@ -51,17 +54,21 @@ public final class VoterPlanner {
         .ifPresent(membership -> changes.add(new MapChange.PutMetadataGroup(membership)));
     Map<NodeId, Integer> incomingCopyCounts = new HashMap<>();
     map.getShards().forEach(shard -> countIncomingCopies(shard.membership(), incomingCopyCounts));
-    for (ShardInfo shard : map.getShards()) {
+    for (ShardInfo shard : sortRetriesLast(map, states)) {
+      GroupId groupId = ShardService.toGroupId(shard.id());
       planNextVoters(
               map,
               shard.membership(),
               planShardVoters(map, shard),
               shard.plannedSearchReplicas(),
-              ShardService.toGroupId(shard.id()),
+              groupId,
               states,
               nodeId ->
                   hasCapacity.test(nodeId)
-                      && incomingCopyCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_COPIES_PER_NODE)
+                      && incomingCopyCounts.getOrDefault(nodeId, 0)
+                          < (states.hasFailedToJoin(nodeId, groupId)
+                              ? MAX_RETRIED_COPIES_PER_NODE
+                              : MAX_INCOMING_COPIES_PER_NODE))
           .ifPresent(
               membership -> {
                 countIncomingCopies(membership, incomingCopyCounts);
@@ -108,6 +115,20 @@ public final class VoterPlanner {
 
   public static boolean hasReachableMajority(ClusterMap map, List<NodeId> voters) {
     return isMajority(voters, map::isReachable);
+  }
+
+  /** Shards that a planned node has failed to join take turns, after the others. */
+  private static List<ShardInfo> sortRetriesLast(ClusterMap map, ReplicaStates states) {
+    Predicate<ShardInfo> isRetry =
+        shard ->
+            shard.plannedVoters().stream()
+                .anyMatch(
+                    nodeId -> states.hasFailedToJoin(nodeId, ShardService.toGroupId(shard.id())));
+    return map.getShards().stream()
+        .sorted(
+            Comparator.comparingInt(
+                shard -> isRetry.test(shard) ? (int) shard.membership().changeNumber() : 0))
+        .toList();
   }
 
   /** An even number of voters survives no more failures than one voter fewer. */

@@ -3,10 +3,14 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.simulation.fault.DiskImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,6 +137,35 @@ final class VoterChangeScenarioTest {
     assertThat(scenario.getVoters())
         .containsExactlyInAnyOrder(voters.get(1), voters.get(2), unplanned);
     assertThat(scenario.fetchHealth()).isEqualTo(Health.GREEN);
+  }
+
+  @Test
+  void everyShardGetsASubstituteWhileOthersRetryThePlannedNode() {
+    SimulatedCluster wideCluster =
+        SimulatedCluster.start(
+            scenario.simulator.getRandom().nextLong(),
+            4,
+            SimulationSettings.DEFAULT.withController(
+                ControllerSettings.DEFAULT.withDelays(
+                    Duration.ofSeconds(10), Duration.ofSeconds(1))));
+    NodeClient client = NodeClient.connectToController(wideCluster);
+    List.of("a", "b", "c").forEach(name -> client.createIndex(name, "{}", Listing.MAPPING));
+    wideCluster.waitUntilSettled();
+    SimulatedNode emptied = wideCluster.getNodes().getLast();
+    emptied.crash();
+    DiskImage.createEmpty(emptied.getDataDirectory()).restore();
+    wideCluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.typeName().startsWith("raft.")
+                    && message.toHost().equals(emptied.getName()));
+
+    emptied.ensureRunning();
+    wideCluster.getSimulator().runFor(Duration.ofSeconds(90));
+
+    assertThat(wideCluster.getSimulator().waitFor(client.getAdmin().fetchStatus()).health())
+        .isEqualTo(Health.GREEN);
   }
 
   @Test
