@@ -105,6 +105,9 @@ public interface ReplicatedGroup<R> {
   /** Returns whether this replica downloads or installs a peer's checkpoint. */
   boolean isCopyingCheckpoint();
 
+  /** Returns whether this replica cannot apply its next entry without a peer's checkpoint. */
+  boolean needsCheckpoint();
+
   /** Returns the index of the last entry that the state machine has published. */
   long getAppliedIndex();
 

@@ -49,13 +49,15 @@ final class RecoveryMessages {
    * @param damagedCheckpoints the groups whose checkpoint is damaged there
    * @param ledGroups the groups of several voters that it leads
    * @param caughtUpGroups the groups whose replica there has caught up since it was opened
+   * @param blockedGroups the groups whose replica there lacks the files of its next entry
    */
   record Survey(
       long mapVersion,
       List<GroupId> unusableReplicas,
       List<GroupId> damagedCheckpoints,
       List<GroupId> ledGroups,
-      List<GroupId> caughtUpGroups) {}
+      List<GroupId> caughtUpGroups,
+      List<GroupId> blockedGroups) {}
 
   record ReplicaPosition(
       NodeId nodeId, LogPosition lastEntry, int preparedImportCount, long appliedIndex) {}

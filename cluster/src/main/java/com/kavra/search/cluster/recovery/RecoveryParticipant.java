@@ -23,7 +23,6 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.replication.GroupId;
-import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.MessageType;
@@ -83,7 +82,10 @@ public record RecoveryParticipant(
                     membership.getUnusableReplicas(),
                     membership.getDamagedCheckpoints(),
                     listLedGroups(),
-                    listGroups(status -> status.isRecovered() && status.failure() == null))));
+                    listGroups(
+                        group ->
+                            group.getStatus().isRecovered() && group.getStatus().failure() == null),
+                    listGroups(ReplicatedGroup::needsCheckpoint))));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(RecoveryMessages.GET_POSITION, (_, groupId) -> readPosition(groupId));
     Map<DuplicateCheck, CompletableFuture<Boolean>> removals = new HashMap<>();
@@ -116,10 +118,11 @@ public record RecoveryParticipant(
 
   /** Omits groups with one voter, which an interrupted recovery may have left suspended. */
   private List<GroupId> listLedGroups() {
-    return listGroups(status -> status.isLeader() && status.voters().size() > 1);
+    return listGroups(
+        group -> group.getStatus().isLeader() && group.getStatus().voters().size() > 1);
   }
 
-  private List<GroupId> listGroups(Predicate<GroupStatus> filter) {
+  private List<GroupId> listGroups(Predicate<ReplicatedGroup<?>> filter) {
     return Stream.concat(
             Stream.of(MetadataReplica.GROUP_ID),
             shardService.getReplicas().stream()
@@ -127,7 +130,7 @@ public record RecoveryParticipant(
         .filter(
             groupId -> {
               ReplicatedGroup<?> group = findGroup.apply(groupId);
-              return group != null && filter.test(group.getStatus());
+              return group != null && filter.test(group);
             })
         .toList();
   }

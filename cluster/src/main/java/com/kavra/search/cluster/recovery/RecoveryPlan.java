@@ -3,6 +3,7 @@ package com.kavra.search.cluster.recovery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.kavra.search.cluster.metadata.MetadataReplica;
@@ -129,6 +130,13 @@ public record RecoveryPlan(
         candidates.stream()
             .filter(node -> listedCopies.contains(node) || caughtUpNodes.contains(node))
             .toList();
+    Set<NodeId> blockedNodes =
+        Maps.filterValues(surveys, survey -> survey.blockedGroups().contains(groupId)).keySet();
+    if (!survivors.isEmpty() && Sets.union(blockedNodes, damagedNodes).containsAll(survivors)) {
+      // Each replica waits for a checkpoint that no other can supply.
+      return Optional.of(new LostGroup(shard, membership, survivors, candidates));
+    }
+
     // During a change, the log may count the joiners beside the old voters, or the reverse.
     boolean mayBeBetweenVoterSets =
         membership.isChanging()

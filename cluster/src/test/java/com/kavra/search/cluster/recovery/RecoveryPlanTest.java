@@ -40,9 +40,9 @@ final class RecoveryPlanTest {
         createIds(1, 4),
         Map.of(
             new NodeId(2),
-            new Survey(1, List.of(), List.of(), ledGroups, List.of()),
+            new Survey(1, List.of(), List.of(), ledGroups, List.of(), List.of()),
             new NodeId(3),
-            new Survey(1, List.of(), List.of(), List.of(), List.of())));
+            new Survey(1, List.of(), List.of(), List.of(), List.of(), List.of())));
   }
 
   private static List<NodeId> createIds(long... values) {

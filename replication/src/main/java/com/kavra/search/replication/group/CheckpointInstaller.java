@@ -68,7 +68,7 @@ final class CheckpointInstaller {
   private @Nullable LogRequest logRequest;
 
   /** The entry that the state machine cannot apply, or 0. */
-  private long blockedIndex;
+  private volatile long blockedIndex;
 
   private @Nullable NodeId source;
   private int remainingSourceAttempts;
@@ -88,6 +88,11 @@ final class CheckpointInstaller {
   /** Called on any thread. */
   boolean isCopying() {
     return phase == Phase.DOWNLOADING || phase == Phase.INSTALLING;
+  }
+
+  /** Called on any thread. */
+  boolean hasBlockedEntry() {
+    return blockedIndex != 0;
   }
 
   /** Returns whether no entry may be applied now. */

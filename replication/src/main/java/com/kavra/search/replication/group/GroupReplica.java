@@ -202,6 +202,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public boolean needsCheckpoint() {
+    return checkpointInstaller.hasBlockedEntry();
+  }
+
+  @Override
   public long getAppliedIndex() {
     return appliedLog.getPublishedState().appliedIndex();
   }

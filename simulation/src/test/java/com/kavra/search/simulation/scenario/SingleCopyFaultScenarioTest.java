@@ -61,25 +61,7 @@ final class SingleCopyFaultScenarioTest {
 
   @Test
   void importThatWasUnreadableAtTheStartIsLoadedLater() throws IOException {
-    IndexRouting routing = cluster.getNewestMap().getRouting(cluster.getIndex().id());
-    PartitionId partition =
-        new PartitionId(0, shard.equals(routing.findShard(Scenario.PARTITION)) ? 1 : 0);
-    SimulatedNetwork.Hold commands =
-        cluster
-            .getNetwork()
-            .holdMessages(
-                message ->
-                    message.body() instanceof ShardMessages.CommandRequest request
-                        && request.command() instanceof ShardCommand.Import);
-    client.getClusterNode().getAdmin().startMove(SimulatedCluster.INDEX_NAME, partition, shard);
-    simulator.waitUntil(() -> commands.getHeldCount() > 0);
-    DiskImage imports = DiskImage.capture(replicaDirectory.resolve("imports"));
-    DiskImage checkpoints = DiskImage.capture(replicaDirectory.resolve("checkpoints"));
-    commands.release();
-    simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
-    host.crash();
-    checkpoints.restore();
-    imports.restore();
+    DiskImage imports = importPartitionAndCrash();
     try (Stream<Path> files = Files.walk(replicaDirectory.resolve("imports"))) {
       SingleShardScenario.replaceWithDirectory(
           files.filter(Files::isRegularFile).findFirst().orElseThrow());
@@ -157,6 +139,55 @@ final class SingleCopyFaultScenarioTest {
     }
 
     assertThat(nodeClient.countDocuments(SimulatedCluster.INDEX_NAME)).isEqualTo(20);
+  }
+
+  @Test
+  void replicaWithADamagedImportContinuesAfterARecovery() {
+    NodeClient nodeClient = new NodeClient(cluster, client);
+    nodeClient.fillIndex(SimulatedCluster.INDEX_NAME, 20);
+    importPartitionAndCrash().damageFiles("").restore();
+    host.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(10));
+    assertListedForRecovery();
+
+    nodeClient.runRecovery();
+
+    nodeClient.fillIndex(SimulatedCluster.INDEX_NAME, 20);
+    simulator.waitFor(nodeClient.getAdmin().deleteIndices(SimulatedCluster.INDEX_NAME));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoints", "imports", "log", "log/log", ".."})
+  void foreignFileDoesNotKeepAReplicaClosed(String directory) throws IOException {
+    host.crash();
+    Files.createFile(replicaDirectory.resolve(directory, ".nfs0001"));
+    host.ensureRunning();
+
+    cluster.waitUntilSettled();
+  }
+
+  /** Returns the files of the import, which no checkpoint covers. */
+  private DiskImage importPartitionAndCrash() {
+    IndexRouting routing = cluster.getNewestMap().getRouting(cluster.getIndex().id());
+    PartitionId partition =
+        new PartitionId(0, shard.equals(routing.findShard(Scenario.PARTITION)) ? 1 : 0);
+    SimulatedNetwork.Hold commands =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.CommandRequest request
+                        && request.command() instanceof ShardCommand.Import);
+    client.getClusterNode().getAdmin().startMove(SimulatedCluster.INDEX_NAME, partition, shard);
+    simulator.waitUntil(() -> commands.getHeldCount() > 0);
+    DiskImage imports = DiskImage.capture(replicaDirectory.resolve("imports"));
+    DiskImage checkpoints = DiskImage.capture(replicaDirectory.resolve("checkpoints"));
+    commands.release();
+    simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
+    host.crash();
+    checkpoints.restore();
+    imports.restore();
+    return imports;
   }
 
   private void assertListedForRecovery() {

@@ -46,14 +46,14 @@ final class CheckpointStore {
     }
   }
 
-  /** Finds the newest checkpoint in {@code directory} and deletes everything else. Blocks. */
+  /** Finds the newest checkpoint in {@code directory} and deletes the others. Blocks. */
   CheckpointStore(Path directory, Executor writerExecutor, Executor fileExecutor) {
     this.directory = directory;
     this.writerExecutor = writerExecutor;
     this.fileExecutor = fileExecutor;
     // The process may have ended between the newest checkpoint's rename and its sync.
     ShardDirectory.syncDirectory(directory);
-    List<String> names = ShardDirectory.listNames(directory);
+    List<String> names = ShardDirectory.listNumberedNames(directory);
     lastNumber =
         names.stream()
             .filter(name -> !ShardDirectory.isPartial(name))

@@ -74,7 +74,7 @@ public final class ImportStore {
     this.fileExecutor = fileExecutor;
     // The process may have ended between a download's rename and its sync.
     ShardDirectory.syncDirectory(directory);
-    for (String name : ShardDirectory.listNames(directory)) {
+    for (String name : ShardDirectory.listNumberedNames(directory)) {
       (ShardDirectory.isPartial(name) ? partialExports : completeExports)
           .add(ExportId.parse(ShardDirectory.removePartialSuffix(name)));
     }

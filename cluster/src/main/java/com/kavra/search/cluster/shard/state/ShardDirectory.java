@@ -99,6 +99,13 @@ public record ShardDirectory(Path root) {
     }
   }
 
+  /** Omits the files of other programs: checkpoints and exports are named by numbers. */
+  static List<String> listNumberedNames(Path directory) {
+    return listNames(directory).stream()
+        .filter(name -> removePartialSuffix(name).matches("\\d+(-\\d+(_\\d+){3})?"))
+        .toList();
+  }
+
   static void renameDurably(Path source, Path target) {
     try {
       DurableFiles.renameDurably(source, target);

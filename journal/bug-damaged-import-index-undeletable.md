@@ -1,0 +1,26 @@
+# An index whose only copy had a damaged import could not be recovered or deleted
+
+Found by an independent tester (a model).
+
+## Symptom
+
+A file of a restore was damaged before a checkpoint covered it. The index stayed red, and `kavra recover` found nothing to do. A
+file of another program in `checkpoints/` or `imports/` had the same effect.
+
+## Cause
+
+The replica opened and waited for a peer's checkpoint, which the plan took for a working voter. A foreign file name failed to
+parse at each opening.
+
+## Fix
+
+The plan lists a shard if every complete copy waits for a checkpoint. It then continues without those files, like any survivor
+that lacks them. Foreign names are ignored.
+
+## Cost
+
+None known.
+
+## Test
+
+`SingleCopyFaultScenarioTest.replicaWithADamagedImportContinuesAfterARecovery` and `foreignFileDoesNotKeepAReplicaClosed`.
