@@ -19,7 +19,8 @@ A shard without a copy either yields all its partitions and is removed, or keeps
 change that abandons their target, which also records the complete ones. A shard whose every host is expelled cannot reopen, and
 still yields what a survivor holds. The empty target of an abandoned source is reopened with it.
 
-Resetting the partitions of a shard after reopening it was rejected, because an interrupted recovery would skip that step.
+If the map and the source have both lost the move, no recovery can know of it before the shard reopens. The map's owner then
+keeps the partition, and the reopened shard drops its copy.
 
 ## Cost
 

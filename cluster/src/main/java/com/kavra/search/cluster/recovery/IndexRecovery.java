@@ -32,7 +32,8 @@ import java.util.stream.Stream;
  * <ol>
  *   <li>The survivor of each lost shard applies its whole log, and is suspended: it serves no
  *       request and takes part in no move.
- *   <li>Moves into shards without a copy are reclaimed, and {@link MapRepair} corrects the map.
+ *   <li>Moves into shards without a copy or without their files are reclaimed, and {@link
+ *       MapRepair} corrects the map.
  *   <li>{@link DuplicateRemoval} removes the revived ids that a later generation holds.
  *   <li>{@link ShardRepair} gives each survivor the partitions of that map, and resumes it.
  * </ol>
@@ -122,6 +123,16 @@ final class IndexRecovery {
   }
 
   private CompletableFuture<Void> applySurvey(IndexSurvey survey) {
+    List<MoveInfo> moves = survey.listMovesToReclaim();
+    List<IndexSurvey.Copy> secondOwners = survey.listSecondOwners();
+    if (!moves.isEmpty() || !secondOwners.isEmpty()) {
+      return awaitAll(
+              Stream.concat(
+                  moves.stream().map(move -> reclaimMove(survey.map(), move)),
+                  secondOwners.stream().map(copy -> disownPartition(survey.map(), copy))))
+          .thenCompose(_ -> repairIndex());
+    }
+
     IndexRepair repair = MapRepair.planRepair(survey);
     return repair.changes().isEmpty()
             && repair.schema().epoch() == survey.map().getNewestDefinition(indexId).schema().epoch()
@@ -144,6 +155,13 @@ final class IndexRecovery {
         .execute(source, new ShardCommand.RequestAbort(id), CommandResult.class)
         .thenCompose(
             _ -> shardClient.execute(source, new ShardCommand.Reclaim(id), CommandResult.class));
+  }
+
+  private CompletableFuture<?> disownPartition(ClusterMap map, IndexSurvey.Copy copy) {
+    return shardClient.execute(
+        locateShard(map.getShard(copy.shardId())),
+        new ShardCommand.DisownPartition(new MoveId(copy.content().id(), copy.getState().epoch())),
+        CommandResult.class);
   }
 
   private CompletableFuture<IndexSurvey> surveyShards(ClusterMap map) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -69,6 +70,67 @@ record IndexSurvey(
     return copies;
   }
 
+  /** A move that began after the map was read is between shards that have a majority. */
+  boolean isInLaterMove(Copy copy) {
+    long firstEpoch = map.getNextOperationId();
+    PartitionState state = copy.getState();
+    return (state.epoch() >= firstEpoch && state.phase().hasDocuments() && !copy.isSuspended())
+        || state.completedEpochs().stream().anyMatch(epoch -> epoch >= firstEpoch);
+  }
+
+  /** Returns whether the suspended target of {@code move} has imported it without its files. */
+  boolean isSourceOnlyCompleteCopy(MoveInfo move) {
+    return lostShards.contains(move.target())
+        && findContent(move.target(), move.partition())
+            .filter(content -> !content.isComplete())
+            .isPresent()
+        && findContent(move.source(), move.partition())
+            .filter(content -> content.state().phase().hasDocuments())
+            .isPresent();
+  }
+
+  /** Returns those of such moves that their sources have not ended. */
+  List<MoveInfo> listMovesToReclaim() {
+    return map.getMoves().stream()
+        .filter(this::isSourceOnlyCompleteCopy)
+        .filter(
+            move -> {
+              PartitionState state =
+                  findContent(move.source(), move.partition()).orElseThrow().state();
+              return state.epoch() == move.id() && state.phase() != PartitionPhase.ACTIVE;
+            })
+        .toList();
+  }
+
+  /**
+   * Returns the active copies beside that of the map's owner. A reopened shard has one if a
+   * recovery continued from a map and a source that both lacked the move.
+   */
+  List<Copy> listSecondOwners() {
+    List<Copy> secondOwners = new ArrayList<>();
+    groupCopiesByPartition()
+        .forEach(
+            (partition, copies) -> {
+              ShardId owner = map.getRouting(indexId).findShard(partition);
+              List<Copy> active =
+                  copies.stream()
+                      .filter(
+                          copy -> !copy.isSuspended() && copy.getPhase() == PartitionPhase.ACTIVE)
+                      .toList();
+              boolean mayBeMoving =
+                  copies.stream()
+                      .anyMatch(
+                          copy ->
+                              isInLaterMove(copy) || map.findMove(copy.getState().epoch()) != null);
+              if (!mayBeMoving && active.stream().anyMatch(copy -> copy.shardId().equals(owner))) {
+                active.stream()
+                    .filter(copy -> !copy.shardId().equals(owner))
+                    .forEach(secondOwners::add);
+              }
+            });
+    return secondOwners;
+  }
+
   IndexSchema getNewestSchema() {
     return Stream.concat(
             Stream.of(map.getNewestDefinition(indexId).schema()),
@@ -117,6 +179,13 @@ record IndexSurvey(
         && (!copy.isSuspended()
             || copy.shardId().equals(map.getRouting(indexId).findShard(copy.content().id()))
             || map.findMove(copy.getState().epoch()) != null);
+  }
+
+  private Optional<PartitionContent> findContent(ShardId shardId, PartitionId partition) {
+    return Stream.ofNullable(contents.get(shardId))
+        .flatMap(shard -> shard.partitions().stream())
+        .filter(content -> content.id().equals(partition))
+        .findFirst();
   }
 
   private PartitionCopy locateCopy(Copy copy) {

@@ -93,7 +93,7 @@ final class MapRepair {
 
   private void repairOwner(PartitionId partition, List<Copy> copies) {
     ShardId mappedOwner = map.getRouting(indexId).findShard(partition);
-    if (mappedOwner == null || copies.stream().anyMatch(this::isInLaterMove)) {
+    if (mappedOwner == null || copies.stream().anyMatch(survey::isInLaterMove)) {
       return;
     }
     Optional<MoveInfo> move =
@@ -106,8 +106,9 @@ final class MapRepair {
       if (hasCompleted(move.get(), copies)) {
         addChange(new MapChange.RemoveMove(move.get().id()));
         mappedOwner = move.get().target();
-      } else if (survey.hasNoCopy(move.get().target())
-          && IndexSurvey.canReclaim(survey.map(), move.get())) {
+      } else if ((survey.hasNoCopy(move.get().target())
+              && IndexSurvey.canReclaim(survey.map(), move.get()))
+          || survey.isSourceOnlyCompleteCopy(move.get())) {
         // The source has reclaimed the partition before the survey.
         addChange(new MapChange.RemoveMove(move.get().id()));
       } else if (!isSourceStale(move.get(), copies)) {
@@ -117,14 +118,6 @@ final class MapRepair {
     ShardId owner = selectOwner(copies, mappedOwner);
     assignPartition(partition, owner);
     copies.forEach(copy -> adoptUnlistedMove(copy, owner));
-  }
-
-  /** A move that began after the map was read is between shards that have a majority. */
-  private boolean isInLaterMove(Copy copy) {
-    long firstEpoch = survey.map().getNextOperationId();
-    PartitionState state = copy.getState();
-    return (state.epoch() >= firstEpoch && state.phase().hasDocuments() && !copy.isSuspended())
-        || state.completedEpochs().stream().anyMatch(epoch -> epoch >= firstEpoch);
   }
 
   private boolean hasCompleted(MoveInfo move, List<Copy> copies) {
@@ -150,7 +143,9 @@ final class MapRepair {
                 !copy.isSuspended()
                     && (copy.getPhase() != PartitionPhase.IMPORTING || isActivated(copy, copies)))
         // A fenced source stays the owner in the map until its move has ended.
-        .max(Comparator.comparing(copy -> copy.getPhase() == PartitionPhase.FENCED))
+        .max(
+            Comparator.comparing((Copy copy) -> copy.getPhase() == PartitionPhase.FENCED)
+                .thenComparing(copy -> copy.shardId().equals(mappedOwner)))
         .or(
             () ->
                 held.stream()

@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.cluster;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
 import com.kavra.search.cluster.node.ClusterNode;
@@ -7,7 +8,9 @@ import com.kavra.search.cluster.node.NodeResources;
 import com.kavra.search.cluster.node.NodeSettings;
 import com.kavra.search.cluster.node.SerialExecutorFactory;
 import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.replication.log.LogFactory;
@@ -100,6 +103,16 @@ public final class SimulatedNode {
   /** Returns the open replica of {@code shard}, or null. */
   public ShardReplica findReplica(ShardId shard) {
     return process.isCrashed() ? null : clusterNode.getShardService().findReplica(shard);
+  }
+
+  /** Returns the phase of {@code partition} in this node's only replica. */
+  public PartitionPhase getPartitionPhase(PartitionId partition) {
+    return Iterables.getOnlyElement(getReplicas())
+        .getStateMachine()
+        .getMetadata()
+        .getPartitions()
+        .getState(partition)
+        .phase();
   }
 
   /** Sets {@code cluster.seeds} for the next start. */

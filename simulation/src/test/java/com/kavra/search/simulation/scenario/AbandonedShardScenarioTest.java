@@ -9,21 +9,28 @@ import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.simulation.fault.DiskImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A shard that one recovery abandons and another reopens shares no partition with another shard.
@@ -45,12 +52,12 @@ final class AbandonedShardScenarioTest {
     waitUntilMovesEnd();
 
     PartitionId unrecorded = startMove(source, target);
-    simulator.waitUntil(() -> getPhase(source, unrecorded) == PartitionPhase.EXPORTING);
+    simulator.waitUntil(() -> source.getPartitionPhase(unrecorded) == PartitionPhase.EXPORTING);
     var polls =
         cluster
             .getNetwork()
             .holdMessages(message -> message.body() instanceof ShardMessages.MoveRequest);
-    simulator.waitUntil(() -> getPhase(source, unrecorded) == PartitionPhase.MOVED);
+    simulator.waitUntil(() -> source.getPartitionPhase(unrecorded) == PartitionPhase.MOVED);
     activateMoveAndCrashTarget(client.node(), target);
     damageLog(target);
     client.runRecovery();
@@ -101,6 +108,50 @@ final class AbandonedShardScenarioTest {
     reopenShardsAndCheckOwners(/* expectedCount= */ 40);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void reopenedShardDropsAPartitionWhoseMoveTheMapHasLost(int targetIndex) throws IOException {
+    startCluster(5, "{'number_of_replicas': 0, 'partitions_per_generation': 5}");
+    GroupMembership metadataGroup = cluster.getNewestMap().getMetadataGroup();
+    Map<Boolean, List<SimulatedNode>> nodesByIsVoter =
+        cluster.getNodes().stream()
+            .collect(Collectors.partitioningBy(node -> metadataGroup.isHostedBy(node.getId())));
+    List<SimulatedNode> survivors = nodesByIsVoter.get(false);
+    SimulatedNode target = survivors.get(targetIndex);
+    SimulatedNode source = survivors.get(1 - targetIndex);
+    client.fillIndex(INDEX, 40);
+    nodesByIsVoter.get(true).forEach(voter -> startMove(voter, target));
+    waitUntilMovesEnd();
+    simulator.runFor(Duration.ofSeconds(3));
+    Path membershipFile = target.getDataDirectory().resolve("member/membership");
+    byte[] storedMap = Files.readAllBytes(membershipFile);
+    var epochs =
+        cluster
+            .getNetwork()
+            .holdMessages(message -> message.typeName().equals("membership.announce_epoch"));
+    DiskImage outdatedSource = DiskImage.capture(source.getDataDirectory());
+    startMove(source, target);
+    waitUntilMovesEnd();
+
+    // The source stands for a survivor that lagged.
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    epochs.stopHolding();
+    Files.write(membershipFile, storedMap);
+    outdatedSource.restore();
+    source.ensureRunning();
+    damageLog(target);
+    client = new NodeClient(cluster, source);
+    client.runRecovery();
+    List<Integer> statuses =
+        client.executeBulk(
+            IntStream.range(0, 40)
+                .mapToObj(number -> NodeClient.createDeleteRequest(INDEX, "id-" + number))
+                .toArray(WriteRequest[]::new));
+    assertThat(statuses).contains(200);
+
+    reopenShardsAndCheckOwners(40 - Collections.frequency(statuses, 200));
+  }
+
   /** Each node gets one replica. */
   private void startCluster(int nodeCount, String indexSettings) {
     cluster = SimulatedCluster.start(1, nodeCount, SimulationSettings.DEFAULT);
@@ -133,9 +184,9 @@ final class AbandonedShardScenarioTest {
   /** The source stays fenced, because it gets no answer to the activation. */
   private void activateMoveAndCrashTarget(SimulatedNode source, SimulatedNode target) {
     PartitionId partition = startMove(source, target);
-    simulator.waitUntil(() -> getPhase(source, partition) == PartitionPhase.FENCED);
+    simulator.waitUntil(() -> source.getPartitionPhase(partition) == PartitionPhase.FENCED);
     cluster.getNetwork().cutOneWay(target.getName(), source.getName());
-    simulator.waitUntil(() -> getPhase(target, partition) == PartitionPhase.ACTIVE);
+    simulator.waitUntil(() -> target.getPartitionPhase(partition) == PartitionPhase.ACTIVE);
     target.crash();
     cluster.getNetwork().heal();
   }
@@ -172,7 +223,7 @@ final class AbandonedShardScenarioTest {
         .doesNotHaveDuplicates()
         .hasSize(cluster.getIndex().slotCount());
     assertThat(client.countDocuments(INDEX)).isEqualTo(expectedCount);
-    client.fillIndex(INDEX, expectedCount);
+    client.fillIndex(INDEX, 40);
   }
 
   private List<SimulatedNode> getOtherNodes() {
@@ -181,14 +232,5 @@ final class AbandonedShardScenarioTest {
 
   private static ShardReplica getReplica(SimulatedNode node) {
     return Iterables.getOnlyElement(node.getReplicas());
-  }
-
-  private static PartitionPhase getPhase(SimulatedNode node, PartitionId partition) {
-    return getReplica(node)
-        .getStateMachine()
-        .getMetadata()
-        .getPartitions()
-        .getState(partition)
-        .phase();
   }
 }

@@ -29,17 +29,7 @@ final class CopyCountScenarioTest {
 
   @Test
   void fiveCopiesSurviveTheLossOfAnyTwoNodesAndTheirDisks() {
-    scenario.updateSettings("{\"number_of_replicas\": 4}");
-    cluster.waitUntilSettled();
-
-    for (Set<SimulatedNode> pair : Sets.combinations(new LinkedHashSet<>(cluster.getNodes()), 2)) {
-      pair.forEach(SimulatedNode::crash);
-      scenario.writeDocuments(1);
-      pair.forEach(scenario::restartWithEmptyDisk);
-      cluster.waitUntilSettled();
-    }
-
-    scenario.checkSettledState();
+    checkLossOfEachPair();
   }
 
   @Test
@@ -47,7 +37,7 @@ final class CopyCountScenarioTest {
     cluster.addNode();
     cluster.waitUntilSettled();
 
-    fiveCopiesSurviveTheLossOfAnyTwoNodesAndTheirDisks();
+    checkLossOfEachPair();
   }
 
   @Test
@@ -86,5 +76,19 @@ final class CopyCountScenarioTest {
     assertThatThrownBy(() -> scenario.simulator.waitFor(scenario.getAdmin().autoCreateIndex("new")))
         .hasMessageContaining("would hold 5 replicas, but its direct memory holds the logs of 2");
     assertThat(cluster.getNewestMap().getIndices()).hasSize(1);
+  }
+
+  private void checkLossOfEachPair() {
+    scenario.updateSettings("{\"number_of_replicas\": 4}");
+    cluster.waitUntilSettled();
+
+    for (Set<SimulatedNode> pair : Sets.combinations(new LinkedHashSet<>(cluster.getNodes()), 2)) {
+      pair.forEach(SimulatedNode::crash);
+      scenario.writeDocuments(1);
+      pair.forEach(scenario::restartWithEmptyDisk);
+      cluster.waitUntilSettled();
+    }
+
+    scenario.checkSettledState();
   }
 }

@@ -4,6 +4,7 @@ import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.PartitionId;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Read errors and damage on the only copy of a shard. */
@@ -61,7 +63,7 @@ final class SingleCopyFaultScenarioTest {
 
   @Test
   void importThatWasUnreadableAtTheStartIsLoadedLater() throws IOException {
-    DiskImage imports = importPartitionAndCrash();
+    DiskImage imports = importPartitionAndCrash(/* hasSourceDropped= */ true);
     try (Stream<Path> files = Files.walk(replicaDirectory.resolve("imports"))) {
       SingleShardScenario.replaceWithDirectory(
           files.filter(Files::isRegularFile).findFirst().orElseThrow());
@@ -141,17 +143,21 @@ final class SingleCopyFaultScenarioTest {
     assertThat(nodeClient.countDocuments(SimulatedCluster.INDEX_NAME)).isEqualTo(20);
   }
 
-  @Test
-  void replicaWithADamagedImportContinuesAfterARecovery() {
+  @ParameterizedTest
+  @CsvSource({"true, 13", "false, 20"})
+  void replicaWithADamagedImportContinuesAfterARecovery(
+      boolean hasSourceDropped, int expectedCount) {
     NodeClient nodeClient = new NodeClient(cluster, client);
     nodeClient.fillIndex(SimulatedCluster.INDEX_NAME, 20);
-    importPartitionAndCrash().damageFiles("").restore();
+    importPartitionAndCrash(hasSourceDropped).damageFiles("").restore();
     host.ensureRunning();
     simulator.runFor(Duration.ofSeconds(10));
     assertListedForRecovery();
 
     nodeClient.runRecovery();
 
+    cluster.waitUntilSettled();
+    assertThat(nodeClient.countDocuments(SimulatedCluster.INDEX_NAME)).isEqualTo(expectedCount);
     nodeClient.fillIndex(SimulatedCluster.INDEX_NAME, 20);
     simulator.waitFor(nodeClient.getAdmin().deleteIndices(SimulatedCluster.INDEX_NAME));
   }
@@ -167,7 +173,7 @@ final class SingleCopyFaultScenarioTest {
   }
 
   /** Returns the files of the import, which no checkpoint covers. */
-  private DiskImage importPartitionAndCrash() {
+  private DiskImage importPartitionAndCrash(boolean hasSourceDropped) {
     IndexRouting routing = cluster.getNewestMap().getRouting(cluster.getIndex().id());
     PartitionId partition =
         new PartitionId(0, shard.equals(routing.findShard(Scenario.PARTITION)) ? 1 : 0);
@@ -183,8 +189,16 @@ final class SingleCopyFaultScenarioTest {
     DiskImage imports = DiskImage.capture(replicaDirectory.resolve("imports"));
     DiskImage checkpoints = DiskImage.capture(replicaDirectory.resolve("checkpoints"));
     commands.release();
-    simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
+    if (hasSourceDropped) {
+      simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
+    } else {
+      SimulatedNode source = cluster.findLeader(routing.findShard(partition)).orElseThrow();
+      simulator.waitUntil(() -> source.getPartitionPhase(partition) == PartitionPhase.FENCED);
+      cluster.getNetwork().cutOneWay(host.getName(), source.getName());
+      simulator.waitUntil(() -> host.getPartitionPhase(partition) == PartitionPhase.ACTIVE);
+    }
     host.crash();
+    cluster.getNetwork().heal();
     checkpoints.restore();
     imports.restore();
     return imports;

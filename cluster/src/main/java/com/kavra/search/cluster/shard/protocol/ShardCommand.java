@@ -99,6 +99,9 @@ public sealed interface ShardCommand {
   /** Skips the {@code _seq_no}s that the target may have used, if {@code move} is fenced. */
   record SkipSequenceNumbers(MoveId move) implements RecoveryCommand {}
 
+  /** Drops a partition that is active since {@code move}, because another shard owns it too. */
+  record DisownPartition(MoveId move) implements RecoveryCommand {}
+
   /**
    * Ends the suspension, and skips the session ids and {@code _seq_no}s that the lost entries may
    * have used. Like {@link ResetPartitions}, it is appended only with forced voters.

@@ -53,6 +53,15 @@ final class RecoveryApplier {
         }
         yield new CommandResult.Done();
       }
+      case ShardCommand.DisownPartition(MoveId move) -> {
+        PartitionState state = metadata.getPartitions().getState(move.partition());
+        if (state.isInPhase(PartitionPhase.ACTIVE, move.epoch())) {
+          engine.dropPartition(move.partition());
+          metadata.putPartitionState(
+              move.partition(), state.withPhase(PartitionPhase.ABSENT, null));
+        }
+        yield new CommandResult.Done();
+      }
       case ShardCommand.ResumeShard(long recoveryNumber) -> {
         metadata.resumeAfterRecovery(recoveryNumber);
         Maps.filterValues(
