@@ -61,6 +61,17 @@ final class DistributionIT {
     }
   }
 
+  @Test
+  void refusesTheLibrariesOfTwoReleases() throws Exception {
+    Path oldJar = Files.createFile(Path.of(launcher).resolveSibling("../lib/kavra-cli-0.2.0.jar"));
+    try {
+      assertThat(runCommand("sh", "-c", "! \"$0\" --version", launcher))
+          .contains("holds several releases");
+    } finally {
+      Files.delete(oldJar);
+    }
+  }
+
   /** Returns the output of a command that must succeed. */
   private static String runCommand(Object... words) throws IOException, InterruptedException {
     Process process =
