@@ -65,7 +65,9 @@ final class SnapshotPlanner {
     List<MapChange> changes = new ArrayList<>();
     for (SnapshotJob other : streamJobs(map, job.repository().name()).toList()) {
       boolean isRepeat =
-          other.snapshot().equals(job.snapshot()) && other.getTaskName().equals(job.getTaskName());
+          other.snapshot().equals(job.snapshot())
+              && other.getTaskName().equals(job.getTaskName())
+              && listRestoredNames(job).containsAll(listRestoredNames(other));
       if (isRepeat && other.isActive() && job.task() instanceof SnapshotJob.Create) {
         throw Repository.createNameInUseException(job.snapshot());
       }
@@ -176,6 +178,12 @@ final class SnapshotPlanner {
                   index.id(), new Generation(number, state, List.of(owners))));
         });
     return changes;
+  }
+
+  private static List<String> listRestoredNames(SnapshotJob job) {
+    return job.task() instanceof SnapshotJob.Restore restore
+        ? restore.indices().stream().map(index -> index.definition().name()).toList()
+        : List.of();
   }
 
   private static void checkRepositoryIdle(ClusterMap map, String name) {

@@ -1,6 +1,8 @@
 package com.kavra.search.cluster.snapshot;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
@@ -8,6 +10,7 @@ import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -21,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +119,7 @@ public final class SnapshotAdmin {
   public CompletableFuture<Void> awaitJob(SnapshotJob job) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     followJob(job, context.mapSource().confirmLatestMap(), result);
-    return result;
+    return result.thenCompose(_ -> verifyEffect(job));
   }
 
   /**
@@ -210,10 +214,7 @@ public final class SnapshotAdmin {
           if (current == null) {
             result.complete(null);
           } else if (!current.isActive()) {
-            result.completeExceptionally(
-                ErrorType.SNAPSHOT_FAILED.createException(
-                    "cannot %s snapshot [%s:%s]: %s",
-                    job.getTaskName(), job.repository().name(), job.snapshot(), current.failure()));
+            result.completeExceptionally(createFailure(job, requireNonNull(current.failure())));
           } else {
             followJob(
                 job,
@@ -227,6 +228,37 @@ public final class SnapshotAdmin {
                 result);
           }
         });
+  }
+
+  /** A failed job leaves the map too, and this node may have skipped the maps that listed it. */
+  private CompletableFuture<Void> verifyEffect(SnapshotJob job) {
+    if (job.task() instanceof SnapshotJob.Restore) {
+      List<IndexId> indexIds = job.getRestoredIndexIds();
+      return indexIds.isEmpty()
+              || context.getMap().getIndices().stream()
+                  .anyMatch(index -> index.open() && indexIds.contains(index.id()))
+          ? completedFuture(null)
+          : failedFuture(createFailure(job, "it has failed, or its indices were deleted since"));
+    }
+
+    Predicate<SnapshotSummary> contradictsJob =
+        job.task() instanceof SnapshotJob.Delete delete
+            ? summary -> delete.snapshotIds().contains(summary.id())
+            : summary -> summary.name().equals(job.snapshot()) && !summary.id().equals(job.id());
+    return listSnapshots(job.repository())
+        .thenAccept(
+            snapshots -> {
+              if (snapshots.stream().map(SnapshotInfo::summary).anyMatch(contradictsJob)) {
+                throw createFailure(
+                    job, "a later request has replaced it; the controller's log has its outcome");
+              }
+            });
+  }
+
+  private static KavraException createFailure(SnapshotJob job, String cause) {
+    return ErrorType.SNAPSHOT_FAILED.createException(
+        "cannot %s snapshot [%s:%s]: %s",
+        job.getTaskName(), job.repository().name(), job.snapshot(), cause);
   }
 
   /** Each new failure raises the value, also that of a job which started before an earlier one. */

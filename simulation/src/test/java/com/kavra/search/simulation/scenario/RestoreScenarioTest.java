@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.cluster.snapshot.RestoreOptions;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -180,6 +183,37 @@ final class RestoreScenarioTest {
   }
 
   @Test
+  void failedRestoreIsNoSuccessAfterARepeatHasReplacedItsRecord() {
+    SnapshotJob failed = runFailingRestore();
+
+    scenario.assertRestorable("first");
+
+    assertThat(cluster.getNewestMap().getSnapshotJobs()).isEmpty();
+    assertThatThrownBy(() -> simulator.waitFor(scenario.getAdmin().awaitJob(failed)))
+        .hasMessageContaining("cannot restore snapshot [backups:first]");
+  }
+
+  @Test
+  void restoreOfOtherIndicesKeepsTheRecordOfAFailure() {
+    SnapshotJob failed = runFailingRestore();
+    RestoreOptions options =
+        new RestoreOptions(
+            map -> List.copyOf(map.getIndices()),
+            "other-"::concat,
+            true,
+            "other-"::concat,
+            IndexSettings.parse(Json.MAPPER.readTree("{}")));
+
+    simulator.waitFor(
+        scenario
+            .getAdmin()
+            .startRestore(scenario.getSnapshot("first"), options)
+            .thenCompose(scenario.getAdmin()::awaitJob));
+
+    assertThat(scenario.awaitFailure(failed)).contains("was deleted");
+  }
+
+  @Test
   void restoreFailsOnceTheOnlyNodeOfAShardIsLost() {
     var downloads = scenario.holdMessages("snapshot.download");
     SnapshotJob job = scenario.startRestore("first", ONE_COPY);
@@ -210,6 +244,16 @@ final class RestoreScenarioTest {
     cluster.getNodes().forEach(node -> node.getMachine().fillDisk(/* freeBytes= */ 512 << 10));
 
     assertFailedCleanly(scenario.startRestore("first", "{}"), "not enough disk space");
+  }
+
+  private SnapshotJob runFailingRestore() {
+    var downloads = scenario.holdMessages("snapshot.download");
+    SnapshotJob job = scenario.startRestore("first", "{}");
+    simulator.waitFor(
+        scenario.client.getClusterNode().getAdmin().deleteIndices("restored-listings"));
+    downloads.release();
+    assertThat(scenario.awaitFailure(job)).contains("was deleted");
+    return job;
   }
 
   private SnapshotJob startRestoreWithHungDisk(String settings) {

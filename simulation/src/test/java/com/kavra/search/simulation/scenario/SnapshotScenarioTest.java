@@ -171,6 +171,21 @@ final class SnapshotScenarioTest {
     assertThat(scenario.getAdmin().getLastFailureEpochMillis()).isEqualTo(job.startEpochMillis());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void jobThatLeftTheMapWithoutItsEffectIsNoSuccess(boolean isDeletion) {
+    String snapshotId = scenario.createSnapshot("first").summary().id();
+    SnapshotJob.Task task =
+        isDeletion
+            ? new SnapshotJob.Delete(List.of(snapshotId))
+            : new SnapshotJob.Create(List.of(), List.of(), null);
+    SnapshotJob job =
+        new SnapshotJob("replaced", SnapshotScenario.REPOSITORY, "first", 0, task, null);
+
+    assertThatThrownBy(() -> simulator.waitFor(scenario.getAdmin().awaitJob(job)))
+        .hasMessageContaining("cannot %s snapshot [backups:first]", job.getTaskName());
+  }
+
   @Test
   void failureOfAnOlderJobCountsToo() {
     scenario.holdMessages("snapshot.upload");
