@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Charges memory and CPU time to the {@link SearchTask} whose slice the calling thread runs (I12).
- * Outside a slice of a {@link CoreScheduler}, every method does nothing.
+ * Outside a slice of a {@link CoreScheduler}, every method does nothing, except that a poll ends an
+ * expired {@link InlineStep}.
  */
 public final class CurrentTask {
   private CurrentTask() {}
@@ -48,7 +49,11 @@ public final class CurrentTask {
    * @throws KavraException a 429 if the scheduler has evicted the task
    */
   public static void pollPreemption() {
-    if (Thread.currentThread() instanceof WorkerThread thread && thread.isDetached()) {
+    if (!(Thread.currentThread() instanceof WorkerThread thread)) {
+      if (InlineStep.isExpired()) {
+        throwUnlessInitializingClass(new InlineStep.WorkerRequiredException());
+      }
+    } else if (thread.isDetached()) {
       try {
         thread.yieldToScheduler();
       } catch (KavraException | CancellationException e) {

@@ -1,27 +1,40 @@
 package com.kavra.search.scheduler;
 
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a step that is usually short on the calling thread, and gives it up if it reaches work that
- * only a worker may do.
+ * Runs a step that is usually short on an I/O thread, and aborts it if it reaches work that only a
+ * worker may do, or if a {@link CurrentTask#pollPreemption} finds that it has run for too long.
  */
 public final class InlineStep {
-  private static final ScopedValue<Boolean> IS_INLINE = ScopedValue.newInstance();
+  private static final long MAX_DURATION_NANOS = Duration.ofMillis(2).toNanos();
+  private static final ScopedValue<InlineStep> CURRENT = ScopedValue.newInstance();
 
-  private static final class WorkerRequiredException extends RuntimeException {
-    WorkerRequiredException() {
-      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
-    }
+  private final LongSupplier clock;
+  private final long startNanos;
+
+  /** Aborts a step. Code that polls passes it on, like any cancellation. */
+  public static final class WorkerRequiredException extends CancellationException {
+    WorkerRequiredException() {}
   }
 
-  private InlineStep() {}
+  private InlineStep(LongSupplier clock) {
+    this.clock = clock;
+    startNanos = clock.getAsLong();
+  }
 
-  /** Returns the result of {@code step}, or null if it must be repeated on a worker. */
-  public static <T> @Nullable T tryCall(Supplier<T> step) {
+  /**
+   * Returns the result of {@code step}, or null if it must be repeated on a worker.
+   *
+   * @param clock returns monotonic nanoseconds
+   */
+  public static <T> @Nullable T tryCall(LongSupplier clock, Supplier<T> step) {
     try {
-      return ScopedValue.where(IS_INLINE, true).call(step::get);
+      return ScopedValue.where(CURRENT, new InlineStep(clock)).call(step::get);
     } catch (WorkerRequiredException _) {
       return null;
     }
@@ -29,8 +42,17 @@ public final class InlineStep {
 
   /** Ends the enclosing {@link #tryCall}, if there is one. Call it before work that can be long. */
   public static void requireWorker() {
-    if (IS_INLINE.isBound()) {
+    if (CURRENT.isBound()) {
       throw new WorkerRequiredException();
     }
+  }
+
+  /** Returns whether the calling thread is in a {@link #tryCall} that has run for too long. */
+  static boolean isExpired() {
+    if (!CURRENT.isBound()) {
+      return false;
+    }
+    InlineStep step = CURRENT.get();
+    return step.clock.getAsLong() - step.startNanos > MAX_DURATION_NANOS;
   }
 }

@@ -43,16 +43,24 @@ final class ChannelFactory implements AutoCloseable {
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
   private final EventLoopGroup eventLoops;
+  private final LargeFrameExecutor largeFrameExecutor;
 
   ChannelFactory(@Nullable TlsFiles tlsFiles) throws IOException {
     serverTls = tlsFiles == null ? null : tlsFiles.createServerContext();
     clientTls = tlsFiles == null ? null : tlsFiles.createClientContext();
     int coreCount = Runtime.getRuntime().availableProcessors();
+    int eventLoopCount = Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS);
+    largeFrameExecutor =
+        new LargeFrameExecutor(eventLoopCount + 1, Runtime.getRuntime().maxMemory() / 128);
     eventLoops =
         PollingEventLoop.createGroup(
-            Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS),
+            eventLoopCount,
             new DefaultThreadFactory("transport", /* daemon= */ true),
             useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  LargeFrameExecutor getLargeFrameExecutor() {
+    return largeFrameExecutor;
   }
 
   PollingEventLoop selectEventLoop() {
@@ -92,6 +100,7 @@ final class ChannelFactory implements AutoCloseable {
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
+    largeFrameExecutor.close();
   }
 
   private ChannelInitializer<Channel> createInitializer(

@@ -32,6 +32,7 @@ final class InboundConnection extends FrameDecoder {
   private final PollingEventLoop eventLoop;
   private final Handshake localHandshake;
   private final HandlerRegistry handlers;
+  private final LargeFrameExecutor largeFrameExecutor;
   private final Consumer<Handshake> peerListener;
   private final SendQueue<Response> sendQueue;
   private @Nullable NodeId peer;
@@ -40,11 +41,13 @@ final class InboundConnection extends FrameDecoder {
       Channel channel,
       Handshake localHandshake,
       HandlerRegistry handlers,
+      LargeFrameExecutor largeFrameExecutor,
       Consumer<Handshake> peerListener) {
     this.channel = channel;
     this.eventLoop = (PollingEventLoop) channel.eventLoop();
     this.localHandshake = localHandshake;
     this.handlers = handlers;
+    this.largeFrameExecutor = largeFrameExecutor;
     this.peerListener = peerListener;
     this.sendQueue = new SendQueue<>(eventLoop, this::writeResponses);
   }
@@ -75,13 +78,23 @@ final class InboundConnection extends FrameDecoder {
           Frames.encodeFailure(requestId, new TransportException(Reason.UNREACHABLE, message)));
       return;
     }
-    CompletableFuture<Object> response =
-        entry.handleRequest(sender, entry.type().requestCodec().read(reader));
-    if (!response.isDone() && entry.type().lane() == Lane.INTERACTIVE) {
+    if (LargeFrameExecutor.isSlowRequest(entry.type().requestCodec(), reader)) {
+      largeFrameExecutor.submitFrame(
+          channel, reader, () -> startRequest(sender, requestId, entry, reader));
+    } else if (!startRequest(sender, requestId, entry, reader)
+        && entry.type().lane() == Lane.INTERACTIVE) {
       eventLoop.recordSubRequest();
     }
+  }
+
+  /** Decodes a request and calls its handler. Returns whether that has answered at once. */
+  private boolean startRequest(
+      NodeId sender, long requestId, RequestEntry<Object, Object> entry, BinaryReader reader) {
+    CompletableFuture<Object> response =
+        entry.handleRequest(sender, entry.type().requestCodec().read(reader));
     response.whenComplete(
         (value, failure) -> sendResponse(encodeOutcome(requestId, entry, value, failure)));
+    return response.isDone();
   }
 
   private static BinaryWriter encodeOutcome(

@@ -63,7 +63,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
           bindAddress,
           channel ->
               new InboundConnection(
-                  channel, handshake, transport.handlers, transport::recordAnnouncedAddress));
+                  channel,
+                  handshake,
+                  transport.handlers,
+                  transport.channelFactory.getLargeFrameExecutor(),
+                  transport::recordAnnouncedAddress));
     } catch (IOException e) {
       transport.close();
       throw e;

@@ -1,5 +1,7 @@
 package com.kavra.search.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
@@ -265,7 +267,14 @@ final class OutboundConnection {
     @Override
     void onFrame(BinaryReader reader) {
       Call<?> call = writtenCalls.remove(reader.readVarLong());
-      if (call != null) {
+      if (call == null) {
+        return;
+      }
+      if (LargeFrameExecutor.isSlowResponse(call.responseCodec(), reader)) {
+        channelFactory
+            .getLargeFrameExecutor()
+            .submitFrame(requireNonNull(channel), reader, () -> call.complete(reader));
+      } else {
         call.complete(reader);
       }
     }

@@ -10,8 +10,9 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>One call delivers its message at most once, and only to the node that it names: a different
  * node at the same address never sees it. Messages may be lost, delayed or reordered. Futures
- * complete, and handlers run, on an I/O thread, so neither may block. A message to the local node
- * is handed to its handler on the calling thread, without serialization.
+ * complete, and handlers run, on an I/O thread or one that decodes large messages, so neither may
+ * block. A message to the local node is handed to its handler on the calling thread, without
+ * serialization.
  */
 public interface Transport {
   /** A timeout for which a request to the local node sets no timer. The caller has its own. */

@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class NettyTransportTest {
   private static final Codec<String> TEXT =
@@ -62,6 +64,58 @@ final class NettyTransportTest {
     for (int i = 0; i < requests.size(); i++) {
       assertThat(responses.get(i).join()).isEqualTo(CLIENT + requests.get(i));
     }
+  }
+
+  /** Records the thread that has created or decoded it. */
+  record Definition(String text, String threadName) {
+    Definition {
+      threadName = threadName + " " + Thread.currentThread().getName().replaceAll("-\\d+", "");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, transport transport", "100000, transport-large transport-large"})
+  void decodesLargeRecordsOutsideTheEventLoop(int length, String expectedThreadNames)
+      throws IOException {
+    MessageType<Definition, Definition> type =
+        MessageType.ofRecords("definition", Definition.class, Definition.class);
+    startServer(null).register(type, (_, definition) -> completedFuture(definition));
+
+    Definition response =
+        startClient(null)
+            .send(SERVER, type, new Definition("x".repeat(length), ""), TIMEOUT)
+            .join();
+
+    assertThat(response.threadName()).endsWith(" " + expectedThreadNames);
+  }
+
+  @Test
+  void deliversSmallResponsesWhileALargeOneIsDecoded() throws IOException {
+    CompletableFuture<Void> decodingStart = new CompletableFuture<>();
+    CompletableFuture<Void> decodingEnd = new CompletableFuture<>();
+    Codec<String> blockingCodec =
+        Codec.of(
+            BinaryWriter::writeString,
+            reader -> {
+              decodingStart.complete(null);
+              decodingEnd.join();
+              return reader.readString().substring(0, 1);
+            });
+    MessageType<String, String> large = new MessageType<>("large", TEXT, blockingCodec);
+    NettyTransport server = startServer(null);
+    server.register(large, (_, text) -> completedFuture(text.repeat(1 << 20)));
+    server.register(ECHO, (_, text) -> completedFuture(text));
+    NettyTransport client = startClient(null);
+
+    CompletableFuture<String> largeResponse = client.send(SERVER, large, "x", TIMEOUT);
+    decodingStart.join();
+    try {
+      assertThat(client.send(SERVER, ECHO, "small", TIMEOUT)).succeedsWithin(TIMEOUT);
+    } finally {
+      decodingEnd.complete(null);
+    }
+
+    assertThat(largeResponse.join()).isEqualTo("x");
   }
 
   @Test

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up the open indices of one cluster map by name, alias or wildcard. Immutable. */
 public final class IndexNameResolver {
+  /** The most characters of an expression, times the number of names, for an I/O thread. */
+  private static final int MAX_FAST_COMPARISON_COUNT = 20_000;
+
   private final Map<String, List<IndexMetadata>> indicesByNameOrAlias = new LinkedHashMap<>();
 
   IndexNameResolver(Collection<IndexMetadata> indices) {
@@ -75,6 +78,12 @@ public final class IndexNameResolver {
       matches.forEach(index -> resolved.put(index.id(), index));
     }
     return List.copyOf(resolved.values());
+  }
+
+  /** Returns whether {@link #resolveExpression} can take too long for an I/O thread. */
+  public boolean isSlowToResolve(String expression) {
+    return (long) expression.length() * indicesByNameOrAlias.size() > MAX_FAST_COMPARISON_COUNT
+        && !indicesByNameOrAlias.containsKey(expression);
   }
 
   /** Returns whether the indices that {@code expression} names can change by an index creation. */

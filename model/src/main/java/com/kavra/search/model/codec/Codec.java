@@ -11,6 +11,11 @@ public interface Codec<T> {
   /** Reads one value, and leaves {@code reader} just after it. */
   T read(BinaryReader reader);
 
+  /** Returns whether this codec is one of {@link #ofRecord}, which is slow for large values. */
+  default boolean isReflective() {
+    return false;
+  }
+
   /** Returns the encoding of {@code value}. */
   default byte[] encode(T value) {
     BinaryWriter writer = new BinaryWriter();

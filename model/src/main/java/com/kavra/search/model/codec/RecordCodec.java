@@ -31,6 +31,11 @@ record RecordCodec<T>(Class<T> type) implements Codec<T> {
           .build();
 
   @Override
+  public boolean isReflective() {
+    return true;
+  }
+
+  @Override
   public void write(BinaryWriter writer, T value) {
     writer.writeByteArray(MAPPER.writerFor(type).writeValueAsBytes(value));
   }

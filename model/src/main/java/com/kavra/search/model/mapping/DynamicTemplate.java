@@ -18,10 +18,12 @@ import tools.jackson.databind.node.ObjectNode;
 public final class DynamicTemplate {
   private static final String NAME_VARIABLE = "{name}";
   private static final String TYPE_VARIABLE = "{dynamic_type}";
+  private static final int REGEX_CHARS_PER_COST_UNIT = 4;
 
   private final String name;
   private final String valueType;
   private final ObjectNode mapping;
+  private final int matchingCost;
   private final List<Predicate<String>> pathConditions = new ArrayList<>();
 
   /** Parses an object with the template's name as its only key, or throws a 400. */
@@ -37,6 +39,7 @@ public final class DynamicTemplate {
             ? definition.get("match_mapping_type").asString("")
             : "*";
     boolean isRegex = definition.path("match_pattern").asString("").equals("regex");
+    matchingCost = isRegex ? definition.toString().length() / REGEX_CHARS_PER_COST_UNIT : 1;
     definition.forEachEntry((key, value) -> parseParameter(key, value, isRegex));
   }
 
@@ -69,6 +72,11 @@ public final class DynamicTemplate {
       definition.put("format", inferred.options().getFormat());
     }
     return MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType());
+  }
+
+  /** Returns the time to match one byte of a path, relative to that of parsing it. */
+  int getMatchingCost() {
+    return matchingCost;
   }
 
   boolean matches(String path, @Nullable FieldType type) {

@@ -91,6 +91,11 @@ public final class MappingOptions {
         .orElse(null);
   }
 
+  /** Returns the time of {@link #findTemplate} for one byte, relative to that of parsing it. */
+  public long estimateTemplateCost() {
+    return templates.stream().mapToLong(DynamicTemplate::getMatchingCost).sum();
+  }
+
   /** Returns the fields of the templates that do not depend on a document, or throws a 400. */
   public List<FieldMapping> listSampleFields() {
     return templates.stream().flatMap(template -> template.listSampleFields().stream()).toList();

@@ -1,9 +1,11 @@
 package com.kavra.search.server.http;
 
+import com.google.common.base.Throwables;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.scheduler.CurrentTask;
+import com.kavra.search.scheduler.InlineStep;
 import com.kavra.search.scheduler.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -13,8 +15,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,9 @@ final class Exchange {
   /** The patterns of a request are matched against each name of its response. */
   private static final long MAX_INLINE_BYTE_PRODUCT = 1L << 26;
 
+  /** Each name or pattern in a path is matched against every index or alias. */
+  private static final int MAX_INLINE_PATH_COMMA_COUNT = 4;
+
   private static final int MAX_INLINE_RESPONSE_BYTES = 512 << 10;
 
   private final ServerContext server;
@@ -52,9 +57,6 @@ final class Exchange {
 
   /** The length of the parts of the request that may hold patterns. */
   private long patternBytes;
-
-  /** Signals that a response is much longer than its handler expected. */
-  private static final class InlineLimitException extends RuntimeException {}
 
   /** After {@link #start}, {@code callback} is called once, in a later task of the event loop. */
   Exchange(
@@ -97,20 +99,22 @@ final class Exchange {
     patternBytes = head.target().length() + (isReadOnly() ? (long) body.getLength() : 0);
     boolean isLarge =
         isReadOnly()
-            ? head.isGzip() || patternBytes > MAX_INLINE_READ_BYTES
+            ? head.isGzip()
+                || patternBytes > MAX_INLINE_READ_BYTES
+                || head.target().countPathCommas() > MAX_INLINE_PATH_COMMA_COUNT
             : body.getLength()
                 > (head.isGzip() ? MAX_INLINE_GZIP_WRITE_BYTES : MAX_INLINE_WRITE_BYTES);
     CompletableFuture<RestResponse> future =
         isLarge
-            ? offloadStep(() -> invokeHandler(isReadOnly() ? createOffloader() : null))
+            ? offloadStep(() -> invokeHandler(/* isOffloaded= */ true))
                 .thenCompose(Function.identity())
-            : invokeHandler(null);
+            : invokeHandler(/* isOffloaded= */ false);
     future.whenComplete(
         (response, failure) ->
             finishRequest(failure == null ? response : describeFailure(failure)));
   }
 
-  private CompletableFuture<RestResponse> invokeHandler(@Nullable ReadOffloader offloader) {
+  private CompletableFuture<RestResponse> invokeHandler(boolean isOffloaded) {
     try {
       byte[] bytes = body.finish(head.isGzip());
       if (isReadOnly()) {
@@ -122,7 +126,13 @@ final class Exchange {
           .handler()
           .handle(
               new RestRequest(
-                  head, bytes, cancellation, memoryAccount, server.scheduler(), offloader));
+                  head,
+                  bytes,
+                  cancellation,
+                  memoryAccount,
+                  server.scheduler(),
+                  isOffloaded && isReadOnly() ? createOffloader() : null,
+                  isOffloaded ? Runnable::run : server.largeWriteExecutor()));
     } catch (RuntimeException | StackOverflowError e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -146,18 +156,18 @@ final class Exchange {
   }
 
   private void renderInline(RestResponse response, Consumer<FullHttpResponse> consumer) {
-    FullHttpResponse rendered;
-    try {
-      rendered = renderResponse(response, MAX_INLINE_RESPONSE_BYTES);
-    } catch (InlineLimitException e) {
+    // Errors and monitoring must not depend on the workers, even after a pause of this thread.
+    LongSupplier clock = response.status() >= 400 || isMonitoring() ? () -> 0 : System::nanoTime;
+    FullHttpResponse rendered = InlineStep.tryCall(clock, () -> renderResponse(response));
+    if (rendered == null) {
       offloadRendering(response);
-      return;
+    } else {
+      consumer.accept(rendered);
     }
-    consumer.accept(rendered);
   }
 
   private void offloadRendering(RestResponse response) {
-    offloadStep(() -> renderResponse(response, Long.MAX_VALUE))
+    offloadStep(() -> renderResponse(response))
         .exceptionally(
             failure -> ResponseRenderer.renderError(describeFailure(failure), channel.alloc()))
         .thenAccept(this::dispatchResponse);
@@ -167,16 +177,14 @@ final class Exchange {
     channel.eventLoop().execute(() -> callback.accept(rendered));
   }
 
-  private FullHttpResponse renderResponse(RestResponse response, long maxInlineBytes) {
+  private FullHttpResponse renderResponse(RestResponse response) {
     try {
       return ResponseRenderer.render(
-          response,
-          head.target().parameters(),
-          channel.alloc(),
-          length -> reserveResponse(length, maxInlineBytes));
-    } catch (InlineLimitException e) {
-      throw e;
+          response, head.target().parameters(), channel.alloc(), this::reserveResponse);
     } catch (RuntimeException | OutOfMemoryError e) {
+      // Jackson wraps an exception that passes through the serializer of a record.
+      Throwables.throwIfInstanceOf(
+          Throwables.getRootCause(e), InlineStep.WorkerRequiredException.class);
       return ResponseRenderer.renderError(describeFailure(e), channel.alloc());
     }
   }
@@ -185,9 +193,9 @@ final class Exchange {
    * A response replaces the objects from which it is rendered, so it reuses their reservation. That
    * of a write is never refused, because the write has been applied.
    */
-  private void reserveResponse(long length, long maxInlineBytes) {
-    if (length > maxInlineBytes) {
-      throw new InlineLimitException();
+  private void reserveResponse(long length) {
+    if (length > MAX_INLINE_RESPONSE_BYTES) {
+      InlineStep.requireWorker();
     }
     CurrentTask.pollPreemption();
     long missingBytes = Math.max(0, length - memoryAccount.getReservedBytes());

@@ -37,6 +37,14 @@ record RequestTarget(
     }
   }
 
+  int countPathCommas() {
+    int commaCount = 0;
+    for (String segment : segments) {
+      commaCount += CharMatcher.is(',').countIn(segment);
+    }
+    return commaCount;
+  }
+
   private static List<String> splitPath(String path) {
     List<String> segments = new ArrayList<>(4);
     for (int start = 1, end; start < path.length(); start = end + 1) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,13 +27,18 @@ public final class RestRequest {
   /** Null unless the request is a read that is too large for an I/O thread. */
   private final @Nullable ReadOffloader offloader;
 
+  /** Runs a task on the calling thread if the handler has left the event loop already. */
+  private final Executor slowWriteExecutor;
+
   RestRequest(
       RequestHead head,
       byte[] body,
       Cancellation cancellation,
       MemoryAccount memoryAccount,
       Scheduler scheduler,
-      @Nullable ReadOffloader offloader) {
+      @Nullable ReadOffloader offloader,
+      Executor slowWriteExecutor) {
+    this.slowWriteExecutor = slowWriteExecutor;
     this.scheduler = scheduler;
     this.offloader = offloader;
     this.head = head;
@@ -138,6 +144,18 @@ public final class RestRequest {
     return offloader == null || offloader.isInStep()
         ? starter.get()
         : offloader.submitStep(starter).thenCompose(Function.identity());
+  }
+
+  /** Applies {@code step} to the result of {@code input}, as a {@linkplain #startPart part}. */
+  public <T, R> CompletableFuture<R> applyInPart(CompletableFuture<T> input, Function<T, R> step) {
+    return input.thenCompose(
+        value -> startPart(() -> CompletableFuture.completedFuture(step.apply(value))));
+  }
+
+  /** Starts a write whose validation could stall an event loop, whatever the size of its body. */
+  public <T> CompletableFuture<T> startSlowWrite(Supplier<CompletableFuture<T>> starter) {
+    return CompletableFuture.supplyAsync(starter, slowWriteExecutor)
+        .thenCompose(Function.identity());
   }
 
   /** Returns whether concurrent parts of this request would delay the searches of other clients. */

@@ -183,7 +183,9 @@ final class NodeInstance implements Closeable {
         node.getMapSource(),
         node.getAdmin(),
         new WriteEndpoints(
-            writeMetrics::writeDocuments, node.getWriteCoordinator()::checkAdmission),
+            writeMetrics::writeDocuments,
+            node.getWriteCoordinator()::checkAdmission,
+            node.getMapSource()::getMap),
         node.getSearchService());
     ClusterEndpoints.register(router, node.getMapSource(), node.getAdmin());
     new RepositoryEndpoints(node.getMapSource(), node.getRepositoryAdmin()).register(router);

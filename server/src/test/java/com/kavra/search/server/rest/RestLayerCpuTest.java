@@ -14,6 +14,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
@@ -63,7 +64,8 @@ class RestLayerCpuTest {
   void printsCpuForEachRequestKind() throws IOException {
     Router router = new Router();
     new SearchEndpoints(null, new FixedSearchCoordinator()).register(router);
-    new WriteEndpoints((writes, _) -> acknowledge(writes), () -> {}).register(router);
+    new WriteEndpoints((writes, _) -> acknowledge(writes), () -> {}, () -> ClusterMap.EMPTY)
+        .register(router);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     String bulk =
         IntStream.range(1_000_000, 1_000_000 + BULK_SIZE)

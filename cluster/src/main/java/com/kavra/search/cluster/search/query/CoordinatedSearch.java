@@ -16,6 +16,7 @@ import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.search.statistics.StatisticsVersion;
 import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.ParsedSearch;
@@ -38,6 +39,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private final TraceRecorder trace;
   private volatile SearchClass searchClass = SearchClass.SIMPLE;
   private volatile @Nullable ReadScope startedScope;
+  private volatile List<IndexMetadata> resolvedIndices = List.of();
 
   CoordinatedSearch(QueryService service, IndexTarget target, ParsedSearch search) {
     this.service = service;
@@ -67,6 +69,11 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     return searchClass;
   }
 
+  /** Returns the indices of the latest attempt that has resolved its target. */
+  List<IndexMetadata> getResolvedIndices() {
+    return resolvedIndices;
+  }
+
   /** Returns the trace up to now, also of a search that has failed. */
   SearchTrace getTrace() {
     ReadScope scope = startedScope;
@@ -75,7 +82,17 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
 
   private CompletableFuture<SearchResponse> runPhases(
       ReadScope scope, ClusterMap map, boolean mayUseVersion) {
-    List<IndexMetadata> metadata = target.resolveIndices(map);
+    if (!map.getNameResolver().isSlowToResolve(target.expression())) {
+      return runPhases(scope, map, target.resolveIndices(map), mayUseVersion);
+    }
+    return scope
+        .submitTask(ResumableTask.fromStep(() -> target.resolveIndices(map)))
+        .thenCompose(metadata -> runPhases(scope, map, metadata, mayUseVersion));
+  }
+
+  private CompletableFuture<SearchResponse> runPhases(
+      ReadScope scope, ClusterMap map, List<IndexMetadata> metadata, boolean mayUseVersion) {
+    resolvedIndices = metadata;
     return service
         .getCompiler()
         .compileSearch(scope, search, metadata, nowMillis)

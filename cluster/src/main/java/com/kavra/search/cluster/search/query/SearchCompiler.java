@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.query;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MapMaker;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
@@ -9,6 +10,7 @@ import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.ParsingCost;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.CurrentTask;
@@ -25,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles the searches that this node coordinates (I12). A short search takes microseconds, and is
- * compiled on the calling I/O thread. Synonyms and field patterns can make that milliseconds, so
- * while they do, the searches of that index are compiled on the workers. So is a search with a new
- * regular expression, which can take seconds. Thread-safe.
+ * compiled on the calling I/O thread. Analyzers, field patterns and regular expressions can make
+ * that seconds, so a slow {@link InlineStep} starts again on a worker. While many are slow, the
+ * searches of that index start there. Thread-safe.
  */
 final class SearchCompiler {
   private static final int MAX_INLINE_BYTES = 1024;
@@ -64,12 +66,15 @@ final class SearchCompiler {
       return CompletableFuture.completedFuture(CurrentTask.callCancellably(scope::isClosed, step));
     }
     if ((long) search.json().length * indices.size() > MAX_INLINE_BYTES
+        || Iterables.any(
+            indices, index -> ParsingCost.isSlow(index.schema().mapping(), search.json().length))
         || slowIndices.isFlooding(() -> shape, startNanos)) {
       return scope.submitTask(ResumableTask.fromStep(step));
     }
     try {
       List<CompiledSearch> compiled =
-          InlineStep.tryCall(() -> CurrentTask.callCancellably(scope::isClosed, step));
+          InlineStep.tryCall(
+              clock::getMonotonicNanos, () -> CurrentTask.callCancellably(scope::isClosed, step));
       return compiled == null
           ? scope.submitTask(ResumableTask.fromStep(step))
           : CompletableFuture.completedFuture(compiled);

@@ -7,6 +7,7 @@ import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.TraceRenderer;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.ParsedSearch;
 import java.util.Collection;
@@ -54,7 +55,8 @@ final class SlowLog {
       long endNanos,
       @Nullable Throwable failure) {
     long tookNanos = endNanos - startNanos;
-    if (tookNanos < lowestThresholdNanos || tookNanos < findThresholdNanos(indexExpression)) {
+    if (tookNanos < lowestThresholdNanos
+        || tookNanos < findThresholdNanos(indexExpression, coordinated)) {
       return;
     }
     OptionalLong skipped = tryAcquireLine(TimeUnit.NANOSECONDS.toSeconds(endNanos));
@@ -98,10 +100,13 @@ final class SlowLog {
     return skipped;
   }
 
-  private long findThresholdNanos(String indexExpression) {
+  private long findThresholdNanos(String indexExpression, CoordinatedSearch coordinated) {
+    IndexNameResolver names = mapSource.getMap().getNameResolver();
     try {
       return findLowestThresholdNanos(
-          mapSource.getMap().getNameResolver().resolveExpression(indexExpression));
+          names.isSlowToResolve(indexExpression)
+              ? coordinated.getResolvedIndices()
+              : names.resolveExpression(indexExpression));
     } catch (KavraException _) {
       return Long.MAX_VALUE; // The index does not exist, which the client is told.
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
+import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.suggest.Suggester;
 import com.kavra.search.engine.search.suggest.SuggestionEntry;
 import com.kavra.search.model.search.Suggestion;
@@ -28,13 +29,8 @@ record SuggestPhase(ReadScope scope, StatisticsService statistics, List<Searched
       for (SearchedIndex index : indices) {
         previous =
             previous
-                .thenCompose(
-                    _ ->
-                        new Suggester(
-                                suggestion,
-                                index.plan().index().schema(),
-                                statistics.openCounts(scope, index.plan()))
-                            .findCorrections())
+                .thenCompose(_ -> analyzeText(suggestion, index))
+                .thenCompose(Suggester::findCorrections)
                 .thenAccept(
                     entries -> {
                       scope
@@ -52,5 +48,15 @@ record SuggestPhase(ReadScope scope, StatisticsService statistics, List<Searched
       }
     }
     return previous.thenApply(_ -> response.withSuggestions(results));
+  }
+
+  private CompletableFuture<Suggester> analyzeText(Suggestion suggestion, SearchedIndex index) {
+    return scope.submitTask(
+        ResumableTask.fromStep(
+            () ->
+                new Suggester(
+                    suggestion,
+                    index.plan().index().schema(),
+                    statistics.openCounts(scope, index.plan()))));
   }
 }

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.fanout;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.SearchResponse;
@@ -21,6 +22,7 @@ import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -159,6 +161,35 @@ class SearchPhasesTest {
             MemoryBudget.createUnlimited().openAccount()));
 
     assertThat(cluster.nodes.getLast().sliceCount).isEqualTo(expectedTaskCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "4000, 1"})
+  void resolvesManyIndexPatternsOnAWorker(int patternCount, int expectedTaskCount) {
+    String expression = String.join(",", Collections.nCopies(patternCount, "list*"));
+
+    cluster.simulator.waitFor(
+        coordinator.search(
+            () -> expression,
+            ParsedSearch.parse("{}".getBytes(UTF_8)),
+            MemoryBudget.createUnlimited().openAccount()));
+
+    assertThat(cluster.nodes.getLast().sliceCount).isEqualTo(expectedTaskCount);
+  }
+
+  @Test
+  void analyzesTheTextOfASuggestionOnAWorker() {
+    String json = "{\"suggest\":{\"typo\":{\"text\":\"lmap\",\"term\":{\"field\":\"unmapped\"}}}}";
+
+    CompletableFuture<SearchResponse> response =
+        coordinator.search(
+            () -> "listings",
+            ParsedSearch.parse(json.getBytes(UTF_8)),
+            MemoryBudget.createUnlimited().openAccount());
+
+    assertThatThrownBy(() -> cluster.simulator.waitFor(response))
+        .hasMessageContaining("needs a text field");
+    assertThat(cluster.nodes.getLast().sliceCount).isEqualTo(1);
   }
 
   @ParameterizedTest

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,7 @@ public final class CatEndpoints {
 
   private CompletableFuture<RestResponse> listNodes(RestRequest request) {
     return renderTable(
+        request,
         new CatTable<>(request, NODE_COLUMNS),
         (status, map) ->
             HealthReport.getLiveNodes(map).stream()
@@ -133,9 +135,9 @@ public final class CatEndpoints {
   private CompletableFuture<RestResponse> listIndices(RestRequest request) {
     IndexSelector selector = IndexSelector.of(request);
     CatTable<IndexRow> table = new CatTable<>(request, INDEX_COLUMNS);
-    return admin
-        .fetchStatus()
-        .thenCompose(
+    return request
+        .applyInPart(
+            admin.fetchStatus(),
             status -> {
               List<IndexMetadata> indices = selector.resolve(mapSource.getMap());
               return counter
@@ -146,12 +148,14 @@ public final class CatEndpoints {
                               indices.stream()
                                   .map(index -> new IndexRow(index, status, counts.get(index.id())))
                                   .toList()));
-            });
+            })
+        .thenCompose(Function.identity());
   }
 
   private CompletableFuture<RestResponse> listReplicas(RestRequest request) {
     IndexSelector selector = IndexSelector.of(request);
     return renderTable(
+        request,
         new CatTable<>(request, REPLICA_COLUMNS),
         (status, map) -> {
           List<ReplicaRow> rows = new ArrayList<>();
@@ -173,9 +177,10 @@ public final class CatEndpoints {
   }
 
   private <R> CompletableFuture<RestResponse> renderTable(
-      CatTable<R> table, BiFunction<ClusterStatus, ClusterMap, List<R>> rowSource) {
-    return admin
-        .fetchStatus()
-        .thenApply(status -> table.render(rowSource.apply(status, mapSource.getMap())));
+      RestRequest request,
+      CatTable<R> table,
+      BiFunction<ClusterStatus, ClusterMap, List<R>> rowSource) {
+    return request.applyInPart(
+        admin.fetchStatus(), status -> table.render(rowSource.apply(status, mapSource.getMap())));
   }
 }

@@ -41,6 +41,7 @@ public final class HealthEndpoint {
       long mapVersion, long requestNanos, CompletableFuture<ClusterStatus> status) {}
 
   private record Wait(
+      RestRequest request,
       IndexSelector selector,
       List<Predicate<HealthReport>> conditions,
       long deadlineNanos,
@@ -74,6 +75,7 @@ public final class HealthEndpoint {
     Parameters.checkChoice(request, "level", "cluster", "indices");
     Wait wait =
         new Wait(
+            request,
             IndexSelector.of(request),
             readConditions(request),
             System.nanoTime() + request.getDuration("timeout", DEFAULT_TIMEOUT).toNanos(),
@@ -123,8 +125,10 @@ public final class HealthEndpoint {
     if (wait.response().isDone()) {
       return;
     }
-    (wait.conditions().isEmpty() ? fetchRecentStatus() : admin.fetchStatus())
-        .thenApply(status -> createReport(status, wait.selector()))
+    wait.request()
+        .applyInPart(
+            wait.conditions().isEmpty() ? fetchRecentStatus() : admin.fetchStatus(),
+            status -> createReport(status, wait.selector()))
         .whenComplete(
             (report, failure) -> {
               boolean isExpired = System.nanoTime() - wait.deadlineNanos() >= 0;

@@ -20,6 +20,7 @@ import com.kavra.search.server.rest.common.IndexSelector;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import tools.jackson.databind.node.ObjectNode;
@@ -59,9 +60,9 @@ public final class IndexStatsEndpoint {
           "[_stats] supports the metrics %s, got [%s]", METRICS, names);
     }
     IndexSelector selector = IndexSelector.of(request);
-    return admin
-        .fetchStatus()
-        .thenCompose(
+    return request
+        .applyInPart(
+            admin.fetchStatus(),
             status -> {
               List<IndexMetadata> indices = selector.resolve(mapSource.getMap());
               return counter
@@ -69,7 +70,8 @@ public final class IndexStatsEndpoint {
                   .thenApply(
                       counts ->
                           RestResponse.ofValue(renderStats(status, indices, counts, metrics)));
-            });
+            })
+        .thenCompose(Function.identity());
   }
 
   private static ObjectNode renderStats(

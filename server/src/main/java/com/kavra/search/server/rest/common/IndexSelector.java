@@ -54,8 +54,9 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) implem
   }
 
   /** Returns the selected indices as of now: a change that was acknowledged earlier is seen. */
-  public CompletableFuture<List<IndexMetadata>> fetchIndices(ClusterMapSource mapSource) {
-    return mapSource.confirmLatestMap().thenApply(this::resolve);
+  public CompletableFuture<List<IndexMetadata>> fetchIndices(
+      RestRequest request, ClusterMapSource mapSource) {
+    return request.applyInPart(mapSource.confirmLatestMap(), this::resolve);
   }
 
   /**

@@ -1,6 +1,10 @@
 package com.kavra.search.server.rest.document;
 
 import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.document.ParsingCost;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.server.http.RestRequest;
@@ -15,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Index, create, update, delete and {@code _bulk}. A disconnect never cancels a write. */
 public final class WriteEndpoints {
@@ -55,9 +60,12 @@ public final class WriteEndpoints {
 
   private final Coordinator coordinator;
   private final Runnable admissionCheck;
+  private final Supplier<ClusterMap> mapSupplier;
 
   /** {@code admissionCheck} has the contract of {@link WriteCoordinator#checkAdmission}. */
-  public WriteEndpoints(Coordinator coordinator, Runnable admissionCheck) {
+  public WriteEndpoints(
+      Coordinator coordinator, Runnable admissionCheck, Supplier<ClusterMap> mapSupplier) {
+    this.mapSupplier = mapSupplier;
     this.admissionCheck = admissionCheck;
     this.coordinator = coordinator;
   }
@@ -113,8 +121,7 @@ public final class WriteEndpoints {
     builder.version = request.findLong("version");
     builder.versionType = request.findParameter("version_type");
     byte[] body = kind == WriteKind.DELETE ? request.getBody() : request.getRequiredBody();
-    return coordinator
-        .write(List.of(builder.build(body, 0, body.length)), options.timeout())
+    return startWrites(request, List.of(builder.build(body, 0, body.length)), options.timeout())
         .thenApply(
             outcomes -> WriteResponses.renderSingle(outcomes.getFirst(), options.forcedRefresh()));
   }
@@ -134,8 +141,7 @@ public final class WriteEndpoints {
         writes.add(valid.request());
       }
     }
-    return coordinator
-        .write(writes, options.timeout())
+    return startWrites(request, writes, options.timeout())
         .thenApply(
             outcomes ->
                 WriteResponses.renderBulk(
@@ -143,6 +149,29 @@ public final class WriteEndpoints {
                     addInvalidItems(items, outcomes),
                     Responses.computeTookMillis(startNanos),
                     options.forcedRefresh()));
+  }
+
+  private CompletableFuture<List<WriteOutcome>> startWrites(
+      RestRequest request, List<WriteRequest> writes, Duration timeout) {
+    return isSlowToValidate(writes, request.getBody().length)
+        ? request.startSlowWrite(() -> coordinator.write(writes, timeout))
+        : coordinator.write(writes, timeout);
+  }
+
+  private boolean isSlowToValidate(List<WriteRequest> writes, int bodyBytes) {
+    IndexNameResolver names = mapSupplier.get().getNameResolver();
+    String checkedName = null;
+    for (WriteRequest write : writes) {
+      if (!write.index().equals(checkedName)) {
+        checkedName = write.index();
+        List<IndexMetadata> indices = names.findIndices(checkedName);
+        if (indices.size() == 1
+            && ParsingCost.isSlow(indices.getFirst().schema().mapping(), bodyBytes)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns an outcome for each item, given those of the valid items. */

@@ -13,6 +13,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -155,9 +156,9 @@ public final class AliasEndpoints {
 
   private CompletableFuture<RestResponse> getAliases(RestRequest request) {
     String names = request.findPathVariable("name");
-    return IndexSelector.of(request)
-        .fetchIndices(mapSource)
-        .thenApply(indices -> describeAliases(indices, names));
+    return request.applyInPart(
+        IndexSelector.of(request).fetchIndices(request, mapSource),
+        indices -> describeAliases(indices, names));
   }
 
   /** Lists every index if {@code names} is null, and otherwise those with a matching alias. */
@@ -167,6 +168,7 @@ public final class AliasEndpoints {
     missingNames.removeIf(IndexNameResolver::isPattern);
     ObjectNode root = Json.MAPPER.createObjectNode();
     for (IndexMetadata index : indices) {
+      CurrentTask.pollPreemption();
       List<String> aliases =
           index.aliases().stream()
               .filter(alias -> patterns.stream().anyMatch(p -> NamePatterns.matches(p, alias)))

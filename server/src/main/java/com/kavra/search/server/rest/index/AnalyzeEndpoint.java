@@ -33,23 +33,13 @@ public final class AnalyzeEndpoint {
   private static final int MAX_FILTER_COUNT = 32;
   private static final long TOKEN_BYTES = 80;
 
-  /** An I/O thread analyzes this much text in well under a millisecond. */
-  private static final int MAX_FAST_CHAR_COUNT = 1024;
-
   private record AnalyzeRequest(
       List<String> texts,
       @Nullable String analyzer,
       @Nullable String field,
       List<Definition> charFilters,
       @Nullable Definition tokenizer,
-      List<Definition> filters) {
-
-    /** Building a filter, such as one with many synonyms, can take longer than any short text. */
-    boolean isSlow() {
-      return tokenizer != null
-          || texts.stream().mapToInt(text -> 1 + text.length()).sum() > MAX_FAST_CHAR_COUNT;
-    }
-  }
+      List<Definition> filters) {}
 
   private final ClusterMapSource mapSource;
 
@@ -79,28 +69,31 @@ public final class AnalyzeEndpoint {
     }
     return mapSource
         .confirmLatestMap()
-        .thenApply(
+        .thenCompose(
             map -> {
               IndexMetadata index = map.getNameResolver().findSingleIndex(indexName);
               if (index == null) {
                 throw IndexNameResolver.createNotFoundException(indexName);
               }
-              return renderTokens(analysis, index.schema().mapping(), index.schema().analysis());
+              // A synonym list takes seconds to build, for which a worker must not wait.
+              AnalysisSettings settings = index.schema().analysis();
+              return CompletableFuture.runAsync(
+                      () -> IndexAnalyzers.forSettings(settings), Thread::startVirtualThread)
+                  .thenApply(_ -> renderTokens(analysis, index.schema().mapping(), settings));
             });
   }
 
-  /** The analysis runs while the response is rendered, so a slow one leaves the I/O threads. */
+  /** The analysis runs while the response is rendered, which a worker does. */
   private static RestResponse renderTokens(
       AnalyzeRequest request, Mapping mapping, AnalysisSettings settings) {
-    RestResponse response =
-        RestResponse.ofJson(
+    return RestResponse.ofJson(
             200,
             json -> {
               List<Token> tokens = listTokens(request, mapping, settings);
               CurrentTask.reserveMemory(tokens.size() * TOKEN_BYTES);
               writeTokens(json, tokens);
-            });
-    return request.isSlow() ? response.asSlow() : response;
+            })
+        .asSlow();
   }
 
   private static List<Token> listTokens(

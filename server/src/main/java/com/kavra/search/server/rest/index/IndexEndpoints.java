@@ -31,9 +31,6 @@ public final class IndexEndpoints {
   /** The largest mapping or settings. They are parsed into a tree and sent to every node. */
   private static final int MAX_DEFINITION_BYTES = 4 << 20;
 
-  /** An I/O thread describes this many fields and setting values in well under a millisecond. */
-  private static final int MAX_FAST_ENTRY_COUNT = 500;
-
   private record Definition(JsonNode settings, JsonNode mappings, List<String> aliases) {}
 
   private final ClusterMapSource mapSource;
@@ -187,7 +184,7 @@ public final class IndexEndpoints {
   /** An unknown name fails with 404, which is also the answer to {@code HEAD}. */
   private CompletableFuture<RestResponse> checkExistence(RestRequest request) {
     return IndexSelector.of(request)
-        .fetchIndices(mapSource)
+        .fetchIndices(request, mapSource)
         .thenApply(indices -> Responses.ofExistence(!indices.isEmpty()));
   }
 
@@ -225,47 +222,38 @@ public final class IndexEndpoints {
   private CompletableFuture<RestResponse> describeIndices(
       RestRequest request, BiConsumer<IndexMetadata, ObjectNode> describer) {
     return IndexSelector.of(request)
-        .fetchIndices(mapSource)
+        .fetchIndices(request, mapSource)
         .thenApply(indices -> renderDescriptions(indices, describer));
   }
 
   private static RestResponse renderDescriptions(
       List<IndexMetadata> indices, BiConsumer<IndexMetadata, ObjectNode> describer) {
-    RestResponse response =
-        RestResponse.ofJson(
+    return RestResponse.ofJson(
             200,
             json -> {
               ObjectNode root = Json.MAPPER.createObjectNode();
               indices.forEach(index -> describer.accept(index, root.putObject(index.name())));
               json.writeTree(root);
-            });
-    long entryCount = 0;
-    for (IndexMetadata index : indices) {
-      entryCount += 1 + index.schema().mapping().getFields().size();
-      for (List<String> values : index.settings().values().values()) {
-        entryCount += values.size();
-      }
-    }
-    return entryCount > MAX_FAST_ENTRY_COUNT ? response.asSlow() : response;
+            })
+        .asSlow();
   }
 
   /** Changes nothing, since every acknowledged write is visible, but still checks the names. */
   private CompletableFuture<RestResponse> refresh(RestRequest request) {
     IndexSelector selector = IndexSelector.of(request);
-    return selector
-        .fetchMapWithNames(mapSource)
-        .thenApply(
-            map -> {
-              int shardCount =
-                  selector.resolve(map).stream()
-                      .mapToInt(index -> map.getShards(index.id()).size())
-                      .sum();
-              return RestResponse.ofJson(
-                  200,
-                  json -> {
-                    Responses.writeShards(json.writeStartObject(), shardCount);
-                    json.writeEndObject();
-                  });
-            });
+    return request.applyInPart(
+        selector.fetchMapWithNames(mapSource),
+        map -> {
+          int shardCount =
+              selector.resolve(map).stream()
+                  .mapToInt(index -> map.getShards(index.id()).size())
+                  .sum();
+          return RestResponse.ofJson(
+              200,
+              json -> {
+                Responses.writeShards(json.writeStartObject(), shardCount);
+                json.writeEndObject();
+              });
+        });
   }
 }
