@@ -56,7 +56,8 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
             workerCount,
             this::demoteTask,
             cooperative ? CooperativeWork::new : UnaryOperator.identity(),
-            overrunMonitor);
+            overrunMonitor,
+            TaskClock.SYSTEM);
     lowPriorityWorkers =
         cooperative
             ? null
@@ -92,7 +93,9 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {
-    TaskEntry entry = new TaskEntry(task, affinityKey, getMetrics(searchClass), System.nanoTime());
+    TaskEntry entry =
+        new TaskEntry(
+            task, affinityKey, getMetrics(searchClass), System.nanoTime(), TaskClock.SYSTEM);
     boolean accepted =
         switch (searchClass) {
           case SIMPLE -> searchWorkers.offerTask(entry);

@@ -71,6 +71,11 @@ public final class LoadShedder {
     return overloaded;
   }
 
+  /** Like {@link #shouldReject}, but tolerates a queue for a whole interval even in a surge. */
+  boolean shouldRejectAfterInterval(long expectedDelayNanos, long nowNanos) {
+    return shouldReject(Math.min(expectedDelayNanos, surgeDelayNanos), nowNanos);
+  }
+
   /** Returns whether a request has been rejected within the last interval. */
   public boolean isShedding(long nowNanos) {
     return nowNanos - sheddingEndNanos < 0;

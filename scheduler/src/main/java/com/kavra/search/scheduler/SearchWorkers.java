@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Continued</b> tasks, in turn, for up to half of the time. They do not wait behind the
  *       new ones a second time.
  *   <li><b>Deferred</b> tasks, whose shape the {@link FloodDetector} reports, oldest first, for a
- *       fifth of the time and whatever the others leave.
+ *       fifth of the time and whatever the others leave. If only several shapes together flood the
+ *       workers, and tasks queue, then all {@link CostlyShapes} are deferred.
  * </ul>
  *
  * <p>Thread-safe.
@@ -44,11 +45,22 @@ final class SearchWorkers implements AutoCloseable {
   private static final int MIN_SHEDDING_QUEUE_LENGTH = 32;
 
   private static final int CAPACITY = 8192;
+  private static final int DEFERRED_CAPACITY = CAPACITY / 2;
+
+  /** The one shape of {@link #combinedFloodDetector}. */
+  private static final int ALL_SHAPES = 0;
 
   private final int workerCount;
+  private final TaskClock clock;
   private final Consumer<TaskEntry> demotedTaskConsumer;
   private final DemotionPolicy demotionPolicy = new DemotionPolicy();
   private final FloodDetector floodDetector;
+  private final FloodDetector combinedFloodDetector;
+  private final CostlyShapes costlyShapes = new CostlyShapes();
+
+  /** Shorter than any queue that is shed. */
+  private final int minCongestedQueueLength;
+
   private final ColdStartAllowance coldStart;
   private final SecondaryQueue continuedTasks;
   private final SecondaryQueue deferredTasks;
@@ -59,6 +71,9 @@ final class SearchWorkers implements AutoCloseable {
   /** The elapsed time for which a step occupies a worker, including preemption and delivery. */
   private final MovingAverage stepNanos = new MovingAverage(SLICE_NANOS / 2, 256);
 
+  /** Like {@link #stepNanos}, including the steps that only defer a task. */
+  private final MovingAverage dequeueNanos = new MovingAverage(SLICE_NANOS / 2, 256);
+
   /**
    * @param workDecorator may add other work to that of the workers
    */
@@ -66,11 +81,15 @@ final class SearchWorkers implements AutoCloseable {
       int workerCount,
       Consumer<TaskEntry> demotedTaskConsumer,
       UnaryOperator<WorkerPool.Work> workDecorator,
-      OverrunMonitor monitor) {
-    long nowNanos = System.nanoTime();
+      OverrunMonitor monitor,
+      TaskClock clock) {
+    this.clock = clock;
+    long nowNanos = clock.getMonotonicNanos();
     this.workerCount = workerCount;
     this.demotedTaskConsumer = demotedTaskConsumer;
     floodDetector = new FloodDetector(workerCount, nowNanos);
+    combinedFloodDetector = new FloodDetector(workerCount, nowNanos);
+    minCongestedQueueLength = Math.max(MIN_SHEDDING_QUEUE_LENGTH / 2, 4 * workerCount);
     coldStart = new ColdStartAllowance(workerCount);
     continuedTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.5, nowNanos);
     deferredTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.2, nowNanos);
@@ -104,13 +123,16 @@ final class SearchWorkers implements AutoCloseable {
   }
 
   boolean shouldShedLoad() {
-    return loadShedder.shouldReject(
-        estimateSheddableDelayNanos(countUndeferredTasks(), stepNanos.getMean()),
-        System.nanoTime());
+    long nowNanos = clock.getMonotonicNanos();
+    long delayNanos = estimateSheddableDelayNanos(countUndeferredTasks(), dequeueNanos.getMean());
+    // The queue at the start of a flood drains as soon as its shapes are known.
+    return isFlooded(nowNanos)
+        ? loadShedder.shouldRejectAfterInterval(delayNanos, nowNanos)
+        : loadShedder.shouldReject(delayNanos, nowNanos);
   }
 
   boolean isSheddingLoad() {
-    return loadShedder.isShedding(System.nanoTime());
+    return loadShedder.isShedding(clock.getMonotonicNanos());
   }
 
   long estimateQueueDelayNanos() {
@@ -118,7 +140,11 @@ final class SearchWorkers implements AutoCloseable {
   }
 
   int getQueuedCount() {
-    return countUndeferredTasks() + deferredTasks.getSize();
+    return countUndeferredTasks() + getDeferredCount();
+  }
+
+  int getDeferredCount() {
+    return deferredTasks.getSize();
   }
 
   @Override
@@ -128,9 +154,41 @@ final class SearchWorkers implements AutoCloseable {
 
   private long estimateSheddableDelayNanos(int taskCount, long taskNanos) {
     return taskCount < MIN_SHEDDING_QUEUE_LENGTH
-            || coldStart.toleratesQueue(taskCount, System.nanoTime())
+            || coldStart.toleratesQueue(taskCount, clock.getMonotonicNanos())
         ? 0
         : taskCount / workerCount * taskNanos;
+  }
+
+  private boolean isFlooded(long nowNanos) {
+    return combinedFloodDetector.isFlooding(() -> ALL_SHAPES, nowNanos);
+  }
+
+  private boolean isCongested() {
+    return getQueuedCount() >= minCongestedQueueLength;
+  }
+
+  private boolean shouldDefer(TaskEntry entry, long nowNanos) {
+    return floodDetector.isFlooding(entry::getShape, nowNanos)
+        || (isFlooded(nowNanos)
+            && isCongested()
+            && costlyShapes.isCostly(entry.getShape(), nowNanos));
+  }
+
+  private void recordLongSlice(TaskEntry entry, long sliceNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    floodDetector.recordLongSlice(entry.getShape(), sliceNanos, nowNanos);
+    combinedFloodDetector.recordLongSlice(ALL_SHAPES, sliceNanos, nowNanos);
+  }
+
+  /**
+   * In a flood, counts a task after the slice that has made it long, or in which it ended short.
+   */
+  private void recordTaskCost(TaskEntry entry, long sliceCpuNanos, long nowNanos) {
+    boolean wasLong = entry.getCpuNanos() - sliceCpuNanos >= LONG_SLICE_NANOS;
+    boolean isLong = entry.getCpuNanos() >= LONG_SLICE_NANOS;
+    if (!wasLong && (isLong || entry.hasSucceeded()) && isFlooded(nowNanos)) {
+      costlyShapes.recordTask(entry.getShape(), isLong, nowNanos);
+    }
   }
 
   private int countUndeferredTasks() {
@@ -152,7 +210,7 @@ final class SearchWorkers implements AutoCloseable {
 
     @Override
     public void runStep(int workerIndex) {
-      long startNanos = System.nanoTime();
+      long startNanos = clock.getMonotonicNanos();
       SecondaryQueue queue = selectSecondaryQueue(workerIndex, startNanos);
       TaskEntry entry =
           queue == null ? pool.poll(workerIndex) : queue.poll(workerIndex, startNanos);
@@ -166,8 +224,10 @@ final class SearchWorkers implements AutoCloseable {
         entry.resumeAfterEvent(SearchWorkers.this::enqueueTask);
       } else if (entry.isExpensive()) {
         demotedTaskConsumer.accept(entry);
-      } else if (!isDeferred && floodDetector.isFlooding(entry::getShape, startNanos)) {
+      } else if (!isDeferred && shouldDefer(entry, startNanos)) {
         deferTask(entry, workerIndex, startNanos);
+        dequeueNanos.addSample(
+            Math.min(clock.getMonotonicNanos() - startNanos, MAX_STEP_SAMPLE_NANOS));
       } else {
         long elapsedNanos = runSlice(entry, isDeferred, workerIndex, startNanos);
         if (queue != null) {
@@ -175,6 +235,7 @@ final class SearchWorkers implements AutoCloseable {
         }
         if (!isDeferred) {
           stepNanos.addSample(Math.min(elapsedNanos, MAX_STEP_SAMPLE_NANOS));
+          dequeueNanos.addSample(Math.min(elapsedNanos, MAX_STEP_SAMPLE_NANOS));
         }
       }
     }
@@ -183,7 +244,7 @@ final class SearchWorkers implements AutoCloseable {
     public void recordOverrun(int workerIndex) {
       TaskEntry entry = startingTasks.getAndSet(workerIndex, null);
       if (entry != null) {
-        floodDetector.recordLongSlice(entry.getShape(), Long.MAX_VALUE, System.nanoTime());
+        recordLongSlice(entry, Long.MAX_VALUE);
       }
     }
 
@@ -202,9 +263,11 @@ final class SearchWorkers implements AutoCloseable {
     private long runSlice(TaskEntry entry, boolean isDeferred, int workerIndex, long startNanos) {
       boolean isFirstSlice = !entry.hasStarted();
       startingTasks.setRelease(workerIndex, isFirstSlice ? entry : null);
-      boolean isMeasured = isFirstSlice && remainingMeasuredCounts[workerIndex] > 0;
+      boolean isMeasured =
+          isFirstSlice && (remainingMeasuredCounts[workerIndex] > 0 || isCongested());
       if (isMeasured) {
-        remainingMeasuredCounts[workerIndex]--;
+        remainingMeasuredCounts[workerIndex] =
+            Math.max(0, remainingMeasuredCounts[workerIndex] - 1);
         entry.requestMeasurement();
       }
       long sliceCpuNanos = entry.runSlice(startNanos, SLICE_NANOS);
@@ -212,11 +275,14 @@ final class SearchWorkers implements AutoCloseable {
           && sliceCpuNanos >= LONG_SLICE_NANOS) {
         remainingMeasuredCounts[workerIndex] = MEASURED_SLICE_COUNT;
         if (isMeasured) {
-          floodDetector.recordLongSlice(entry.getShape(), sliceCpuNanos, System.nanoTime());
+          recordLongSlice(entry, sliceCpuNanos);
         }
       }
       if (!isFirstSlice && sliceCpuNanos >= LONG_SLICE_NANOS) {
-        floodDetector.recordLongSlice(entry.getShape(), sliceCpuNanos, System.nanoTime());
+        recordLongSlice(entry, sliceCpuNanos);
+      }
+      if (isMeasured || !isFirstSlice) {
+        recordTaskCost(entry, sliceCpuNanos, startNanos);
       }
       if (entry.hasEnded()) {
         coldStart.recordEndedTask();
@@ -234,12 +300,14 @@ final class SearchWorkers implements AutoCloseable {
         }
         wakeWorkerForBacklog(workerIndex);
       }
-      return System.nanoTime() - startNanos;
+      return clock.getMonotonicNanos() - startNanos;
     }
 
     private void deferTask(TaskEntry entry, int workerIndex, long nowNanos) {
       long delayNanos = estimateSheddableDelayNanos(deferredTasks.getSize(), SLICE_NANOS);
-      if (!entry.hasStarted() && deferredShedder.shouldReject(delayNanos, nowNanos)) {
+      if (!entry.hasStarted()
+          && (deferredShedder.shouldReject(delayNanos, nowNanos)
+              || getDeferredCount() >= DEFERRED_CAPACITY)) {
         entry.rejectAsBusy("the node has more slow searches of this kind than it can serve");
       } else {
         deferredTasks.addLast(entry);

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.CancellationException;
@@ -23,8 +21,6 @@ final class TaskEntry implements TimeSlice {
   static final Comparator<TaskEntry> BY_AGE =
       (first, second) -> Long.signum(first.submitNanos - second.submitNanos);
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
   /**
    * Reading a thread's CPU time is a system call, and most tasks have a single slice. So one first
    * slice in this many is measured, and stands for the others in the metrics.
@@ -35,6 +31,7 @@ final class TaskEntry implements TimeSlice {
   private static final long MIN_HEAP_CHECK_CPU_NANOS = Duration.ofMillis(10).toNanos();
 
   private final SearchTask task;
+  private final TaskClock clock;
   private final int affinityKey;
   private final long submitNanos;
   private ClassMetrics metrics;
@@ -48,7 +45,9 @@ final class TaskEntry implements TimeSlice {
   private boolean isExpensive;
   private @Nullable Throwable failure;
 
-  TaskEntry(SearchTask task, int affinityKey, ClassMetrics metrics, long submitNanos) {
+  TaskEntry(
+      SearchTask task, int affinityKey, ClassMetrics metrics, long submitNanos, TaskClock clock) {
+    this.clock = clock;
     this.task = task;
     this.affinityKey = affinityKey;
     this.metrics = metrics;
@@ -79,7 +78,7 @@ final class TaskEntry implements TimeSlice {
     } else {
       callTask();
     }
-    cpuNanos = Math.min(System.nanoTime() - startNanos, sliceNanos);
+    cpuNanos = Math.min(clock.getMonotonicNanos() - startNanos, sliceNanos);
     return cpuNanos;
   }
 
@@ -90,9 +89,9 @@ final class TaskEntry implements TimeSlice {
 
   /** Uses CPU time, since elapsed time would demote whatever ran during a pause or a preemption. */
   private long measureSlice() {
-    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    long startCpuNanos = clock.getThreadCpuNanos();
     callTask();
-    return THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+    return clock.getThreadCpuNanos() - startCpuNanos;
   }
 
   private void callTask() {
@@ -149,7 +148,7 @@ final class TaskEntry implements TimeSlice {
 
   @Override
   public boolean isExpired() {
-    return awaitedEvent != null || System.nanoTime() - sliceEndNanos >= 0;
+    return awaitedEvent != null || clock.getMonotonicNanos() - sliceEndNanos >= 0;
   }
 
   @Override

@@ -105,7 +105,7 @@ class ExpensiveQueueTest {
   @Test
   void removesCancelledSearches() {
     FakeTask task = FakeTask.createInstant();
-    TaskEntry cancelledEntry = new TaskEntry(task, 0, new ClassMetrics(), 0);
+    TaskEntry cancelledEntry = new TaskEntry(task, 0, new ClassMetrics(), 0, TaskClock.SYSTEM);
     queue.offerAdmitted(cancelledEntry);
     queue.offerAdmitted(createEntry(0));
     task.cancelled = true;
@@ -119,7 +119,8 @@ class ExpensiveQueueTest {
   }
 
   private TaskEntry createEntry(FakeTask task, long usedCpuMillis) {
-    TaskEntry entry = new TaskEntry(task, 0, new ClassMetrics(), nextSubmitNanos++);
+    TaskEntry entry =
+        new TaskEntry(task, 0, new ClassMetrics(), nextSubmitNanos++, TaskClock.SYSTEM);
     entry.addCpuTime(usedCpuMillis * MILLISECOND);
     return entry;
   }

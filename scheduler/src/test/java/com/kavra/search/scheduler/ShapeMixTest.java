@@ -1,0 +1,95 @@
+package com.kavra.search.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.scheduler.SimulatedWorkers.Traffic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Generated mixes of light and costly shapes on the search workers, in simulated time (P4). */
+final class ShapeMixTest {
+  private static final Duration PHASE_DURATION = Duration.ofSeconds(4);
+
+  /** Ends the {@link ColdStartAllowance}. */
+  private static final int WARM_UP_SEARCH_COUNT = 8192;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("mixes.count", 16));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void lightSearchesThatNeedHalfOfTheCpuAreNotRefusedBesideAFlood(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    double lightShare = random.nextBoolean() ? 0.5 : random.nextDouble(0.02, 0.5);
+    List<Traffic> light = generateShapes(random, random.nextInt(1, 5), 0.1, 1, lightShare);
+    double costlyShare = drawLogUniform(random, 0.3, 20);
+    int costlyShapeCount = (int) drawLogUniform(random, 1, 40);
+    List<Traffic> costly =
+        generateShapes(random, costlyShapeCount, 2, drawLogUniform(random, 2.1, 45), costlyShare);
+
+    try (SimulatedWorkers workers = new SimulatedWorkers(random.nextInt(1, 5), random)) {
+      while (workers.countCompletions(light) < WARM_UP_SEARCH_COUNT) {
+        workers.runTraffic(light, PHASE_DURATION);
+      }
+      List<Traffic> mix = Stream.concat(light.stream(), costly.stream()).toList();
+      workers.runTraffic(mix, PHASE_DURATION);
+      workers.pauseWorkers(Duration.ofMillis(random.nextInt(100)));
+      workers.runTraffic(mix, PHASE_DURATION.multipliedBy(3));
+      workers.runTraffic(light, PHASE_DURATION);
+
+      assertThat(workers.countRefusals(light))
+          .as("refusals of %s beside %s", light, costly)
+          .isZero();
+      assertThat(workers.countCompletions(costly)).isPositive();
+    }
+  }
+
+  /** Like the main job, each shape is mostly short, and has a tail of several slices. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void ordinaryTrafficWithPausesIsNeitherDeferredNorRefused(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int shapeCount = random.nextInt(8, 60);
+    List<Traffic> ordinary = new ArrayList<>();
+    for (int i = 0; i < shapeCount; i++) {
+      double meanMillis = drawLogUniform(random, 0.05, 0.4);
+      ordinary.add(
+          new Traffic(random.nextInt(), meanMillis, /* logDeviation= */ 0.8, 0.6 / shapeCount));
+    }
+
+    try (SimulatedWorkers workers = new SimulatedWorkers(random.nextInt(2, 5), random)) {
+      for (int i = 0; i < 5; i++) {
+        workers.runTraffic(ordinary, Duration.ofSeconds(2));
+        workers.pauseWorkers(Duration.ofMillis(random.nextInt(10, 100)));
+      }
+
+      assertThat(workers.countRefusals(ordinary)).isZero();
+      assertThat(workers.getMaxDeferredCount()).isZero();
+    }
+  }
+
+  /** Returns shapes that together ask for {@code cpuShare} of the workers' time. */
+  private static List<Traffic> generateShapes(
+      SplittableRandom random, int count, double minMillis, double maxMillis, double cpuShare) {
+    return Stream.generate(
+            () ->
+                new Traffic(
+                    random.nextInt(),
+                    drawLogUniform(random, minMillis, maxMillis),
+                    /* logDeviation= */ 0.1,
+                    cpuShare / count))
+        .limit(count)
+        .toList();
+  }
+
+  private static double drawLogUniform(SplittableRandom random, double min, double max) {
+    return min * Math.pow(max / min, random.nextDouble());
+  }
+}

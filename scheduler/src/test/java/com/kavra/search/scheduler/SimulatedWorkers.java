@@ -1,0 +1,149 @@
+package com.kavra.search.scheduler;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Longs;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs the steps of {@link SearchWorkers} on the calling thread, with a simulated clock. A demoted
+ * task leaves the simulation, since it would use only spare CPU time.
+ */
+final class SimulatedWorkers implements TaskClock, AutoCloseable {
+  /** A task checks its slice after this much work. */
+  private static final long WORK_STEP_NANOS = 100_000;
+
+  /**
+   * Poisson arrivals of one shape, whose CPU times are log-normal.
+   *
+   * @param cpuShare the share of all workers' time that they ask for
+   */
+  record Traffic(int shape, double meanMillis, double logDeviation, double cpuShare) {}
+
+  private final RandomGenerator random;
+  private final SearchWorkers workers;
+  private final long[] stepEndNanos;
+  private final ClassMetrics metrics = new ClassMetrics();
+  private final Multiset<Traffic> refusals = HashMultiset.create();
+  private final Multiset<Traffic> completions = HashMultiset.create();
+  private WorkerPool.Work work;
+  private long nowNanos;
+  private long arrivalNanos;
+  private int maxDeferredCount;
+
+  SimulatedWorkers(int workerCount, RandomGenerator random) {
+    this.random = random;
+    stepEndNanos = new long[workerCount];
+    workers =
+        new SearchWorkers(
+            workerCount,
+            TaskEntry::deliverOutcome,
+            this::takeOverWork,
+            new OverrunMonitor(workerCount, () -> null),
+            this);
+  }
+
+  void runTraffic(List<Traffic> mix, Duration duration) {
+    double[] cumulativeRates =
+        mix.stream()
+            .mapToDouble(
+                traffic -> traffic.cpuShare * stepEndNanos.length / (traffic.meanMillis * 1e6))
+            .toArray();
+    Arrays.parallelPrefix(cumulativeRates, Double::sum);
+    double totalRate = cumulativeRates[mix.size() - 1];
+
+    for (long endNanos = arrivalNanos + duration.toNanos(); arrivalNanos < endNanos; ) {
+      arrivalNanos += (long) (random.nextExponential() / totalRate);
+      runStepsUntil(arrivalNanos);
+      int position = Arrays.binarySearch(cumulativeRates, random.nextDouble(totalRate));
+      submitSearch(mix.get(position < 0 ? ~position : position));
+    }
+  }
+
+  /** Stops the workers while searches keep arriving, as a garbage collection does. */
+  void pauseWorkers(Duration duration) {
+    Arrays.setAll(stepEndNanos, index -> stepEndNanos[index] + duration.toNanos());
+  }
+
+  int countRefusals(List<Traffic> mix) {
+    return mix.stream().mapToInt(refusals::count).sum();
+  }
+
+  /** Counts the searches that have finished or were demoted. */
+  int countCompletions(List<Traffic> mix) {
+    return mix.stream().mapToInt(completions::count).sum();
+  }
+
+  int getMaxDeferredCount() {
+    return maxDeferredCount;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getThreadCpuNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+
+  private void runStepsUntil(long endNanos) {
+    while ((nowNanos = Longs.min(stepEndNanos)) < endNanos) {
+      int workerIndex = Longs.indexOf(stepEndNanos, nowNanos);
+      if (work.isAvailable(workerIndex)) {
+        work.runStep(workerIndex);
+        stepEndNanos[workerIndex] = nowNanos;
+        maxDeferredCount = Math.max(maxDeferredCount, workers.getDeferredCount());
+      } else {
+        stepEndNanos[workerIndex] = endNanos;
+      }
+    }
+    nowNanos = endNanos;
+  }
+
+  private void submitSearch(Traffic traffic) {
+    double logFactor =
+        random.nextGaussian(-traffic.logDeviation * traffic.logDeviation / 2, traffic.logDeviation);
+    long[] remainingNanos = {(long) (traffic.meanMillis * 1e6 * StrictMath.exp(logFactor))};
+    FakeTask task =
+        new FakeTask(
+            slice -> {
+              do {
+                nowNanos += Math.min(WORK_STEP_NANOS, remainingNanos[0]);
+                remainingNanos[0] -= WORK_STEP_NANOS;
+              } while (remainingNanos[0] > 0 && !slice.isExpired());
+              return remainingNanos[0] <= 0;
+            });
+    task.shape = traffic.shape;
+    task.outcome.whenComplete(
+        (_, failure) -> (failure == null ? completions : refusals).add(traffic));
+
+    if (workers.shouldShedLoad()
+        || !workers.offerTask(new TaskEntry(task, 0, metrics, nowNanos, this))) {
+      refusals.add(traffic);
+    }
+  }
+
+  /** Leaves the threads of the pool nothing to do. */
+  private WorkerPool.Work takeOverWork(WorkerPool.Work searchWork) {
+    work = searchWork;
+    return new WorkerPool.Work() {
+      @Override
+      public void runStep(int workerIndex) {}
+
+      @Override
+      public boolean isAvailable(int workerIndex) {
+        return false;
+      }
+    };
+  }
+}
