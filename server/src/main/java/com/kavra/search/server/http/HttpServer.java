@@ -69,7 +69,7 @@ public final class HttpServer implements AutoCloseable {
             scheduler.getMemoryBudget(),
             scheduler,
             largeWriteExecutor,
-            new RequestAdmission(scheduler, largeWriteExecutor),
+            new RequestAdmission(scheduler, largeWriteExecutor, responseCounts),
             new AtomicBoolean(),
             responseCounts);
     connections = new DefaultChannelGroup(eventLoops.next());

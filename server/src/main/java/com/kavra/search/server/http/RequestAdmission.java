@@ -13,9 +13,12 @@ final class RequestAdmission {
   private final Scheduler scheduler;
   private final LargeWriteExecutor largeWriteExecutor;
   private final WriteShedder writeShedder;
+  private final ResponseCounts responseCounts;
   private volatile long readSheddingEndNanos = System.nanoTime();
 
-  RequestAdmission(Scheduler scheduler, LargeWriteExecutor largeWriteExecutor) {
+  RequestAdmission(
+      Scheduler scheduler, LargeWriteExecutor largeWriteExecutor, ResponseCounts responseCounts) {
+    this.responseCounts = responseCounts;
     this.scheduler = scheduler;
     this.writeShedder = new WriteShedder(scheduler.getWorkerCount(), System.nanoTime());
     this.largeWriteExecutor = largeWriteExecutor;
@@ -50,6 +53,9 @@ final class RequestAdmission {
     if (isRefused) {
       if (route.role() == Role.SEARCH) {
         readSheddingEndNanos = nowNanos + WriteShedder.OVERLOAD_MEMORY_NANOS;
+      }
+      if (route.isSearch()) {
+        responseCounts.recordShedSearch();
       }
       throw createRefusal();
     }

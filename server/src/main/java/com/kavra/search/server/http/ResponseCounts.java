@@ -15,6 +15,17 @@ public final class ResponseCounts {
   private final LongAdder[] countsByStatus =
       Stream.generate(LongAdder::new).limit(STATUS_LIMIT).toArray(LongAdder[]::new);
 
+  private final LongAdder shedSearchCount = new LongAdder();
+
+  void recordShedSearch() {
+    shedSearchCount.increment();
+  }
+
+  /** Returns the number of searches that got 429 before they reached the search coordinator. */
+  public long getShedSearchCount() {
+    return shedSearchCount.sum();
+  }
+
   void recordResponse(int status) {
     countsByStatus[status].increment();
   }

@@ -17,12 +17,20 @@ public record Route(
     Set<String> parameters,
     boolean acceptsBody,
     boolean isMonitoring,
+    boolean isSearch,
     Runnable admissionCheck) {
 
   /** Returns a route without parameters or body; {@code methods} is like {@code "GET POST"}. */
   public static Route of(Role role, String methods, String... paths) {
     return new Route(
-        role, List.of(methods.split(" ", -1)), List.of(paths), Set.of(), false, false, () -> {});
+        role,
+        List.of(methods.split(" ", -1)),
+        List.of(paths),
+        Set.of(),
+        false,
+        false,
+        false,
+        () -> {});
   }
 
   /** Returns this route with more URL parameters. */
@@ -35,21 +43,35 @@ public record Route(
     Set<String> combined = new HashSet<>(parameters);
     combined.addAll(names);
     return new Route(
-        role, methods, paths, Set.copyOf(combined), acceptsBody, isMonitoring, admissionCheck);
+        role,
+        methods,
+        paths,
+        Set.copyOf(combined),
+        acceptsBody,
+        isMonitoring,
+        isSearch,
+        admissionCheck);
   }
 
   /** Returns this route with an optional JSON body. */
   public Route withBody() {
-    return new Route(role, methods, paths, parameters, true, isMonitoring, admissionCheck);
+    return new Route(
+        role, methods, paths, parameters, true, isMonitoring, isSearch, admissionCheck);
   }
 
   /** Returns this route with a check that may throw a 429 before the body is stored. */
   public Route withAdmissionCheck(Runnable check) {
-    return new Route(role, methods, paths, parameters, acceptsBody, isMonitoring, check);
+    return new Route(role, methods, paths, parameters, acceptsBody, isMonitoring, isSearch, check);
+  }
+
+  /** Returns this route as one whose shed requests count as rejected searches. */
+  public Route asSearch() {
+    return new Route(
+        role, methods, paths, parameters, acceptsBody, isMonitoring, true, admissionCheck);
   }
 
   /** Returns this route as one that answers even when the node's request memory is exhausted. */
   public Route asMonitoring() {
-    return new Route(role, methods, paths, parameters, acceptsBody, true, admissionCheck);
+    return new Route(role, methods, paths, parameters, acceptsBody, true, isSearch, admissionCheck);
   }
 }

@@ -121,7 +121,8 @@ public record StatisticsCollector(
     ClassMetrics tasks = scheduler.getMetrics(searchClass);
     return new SearchClassUsage(
         NodeStatistics.Histogram.copyOf(queries.latency()),
-        queries.rejectedSearches().sum(),
+        queries.rejectedSearches().sum()
+            + (searchClass == SearchClass.SIMPLE ? responseCounts.getShedSearchCount() : 0),
         queries.failedSearches().sum(),
         queries.repeatedSearches().sum(),
         NodeStatistics.Histogram.copyOf(tasks.queueDelay()),

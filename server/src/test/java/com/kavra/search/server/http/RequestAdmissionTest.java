@@ -1,8 +1,22 @@
 package com.kavra.search.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.server.rest.document.GetEndpoints;
+import com.kavra.search.server.rest.search.SearchEndpoints;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestAdmissionTest {
   private static final long SECOND = 1_000_000_000;
@@ -24,6 +38,34 @@ class RequestAdmissionTest {
     assertThat(countRefusedRequests(10, SECOND / 10)).isZero();
     assertThat(countRefusedRequests(100, SECOND / 100)).isZero();
     assertThat(countRefusedRequests(1000, SECOND / 10)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/listings/_search, 1", "/_search/scroll, 1", "/listings/_doc/1, 0"})
+  void shedSearchesAreCounted(String uri, long expectedCount) {
+    Router router = new Router();
+    SearchCoordinator coordinator = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
+    new SearchEndpoints(null, coordinator).register(router);
+    new GetEndpoints(coordinator).register(router);
+    HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri);
+    request.headers().add("Host", "localhost");
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    RequestHead head =
+        RequestHead.check(request, router, HttpServerConfig.of(address, AccessPolicy.LOCAL));
+    ResponseCounts counts = new ResponseCounts();
+    RequestAdmission admission =
+        new RequestAdmission(
+            new InlineScheduler(MemoryBudget.createUnlimited(), /* isSheddingLoad= */ true),
+            new LargeWriteExecutor(1),
+            counts);
+    while (!eventLoopLoad.isBatchFull()) {
+      eventLoopLoad.recordAdmission();
+    }
+
+    assertThatThrownBy(() -> admission.checkRequest(head, eventLoopLoad))
+        .hasMessage("the node has more requests than it can serve");
+
+    assertThat(counts.getShedSearchCount()).isEqualTo(expectedCount);
   }
 
   private int countAcceptedWrites(int perSecond, boolean isOverloaded) {

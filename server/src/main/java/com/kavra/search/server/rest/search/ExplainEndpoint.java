@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 record ExplainEndpoint(SearchCoordinator coordinator) {
   void register(Router router) {
     router.register(
-        Route.of(Role.SEARCH, "GET POST", "/{index}/_explain/{id}").withBody(),
+        Route.of(Role.SEARCH, "GET POST", "/{index}/_explain/{id}").withBody().asSearch(),
         this::explainDocument);
   }
 

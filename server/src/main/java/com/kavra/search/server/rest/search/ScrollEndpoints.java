@@ -37,7 +37,8 @@ final class ScrollEndpoints {
         Route.of(Role.SEARCH, "GET POST", PATHS)
             .withParameters("scroll", "scroll_id")
             .withParameters(ResponseFormat.PARAMETERS)
-            .withBody(),
+            .withBody()
+            .asSearch(),
         this::continueScroll);
     // A scroll holds nothing that could be freed.
     router.register(

@@ -70,6 +70,7 @@ public final class SearchEndpoints {
         .withParameters(IndexSelector.PARAMETERS)
         .withParameters("preference")
         .withBody()
+        .asSearch()
         .withAdmissionCheck(coordinator::checkAdmission);
   }
 
