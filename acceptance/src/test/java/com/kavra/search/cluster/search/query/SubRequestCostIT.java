@@ -51,6 +51,7 @@ final class SubRequestCostIT {
           0,
           new long[0],
           SearchClass.SIMPLE,
+          /* costClass= */ 0,
           QueryLimits.NONE,
           2000,
           null,

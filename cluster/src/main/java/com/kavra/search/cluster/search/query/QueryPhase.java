@@ -182,6 +182,7 @@ final class QueryPhase {
     }
     boolean isWholeSearch = indices.size() == 1 && plan.equals(index.plan());
     CompiledSearch compiled = index.compiled();
+    int costClass = index.computeCostClass();
     Supplier<Optional<byte[]>> compactSearch =
         Suppliers.memoize(() -> Optional.ofNullable(CompactSearch.encodeSearch(compiled)));
     ReadOperation<QueryRequest, QueryReply> operation =
@@ -195,6 +196,7 @@ final class QueryPhase {
                     context.nowMillis(),
                     index.statistics().values(),
                     context.searchClass(),
+                    costClass,
                     coversPlan && isWholeSearch ? limits.withFetchMode(FetchMode.PAGE) : limits,
                     lease.toMillis(),
                     compiled,

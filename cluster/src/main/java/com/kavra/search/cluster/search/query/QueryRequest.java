@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nowMillis the coordinator's time, which fixes the meaning of {@code now} in date ranges
  * @param statistics the cluster-wide value of each of the search's statistics keys (I7)
+ * @param costClass see {@link SearchedIndex#computeCostClass}
  * @param leaseMillis how long the node keeps the snapshots for a follow-up
  * @param compiled spares the coordinator's own node a second compilation; never serialized
  * @param compactSearch supplies the {@link CompactSearch} form for other nodes, if there is one
@@ -25,6 +26,7 @@ record QueryRequest(
     long nowMillis,
     long[] statistics,
     SearchClass searchClass,
+    int costClass,
     QueryLimits limits,
     long leaseMillis,
     @Nullable CompiledSearch compiled,
@@ -37,7 +39,9 @@ record QueryRequest(
           (writer, request) -> {
             writer.writeByteArray(request.json).writeLong(request.nowMillis);
             ReadMessages.COUNTS_CODEC.write(writer, request.statistics);
-            QueryLimits.CODEC.write(writer.writeEnum(request.searchClass), request.limits);
+            QueryLimits.CODEC.write(
+                writer.writeEnum(request.searchClass).writeVarInt(request.costClass),
+                request.limits);
             writer
                 .writeVarLong(request.leaseMillis)
                 .writeNullable(
@@ -49,6 +53,7 @@ record QueryRequest(
                   reader.readLong(),
                   ReadMessages.COUNTS_CODEC.read(reader),
                   reader.readEnum(SEARCH_CLASSES),
+                  reader.readVarInt(),
                   QueryLimits.CODEC.read(reader),
                   reader.readVarLong(),
                   null,
@@ -66,6 +71,7 @@ record QueryRequest(
         nowMillis,
         statistics,
         SearchClass.EXPENSIVE,
+        costClass,
         QueryLimits.NONE,
         lease.toMillis(),
         /* compiled= */ null,

@@ -13,10 +13,10 @@ final class SearchShape {
 
   /**
    * Hashes the first keys of a valid search body, which name its query types and fields, and no
-   * value.
+   * value. {@code costClass} separates the costly values of a template from its ordinary ones.
    */
-  static int computeShape(byte[] json) {
-    int hash = 0;
+  static int computeShape(byte[] json, int costClass) {
+    int hash = costClass;
     try (JsonParser parser = Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
       for (JsonToken token = parser.nextToken();
           token != null && parser.currentLocation().getByteOffset() < MAX_HASHED_BYTES;

@@ -26,6 +26,9 @@ record SearchedIndex(
 
   private static final int MAX_CHEAP_HIT_COUNT = 1000;
 
+  /** Visiting this many documents takes a small part of a time slice. */
+  private static final long COST_CLASS_UNIT = 1 << 14;
+
   static int countShards(List<SearchedIndex> indices) {
     int shardCount = 0;
     for (SearchedIndex index : indices) {
@@ -49,6 +52,11 @@ record SearchedIndex(
 
   long estimateCost() {
     return compiled.estimateCost(statistics.values(), documentCount);
+  }
+
+  /** Returns a number that rises by one for each factor of four in the estimated cost. */
+  int computeCostClass() {
+    return (Long.SIZE + 1 - Long.numberOfLeadingZeros(estimateCost() / COST_CLASS_UNIT)) / 2;
   }
 
   boolean isExpensive() {

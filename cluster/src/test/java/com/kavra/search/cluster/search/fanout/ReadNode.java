@@ -27,7 +27,9 @@ import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -61,6 +63,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   boolean coordinatesExpensiveReads;
   boolean requiresPromptRelease;
   int sliceCount;
+  final Set<Integer> taskShapes = new HashSet<>();
   int mapConfirmationCount;
   long reservedBytesPerAttempt;
   MemoryBudget memoryBudget = MemoryBudget.createUnlimited();
@@ -153,6 +156,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
             return;
           }
           sliceCount++;
+          taskShapes.add(task.computeShape());
           if (task.runSlice(() -> true)) {
             task.complete();
           } else {

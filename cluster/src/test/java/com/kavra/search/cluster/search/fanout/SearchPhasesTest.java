@@ -177,6 +177,21 @@ class SearchPhasesTest {
     assertThat(cluster.nodes.getLast().sliceCount).isEqualTo(expectedTaskCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 1", "1000, 2"})
+  void costlyValuesOfATemplateHaveTheirOwnShape(int otherSize, long expectedShapeCount) {
+    for (int size : List.of(10, otherSize)) {
+      cluster.simulator.waitFor(
+          coordinator.search(
+              () -> "listings",
+              ParsedSearch.parse("{\"size\":%d}".formatted(size).getBytes(UTF_8)),
+              MemoryBudget.createUnlimited().openAccount()));
+    }
+
+    assertThat(cluster.nodes.stream().flatMap(node -> node.taskShapes.stream()).distinct().count())
+        .isEqualTo(expectedShapeCount);
+  }
+
   @Test
   void analyzesTheTextOfASuggestionOnAWorker() {
     String json = "{\"suggest\":{\"typo\":{\"text\":\"lmap\",\"term\":{\"field\":\"unmapped\"}}}}";

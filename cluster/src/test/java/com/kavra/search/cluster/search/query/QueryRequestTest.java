@@ -29,6 +29,7 @@ final class QueryRequestTest {
             0,
             new long[0],
             SearchClass.SIMPLE,
+            /* costClass= */ 0,
             QueryLimits.NONE,
             0,
             compiled,

@@ -21,6 +21,6 @@ class SearchShapeTest {
   }
 
   private static int computeShape(String json) {
-    return SearchShape.computeShape(json.replace('\'', '"').getBytes(UTF_8));
+    return SearchShape.computeShape(json.replace('\'', '"').getBytes(UTF_8), /* costClass= */ 0);
   }
 }
