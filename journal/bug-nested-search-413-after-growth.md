@@ -6,6 +6,6 @@
 
 **Cause.** The first search was charged all that building a segment's shared nested data might allocate, several times the size of the result, and none of it was released.
 
-**Fix.** A build reserves from a separate budget until it ends. The search that ran it is then charged the actual size, after the value is cached. Charging nothing would let searches hold evicted values without limit. Field data over an eighth of the heap, which the cache cannot hold either, still gives 413.
+**Fix.** A build reserves from a separate budget of 3/8 of the heap. Charging the result to the search still gave 413 past an eighth of the heap, and charging nothing would let searches hold evicted values without limit. So the result stays reserved in the budget of builds until the search ends. A build that alone exceeds that budget gets a 413 that asks for a larger heap.
 
-**Test.** `SearchMemoryTest.requestPaysForTheSizeOfFieldDataAndNotForItsBuild`.
+**Test.** `SearchMemoryTest.requestPaysForTheSizeOfFieldDataAndNotForItsBuild` and `searchBuildsFieldDataThatExceedsTheLimitOfARequest`.
