@@ -6,7 +6,7 @@
 
 **Cause.** The name shared the defaults of the type, whose `max_gram` is 2.
 
-**Fix.** The name means a `max_gram` of 1 in indices created with format 3. Older indices keep their terms.
+**Fix.** In an analyzer, the name means a `max_gram` of 1 in indices created with format 3. Older indices keep their terms.
 
 **Cost.** A new index that needs the old tokens must define a filter of that type.
 

@@ -474,3 +474,142 @@ month detection:
     - path: _search?filter_path=hits.hits._id
       body: {query: {range: {released: {gte: 2026-06}}}, sort: [_id]}
       expected: {hits: {hits: [{_id: '2'}]}}
+
+empty text on a boolean field:
+  indices:
+    - definition: {mappings: {properties: {title: {type: text}, sold: {type: boolean}}}}
+      documents: [{title: sofa, sold: false}, {sold: ''}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {term: {sold: ''}}, sort: [_id]}
+      expected: {status: 400}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {terms: {sold: ['']}}, sort: [_id]}
+      expected: {status: 400}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {range: {sold: {gte: ''}}}, sort: [_id]}
+      expected: {status: 400}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {multi_match: {query: ''}}, sort: [_id]}
+      expected: {}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: '""'}}, sort: [_id]}
+      expected: {}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {term: {sold: false}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}, {_id: '2'}]}}
+
+slop of unquoted words:
+  indices:
+    - definition: {mappings: {properties: {title: {type: text}}}}
+      documents: [{title: red running shoes}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: red shoes, fields: [title], type: phrase, phrase_slop: 2}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: red shoes, fields: [title], type: phrase_prefix, phrase_slop: 2}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+
+missing date in the format of the field:
+  indices:
+    - definition: {mappings: {properties: {day: {type: date, format: 'yyyy-MM-dd'}}}}
+      documents: [{day: '2026-03-17'}, {}]
+  requests:
+    - path: _search?filter_path=aggregations
+      body: {aggs: {days: {date_histogram: {field: day, calendar_interval: day, missing: '2026-03-17'}}}}
+      expected: {aggregations: {days: {buckets: [{key_as_string: '2026-03-17', key: 1773705600000, doc_count: 2}]}}}
+
+date histogram beside an unmapped index:
+  indices:
+    - definition: {mappings: {properties: {day: {type: date, format: yyyyMMdd}}}}
+      documents: [{day: '20260317'}]
+    - definition: {mappings: {properties: {}}}
+      documents: [{}]
+  requests:
+    - path: _search?filter_path=aggregations
+      body: {aggs: {days: {date_histogram: {field: day, calendar_interval: day}}}}
+      expected: {aggregations: {days: {buckets: [{key_as_string: '20260317', key: 1773705600000, doc_count: 1}]}}}
+    - path: _search?filter_path=aggregations
+      body: {aggs: {days: {date_histogram: {field: day, calendar_interval: day, extended_bounds: {min: '20260316', max: '20260317'}}}}}
+      expected: {aggregations: {days: {buckets: [{key_as_string: '20260316', key: 1773619200000, doc_count: 0}, {key_as_string: '20260317', key: 1773705600000, doc_count: 1}]}}}
+    - path: _search?filter_path=aggregations
+      body: {aggs: {days: {date_histogram: {field: added, calendar_interval: day, extended_bounds: {min: '2026-03-16', max: '2026-03-17'}}}}}
+      expected: {aggregations: {days: {buckets: [{key_as_string: '2026-03-16T00:00:00.000Z', key: 1773619200000, doc_count: 0}, {key_as_string: '2026-03-17T00:00:00.000Z', key: 1773705600000, doc_count: 0}]}}}
+
+key format beside an unmapped index:
+  indices:
+    - definition: {mappings: {properties: {day: {type: date, format: 'dd/MM/yyyy'}}}}
+      documents: [{day: '17/03/2026'}]
+    - definition: {mappings: {properties: {}}}
+      documents: [{}]
+  requests:
+    - path: _search?filter_path=aggregations
+      body: {aggs: {days: {date_histogram: {field: day, calendar_interval: day}}}}
+      expected: {aggregations: {days: {buckets: [{key_as_string: '17/03/2026', key: 1773705600000, doc_count: 1}]}}}
+    - path: _search?filter_path=aggregations
+      body: {aggs: {days: {date_histogram: {field: day, calendar_interval: day, extended_bounds: {min: '16/03/2026', max: '17/03/2026'}}}}}
+      expected: {aggregations: {days: {buckets: [{key_as_string: '16/03/2026', key: 1773619200000, doc_count: 0}, {key_as_string: '17/03/2026', key: 1773705600000, doc_count: 1}]}}}
+
+order by a metric without values:
+  indices:
+    - definition: {mappings: {properties: {brand: {type: keyword}, price: {type: long}}}}
+      documents: [{brand: a, price: 5}, {brand: b}, {brand: c, price: 1}]
+  requests:
+    - path: _search?filter_path=**.key
+      body: {aggs: {brands: {terms: {field: brand, order: {price: asc}}, aggs: {price: {max: {field: price}}}}}}
+      expected: {aggregations: {brands: {buckets: [{key: b}, {key: c}, {key: a}]}}}
+    - path: _search?filter_path=**.key
+      body: {aggs: {brands: {terms: {field: brand, order: {price: desc}}, aggs: {price: {max: {field: price}}}}}}
+      expected: {aggregations: {brands: {buckets: [{key: a}, {key: c}, {key: b}]}}}
+    - path: _search?filter_path=**.key
+      body: {aggs: {brands: {terms: {field: brand, order: {price: asc}}, aggs: {price: {min: {field: price}}}}}}
+      expected: {aggregations: {brands: {buckets: [{key: c}, {key: a}, {key: b}]}}}
+    - path: _search?filter_path=**.key
+      body: {aggs: {brands: {terms: {field: brand, order: {price: desc}}, aggs: {price: {min: {field: price}}}}}}
+      expected: {aggregations: {brands: {buckets: [{key: b}, {key: a}, {key: c}]}}}
+    - path: _search?filter_path=**.key
+      body: {aggs: {brands: {terms: {field: brand, order: {price: asc}}, aggs: {price: {avg: {field: price}}}}}}
+      expected: {aggregations: {brands: {buckets: [{key: c}, {key: a}, {key: b}]}}}
+    - path: _search?filter_path=**.key
+      body: {aggs: {brands: {terms: {field: brand, order: {price: desc}}, aggs: {price: {avg: {field: price}}}}}}
+      expected: {aggregations: {brands: {buckets: [{key: a}, {key: c}, {key: b}]}}}
+    - path: _search?filter_path=**.key
+      body: {aggs: {brands: {terms: {field: brand, order: {price.max: asc}}, aggs: {price: {stats: {field: price}}}}}}
+      expected: {aggregations: {brands: {buckets: [{key: b}, {key: c}, {key: a}]}}}
+    - path: _search?filter_path=**.key
+      body: {aggs: {brands: {terms: {field: brand, order: {price.max: desc}}, aggs: {price: {stats: {field: price}}}}}}
+      expected: {aggregations: {brands: {buckets: [{key: a}, {key: c}, {key: b}]}}}
+
+defaults of filters:
+  indices:
+    - definition: {settings: {analysis: {analyzer: {initials: {tokenizer: standard, filter: [edge_ngram]}, pairs: {tokenizer: standard, filter: [common_grams]}}}}}
+      documents: []
+  requests:
+    - path: _analyze?filter_path=tokens.token
+      body: {tokenizer: standard, filter: [{type: dictionary_decompounder, word_list: [hand, schuh, handschuh, leder, hands, huhe]}], text: lederhandschuhe}
+      expected: {tokens: [{token: lederhandschuhe}, {token: leder}, {token: hand}, {token: hands}, {token: handschuh}, {token: schuh}, {token: huhe}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {tokenizer: standard, filter: [{type: dictionary_decompounder, word_list: [hand, schuh, handschuh, leder, hands, huhe], only_longest_match: true}], text: lederhandschuhe}
+      expected: {tokens: [{token: lederhandschuhe}, {token: leder}, {token: handschuh}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {tokenizer: standard, char_filter: [{type: mapping, mappings: 'ä=>ae,ö=>oe'}], text: käse öl}
+      expected: {tokens: [{token: kaese}, {token: oel}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {tokenizer: standard, filter: [{type: stemmer_override, rules: 'mice=>mouse,geese=>goose'}], text: mice geese}
+      expected: {tokens: [{token: mouse}, {token: goose}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {analyzer: pairs, text: the sofa}
+      expected: {tokens: [{token: the}, {token: sofa}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {analyzer: initials, text: sofa}
+      expected: {tokens: [{token: s}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {tokenizer: standard, filter: [edge_ngram], text: sofa}
+      expected: {tokens: [{token: s}, {token: so}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {tokenizer: standard, filter: [{type: stemmer, language: plural_english}], text: aches hoes tomatoes beaches}
+      expected: {tokens: [{token: ache}, {token: hoe}, {token: tomato}, {token: beach}]}
+    - path: _analyze?filter_path=tokens.token
+      body: {tokenizer: standard, filter: [{type: synonym, synonyms: ["tv => television\n\nfuton, couch"]}], text: tv}
+      expected: {tokens: [{token: television}]}

@@ -21,7 +21,8 @@ import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 record ChainDefinition(
     List<ComponentParameters> charFilters,
     ComponentParameters tokenizer,
-    List<ComponentParameters> filters) {
+    List<ComponentParameters> filters,
+    boolean hasVersion3Rules) {
 
   /**
    * Resolves components, each of which is a definition or has only a {@code type} that names one.
@@ -37,10 +38,10 @@ record ChainDefinition(
             .toList(),
         resolveComponent("tokenizer", tokenizer, settings.tokenizers()),
         filters.stream()
-            .map(filter -> applyBuiltInParameters(settings, filter))
             .map(filter -> resolveComponent("filter", filter, settings.filters()))
             .map(filter -> settings.hasVersion3Rules() ? WordLists.expandLists(filter) : filter)
-            .toList());
+            .toList(),
+        settings.hasVersion3Rules());
   }
 
   /** Resolves the components that {@code definition} names. A normalizer names no tokenizer. */
@@ -49,7 +50,7 @@ record ChainDefinition(
         settings,
         Lists.transform(definition.getValues("char_filter"), Definition::ofType),
         Definition.ofType(definition.getValue("tokenizer", "keyword")),
-        Lists.transform(definition.getValues("filter"), Definition::ofType));
+        Lists.transform(definition.getValues("filter"), name -> resolveFilterName(settings, name)));
   }
 
   /** Builds the analyzer, or throws a 400. */
@@ -75,8 +76,10 @@ record ChainDefinition(
     for (ComponentParameters filter : filters) {
       UnaryOperator<TokenStream> stage =
           TokenFilters.createFilter(
-              filter, () -> new AnalysisChain(readers, tokenizerFactory, ruleStages, List.of()));
-      stages.add(TokenFilters.boundMemory(filter.getType(), stage));
+              filter,
+              hasVersion3Rules,
+              () -> new AnalysisChain(readers, tokenizerFactory, ruleStages, List.of()));
+      stages.add(TokenFilters.boundMemory(filter.getType(), hasVersion3Rules, stage));
       String type = filter.getType();
       UnaryOperator<TokenStream> singleTokenStage =
           type.equals("asciifolding") ? ASCIIFoldingFilter::new : stage;
@@ -111,13 +114,18 @@ record ChainDefinition(
     return analyzer;
   }
 
-  /** The built-in filter named {@code edge_ngram} has a lower {@code max_gram} than its type. */
-  private static Definition applyBuiltInParameters(AnalysisSettings settings, Definition filter) {
-    return settings.hasVersion3Rules()
-            && filter.equals(Definition.ofType("edge_ngram"))
-            && !settings.filters().containsKey("edge_ngram")
-        ? filter.withValue("max_gram", "1")
-        : filter;
+  /** Adds the parameters in which a built-in filter differs from the defaults of its type. */
+  private static Definition resolveFilterName(AnalysisSettings settings, String name) {
+    Definition filter = Definition.ofType(name);
+    if (!settings.hasVersion3Rules() || settings.filters().containsKey(name)) {
+
+      return filter;
+    }
+    return switch (name) {
+      case "edge_ngram" -> filter.withValue("max_gram", "1");
+      case "common_grams" -> filter.withValue("common_words", "_none_");
+      default -> filter;
+    };
   }
 
   private static ComponentParameters resolveComponent(

@@ -22,8 +22,12 @@ final class EnglishPluralFilter extends TokenFilter {
   private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
   private final KeywordAttribute keyword = addAttribute(KeywordAttribute.class);
 
-  EnglishPluralFilter(TokenStream input) {
+  /** Whether the end of an exception, such as "aches", is one too. */
+  private final boolean hasVersion3Rules;
+
+  EnglishPluralFilter(TokenStream input, boolean hasVersion3Rules) {
     super(input);
+    this.hasVersion3Rules = hasVersion3Rules;
   }
 
   @Override
@@ -38,7 +42,14 @@ final class EnglishPluralFilter extends TokenFilter {
     return true;
   }
 
-  private static String removePluralSuffix(String word) {
+  private boolean isException(String word) {
+    return EXCEPTIONS.stream()
+        .anyMatch(
+            exception ->
+                word.endsWith(exception) || (hasVersion3Rules && exception.endsWith(word)));
+  }
+
+  private String removePluralSuffix(String word) {
     int length = word.length();
     if (length < 3 || !word.endsWith("s") || word.endsWith("ss") || word.endsWith("us")) {
       return word;
@@ -49,7 +60,6 @@ final class EnglishPluralFilter extends TokenFilter {
     boolean hasLongSuffix =
         (length > 3 && word.endsWith("oes"))
             || (length > 4 && SIBILANT_SUFFIXES.stream().anyMatch(word::endsWith));
-    return word.substring(
-        0, length - (hasLongSuffix && EXCEPTIONS.stream().noneMatch(word::endsWith) ? 2 : 1));
+    return word.substring(0, length - (hasLongSuffix && !isException(word) ? 2 : 1));
   }
 }

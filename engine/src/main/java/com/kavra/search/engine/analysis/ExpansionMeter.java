@@ -1,5 +1,6 @@
 package com.kavra.search.engine.analysis;
 
+import com.google.common.math.IntMath;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.scheduler.CurrentTask;
 import java.io.IOException;
@@ -146,8 +147,11 @@ final class ExpansionMeter {
   }
 
   /** Checks the input of a filter that retains the parts of one token. */
-  static TokenStream meterSplitTokens(TokenStream stream) {
-    return new MeteringFilter(stream, ExpansionMeter::checkRetainedChars);
+  static TokenStream meterSplitTokens(TokenStream stream, int maxPartsPerChar) {
+    return new MeteringFilter(
+        stream,
+        (meter, length) ->
+            meter.checkRetainedChars(IntMath.saturatedMultiply(length, maxPartsPerChar)));
   }
 
   /** Credits the output of a whole chain. */

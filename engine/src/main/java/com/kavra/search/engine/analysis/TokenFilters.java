@@ -64,12 +64,18 @@ final class TokenFilters {
   }
 
   /** Returns {@code filter}, with a limit on its input if its {@code type} retains tokens. */
-  static UnaryOperator<TokenStream> boundMemory(String type, UnaryOperator<TokenStream> filter) {
+  static UnaryOperator<TokenStream> boundMemory(
+      String type, boolean hasVersion3Rules, UnaryOperator<TokenStream> filter) {
     return switch (type) {
       case "flatten_graph", "unique", "remove_duplicates" ->
           stream -> filter.apply(ExpansionMeter.meterRetainedTokens(stream));
-      case "word_delimiter", "word_delimiter_graph", "dictionary_decompounder" ->
-          stream -> filter.apply(ExpansionMeter.meterSplitTokens(stream));
+      case "word_delimiter", "word_delimiter_graph" ->
+          stream -> filter.apply(ExpansionMeter.meterSplitTokens(stream, 1));
+      case "dictionary_decompounder" ->
+          stream ->
+              filter.apply(
+                  ExpansionMeter.meterSplitTokens(
+                      stream, hasVersion3Rules ? MAX_SUBWORD_LENGTH : 1));
       default -> filter;
     };
   }
@@ -84,7 +90,7 @@ final class TokenFilters {
    * @param precedingChain supplies the analyzer up to this filter, which synonym rules go through
    */
   static UnaryOperator<TokenStream> createFilter(
-      ComponentParameters parameters, Supplier<Analyzer> precedingChain) {
+      ComponentParameters parameters, boolean hasVersion3Rules, Supplier<Analyzer> precedingChain) {
     return switch (parameters.getType()) {
       case "stop" -> {
         parameters.checkSupported("stopwords", "ignore_case");
@@ -96,7 +102,8 @@ final class TokenFilters {
             ? RemoveDuplicatesTokenFilter::new
             : UniqueFilter::new;
       }
-      case "stemmer", "snowball" -> createStemmer(parameters);
+      case "stemmer", "snowball" -> createStemmer(parameters, hasVersion3Rules);
+      case "dictionary_decompounder" -> createDecompounder(parameters, hasVersion3Rules);
       case "synonym", "synonym_graph" -> SynonymFilters.createFilter(parameters, precedingChain);
       case "ngram" -> GramFilter.createFilter(parameters);
       case "pattern_capture" -> PatternComponents.createCaptureFilter(parameters);
@@ -124,7 +131,7 @@ final class TokenFilters {
           case "reverse" -> "reverseString";
           case "limit" -> "limitTokenCount";
           case "keep" -> "keepWord";
-          case "dictionary_decompounder" -> "dictionaryCompoundWord";
+
           default -> type.replace("_", "");
         };
     FactoryArguments arguments = translateParameters(type, new FactoryArguments(parameters));
@@ -175,12 +182,7 @@ final class TokenFilters {
           arguments
               .passStrings("separator")
               .passInt("max_output_size", "maxOutputTokenSize", 255, maxLength);
-      case "dictionary_decompounder" ->
-          arguments
-              .passList("word_list", "dictionary")
-              .passStrings("min_word_size", "min_subword_size")
-              .passInt("max_subword_size", "maxSubwordSize", 15, MAX_SUBWORD_LENGTH)
-              .passBoolean("only_longest_match", "onlyLongestMatch");
+
       default -> PLAIN_TYPE.matcher(type).matches() ? arguments : null;
     };
   }
@@ -201,7 +203,21 @@ final class TokenFilters {
             .createFilter("wordDelimiterGraph");
   }
 
-  private static UnaryOperator<TokenStream> createStemmer(ComponentParameters parameters) {
+  private static UnaryOperator<TokenStream> createDecompounder(
+      ComponentParameters parameters, boolean hasVersion3Rules) {
+    return new FactoryArguments(parameters)
+        .passList("word_list", "dictionary")
+        .passStrings("min_word_size", "min_subword_size")
+        .passInt("max_subword_size", "maxSubwordSize", 15, MAX_SUBWORD_LENGTH)
+        .passBoolean("only_longest_match", "onlyLongestMatch")
+        .setArgument(
+            "onlyLongestMatchIgnoreSubwords",
+            !hasVersion3Rules || parameters.getBoolean("only_longest_match", false))
+        .createFilter("dictionaryCompoundWord");
+  }
+
+  private static UnaryOperator<TokenStream> createStemmer(
+      ComponentParameters parameters, boolean hasVersion3Rules) {
     FactoryArguments arguments = new FactoryArguments(parameters).acceptNames("language", "name");
     String language =
         parameters
@@ -209,7 +225,7 @@ final class TokenFilters {
             .toLowerCase(Locale.ROOT);
     if (language.equals("plural_english")) {
       parameters.checkSupported("language", "name");
-      return EnglishPluralFilter::new;
+      return stream -> new EnglishPluralFilter(stream, hasVersion3Rules);
     }
     if (language.equals("light_nynorsk") || language.equals("minimal_nynorsk")) {
       return arguments

@@ -41,6 +41,22 @@ final class AnalysisDefinitionTest {
     assertThat(analyzeText(createFilterSettings(filter), text)).isEqualTo(expectedTerms);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "dictionary_decompounder","word_list":"hand,handbag" | handbags | handbags hand handbag | handbags handbag
+          "stemmer","language":"plural_english"                | aches    | ache                  | ach
+          """)
+  void storedFilterKeepsItsTerms(
+      String filter, String text, String expectedTerms, String expectedStoredTerms) {
+    AnalysisSettings settings = createFilterSettings(filter);
+
+    assertThat(analyzeText(settings, text)).isEqualTo(expectedTerms);
+    assertThat(analyzeText(removeVersion(settings), text)).isEqualTo(expectedStoredTerms);
+  }
+
   @Test
   void storedOverrideRuleKeepsItsTerms() {
     AnalysisSettings settings =

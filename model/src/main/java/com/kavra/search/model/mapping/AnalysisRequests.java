@@ -39,12 +39,18 @@ final class AnalysisRequests {
           "token_chars",
           "word_list");
 
+  /** The lists of rules, in which a comma separates only if each part is a whole rule. */
+  private static final Set<String> RULE_PARAMETERS = Set.of("mappings", "rules", "type_table");
+
   private AnalysisRequests() {}
 
   /** Returns the values of the setting {@code key}, which was given as the scalar {@code text}. */
   static List<String> splitScalar(String key, String text) {
-    return AnalysisSettings.hasKey(key)
-            && LIST_PARAMETERS.contains(key.substring(key.lastIndexOf('.') + 1))
+    String parameter = key.substring(key.lastIndexOf('.') + 1);
+    boolean isRuleList =
+        RULE_PARAMETERS.contains(parameter)
+            && Splitter.on(',').splitToStream(text).allMatch(rule -> rule.contains("=>"));
+    return AnalysisSettings.hasKey(key) && (isRuleList || LIST_PARAMETERS.contains(parameter))
         ? Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text)
         : List.of(text);
   }
@@ -95,7 +101,7 @@ final class AnalysisRequests {
             .splitToStream(rule.replaceAll("\\\\.", "x"))
             .map(side -> CharMatcher.is(',').countIn(side) + 1L)
             .toList();
-    long inputCount = phraseCounts.getFirst();
+    long inputCount = phraseCounts.isEmpty() ? 0 : phraseCounts.getFirst();
     if (phraseCounts.size() > 1) {
       return inputCount * phraseCounts.getLast();
     }

@@ -122,6 +122,10 @@ final class NumericEncoding {
       case DATE ->
           BigDecimal.valueOf(
               DateMath.evaluate(text, field.getDateFormat(), roundUp, nowMillis, ZoneOffset.UTC));
+      case BOOLEAN -> {
+        checkArgument(!text.isEmpty(), "expected [true] or [false]");
+        yield BigDecimal.valueOf(parseBoolean(text));
+      }
       // Rounded like a stored value, so that a query for a value as written finds its document.
       default -> BigDecimal.valueOf(encodeRounded(field, text));
     };

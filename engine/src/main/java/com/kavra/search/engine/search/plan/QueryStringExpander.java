@@ -12,6 +12,7 @@ import com.kavra.search.model.codec.RequestStrings;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.BoostedField;
+import com.kavra.search.model.query.MultiMatchType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.DateTimeException;
@@ -96,7 +97,9 @@ final class QueryStringExpander extends QueryParser {
           isInclusive,
           isInclusive);
     }
-    return matchText(fieldName, text, /* isQuoted= */ false, 0);
+    MultiMatchType type = query.words().type();
+    boolean isPhrase = type == MultiMatchType.PHRASE || type == MultiMatchType.PHRASE_PREFIX;
+    return matchText(fieldName, text, /* isQuoted= */ false, isPhrase ? getPhraseSlop() : 0);
   }
 
   @Override

@@ -337,7 +337,7 @@ final class AggregationReducer {
       case BucketOrder.Metric(int index, Aggregation.MetricType type, _) -> {
         double leftValue = getOrderValue(left.subAggregations().get(index), type);
         double rightValue = getOrderValue(right.subAggregations().get(index), type);
-        // Double.compare puts NaN last, where a bucket without a value belongs in both directions.
+        // As in OpenSearch, an empty average (NaN) is last, and an empty extreme is infinite.
         yield Double.compare(sign * leftValue, sign * rightValue);
       }
     };
@@ -348,7 +348,12 @@ final class AggregationReducer {
       case PartialAggregation.Distinct(DistinctCounter counter) -> (double) counter.getCount();
       case Buckets filter ->
           filter.buckets().isEmpty() ? 0 : (double) filter.buckets().getFirst().docCount();
-      default -> getSummary(partial).getValue(type);
+      default ->
+          switch (type) {
+            case MIN -> getSummary(partial).minimum();
+            case MAX -> getSummary(partial).maximum();
+            default -> getSummary(partial).getValue(type);
+          };
     };
   }
 }

@@ -52,6 +52,15 @@ public sealed interface PartialAggregation
 
     /** Gives the only key of an unmapped field, its {@code missing}, the type of {@code target}. */
     private Buckets convertKeys(ValueFormat target) {
+      if (format.kind() == ValueFormat.Kind.UNMAPPED_DATE
+          && target.kind() == ValueFormat.Kind.DATE) {
+        // Its empty buckets come from bounds that were read without the format of the field.
+        return new Buckets(
+            target,
+            omittedDocCount,
+            buckets.stream().filter(bucket -> bucket.docCount() > 0).toList(),
+            missing);
+      }
       if (!format.equals(ValueFormat.UNMAPPED)
           || buckets.size() != 1
           || !(buckets.getFirst().key() instanceof SortValue.OfString(String text))) {

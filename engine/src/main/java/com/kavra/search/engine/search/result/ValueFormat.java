@@ -25,6 +25,8 @@ public record ValueFormat(Kind kind, String datePattern) {
   /** The families of field types. Where indices disagree, the later constant applies. */
   public enum Kind {
     UNMAPPED,
+    /** The keys of a date histogram of an unmapped field. */
+    UNMAPPED_DATE,
     BOOLEAN,
     DATE,
     INTEGRAL,
@@ -53,7 +55,8 @@ public record ValueFormat(Kind kind, String datePattern) {
     }
     return switch (kind) {
       case BOOLEAN -> Boolean.toString(value != 0);
-      case DATE -> DateFormat.forPattern(datePattern).formatMillis((long) value, ZoneOffset.UTC);
+      case DATE, UNMAPPED_DATE ->
+          DateFormat.forPattern(datePattern).formatMillis((long) value, ZoneOffset.UTC);
       case UNMAPPED, INTEGRAL, DECIMAL, KEYWORD -> null;
     };
   }
@@ -63,7 +66,7 @@ public record ValueFormat(Kind kind, String datePattern) {
     return switch (kind) {
       case UNMAPPED, KEYWORD -> new SortValue.OfString(text);
       case BOOLEAN -> new SortValue.OfLong(Boolean.parseBoolean(text) ? 1 : 0);
-      case DATE ->
+      case DATE, UNMAPPED_DATE ->
           new SortValue.OfLong(
               DateFormat.withWeekDates(datePattern).parseMillis(text, /* roundUp= */ false));
       case INTEGRAL -> new SortValue.OfLong(new BigDecimal(text.trim()).longValue());

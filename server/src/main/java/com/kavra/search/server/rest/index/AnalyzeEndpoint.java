@@ -162,15 +162,10 @@ public final class AnalyzeEndpoint {
         Json.MAPPER
             .createObjectNode()
             .set("analysis.filter.inline", Json.MAPPER.readTree(cursor.readRawObject()));
-    Definition definition =
-        IndexSettings.parse(settings)
-            .getAnalysis()
-            .filters()
-            .getOrDefault("inline", Definition.ofType(""));
-    // A type without a parameter would name the built-in filter, which has other lengths.
-    return definition.equals(Definition.ofType("edge_ngram"))
-        ? definition.withValue("min_gram", "1")
-        : definition;
+    return IndexSettings.parse(settings)
+        .getAnalysis()
+        .filters()
+        .getOrDefault("inline", Definition.ofType(""));
   }
 
   private static void writeTokens(JsonGenerator json, List<Token> tokens) {
