@@ -115,7 +115,7 @@ Idle, 16 GB heaps, 10,800 searches a second, before the bitmaps were fixed:
 Collector pauses had a median of 23 ms and a maximum of 65, which led to the bitmaps above.
 
 The heap was too small for the scenario. At 3.08M documents the buffer reached its limit, the generator could not rewrite the listings whose writes had got 429, and the scenario stopped.
-It saved its expected state all the same, and the next two commands reported wrong answers. Their examples were not kept, so that cause is inferred from the timeline and the code.
+It saved its expected state all the same, and the next two commands reported wrong answers. A [repetition](bug-mismatches-after-full-buffer.md) confirmed that cause.
 The same sequence below the limit, on Separate, matched the naive model. The generator now saves no state after a failed repair.
 A later storm on 200,000 listings held the buffer at its limit until 378,128 updates had got 429, and resumed indexing before the repairs. It matched the naive model too.
 
