@@ -7,10 +7,9 @@
 **Cause.** Each literal was filtered as a whole value, and could become empty.
 
 **Fix.** A literal is filtered with a placeholder wherever the pattern continues, which also replaces the special case for
-`trim`. A regexp keeps a literal that would vanish,
-and a wildcard with `*` stays as written if all its literals would. A first attempt missed `?-*`. A second kept every
-literal, so `AB-??-???` matched nothing. With the first, of 3,000 generated patterns, 2,837
+`trim`. A pattern of unlimited length keeps its literals if an alternative would lose all. A first attempt missed `?-*`. A second kept every
+literal, so `AB-??-???` and `(AB|CD)-.*` matched nothing. With the first, of 3,000 generated patterns, 2,837
 had OpenSearch's hits. All others were on normalizers that remove characters, which OpenSearch applies inside a pattern or to
 its operators.
 
-**Test.** `PartialTermTest`. Its case `[A-Z]{2}-<70-80>` relied on a vanishing literal, and now has `-?`.
+**Test.** `PartialTermTest`.

@@ -72,6 +72,29 @@ final class ScrollPagesIT {
   }
 
   @Test
+  void scrollContinuesIfALaterSortKeyHasSeveralTypes() {
+    for (String type : List.of("keyword", "date")) {
+      cluster
+          .getClient(0)
+          .put(
+              "/typed-" + type,
+              "{\"mappings\": {\"properties\": {\"listed\": {\"type\": \"%s\"}}}}".formatted(type))
+          .requireSuccess();
+      post("/typed-%s/_doc/%s".formatted(type, type), "{}");
+    }
+    JsonNode page =
+        post(
+            "/typed-*/_search?scroll=1m",
+            "{\"size\": 1, \"sort\": [{\"_id\": \"desc\"}, \"listed\"]}");
+
+    assertThat(
+            post("/_search/scroll/" + page.get("_scroll_id").asString(), "")
+                .at("/hits/hits/0/_id")
+                .asString())
+        .isEqualTo("date");
+  }
+
+  @Test
   void scrollIdOfALongQueryFitsInThePath() {
     List<Integer> prices = IntStream.range(10_000_000, 10_001_500).boxed().toList();
     JsonNode page =

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.analysis;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
@@ -22,6 +23,8 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
 
   /** A digit and a letter, since a filter may remove either kind. */
   private static final List<String> PLACEHOLDERS = List.of("7", "q");
+
+  private static final Pattern UNBOUNDED_OPERATOR = Pattern.compile("[*+@]|\\{\\d*,}");
 
   private static final String QUANTIFIERS = "?*+{";
   private static final String OPERATORS = QUANTIFIERS + ".|()[\"";
@@ -54,7 +57,10 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
                 && !operators.contains(tokens.get(index));
     IntPredicate isQuantifier =
         index -> index < tokens.size() && QUANTIFIERS.indexOf(tokens.get(index).charAt(0)) >= 0;
-    StringBuilder result = new StringBuilder();
+    List<String> parts = new ArrayList<>();
+    BitSet removedParts = new BitSet();
+    boolean hasLiteral = false;
+    boolean hasOpenAlternative = false;
     for (int start = 0, end; start < tokens.size(); start = end) {
       end = start + 1;
       // A quantifier applies to one character, which therefore is a literal of its own.
@@ -66,15 +72,26 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
       if (isQuoted || isCharacter.test(start)) {
         String literal = isQuoted ? text.substring(1, text.length() - 1) : removeEscapes(text);
         String normalized = normalizeLiteral(literal, start == 0, end == tokens.size());
-        result.append(
+        removedParts.set(parts.size(), normalized.isEmpty());
+        hasLiteral |= !normalized.isEmpty() && !isQuantifier.test(end);
+        parts.add(
             normalized.isEmpty() || normalized.equals(literal)
                 ? text
                 : formatLiteral(normalized, isQuantifier.test(end)));
       } else {
-        result.append(text.length() > 1 && text.startsWith("[") ? normalizeClass(text) : text);
+        if (text.equals("|")) {
+          hasOpenAlternative |= !hasLiteral;
+          hasLiteral = false;
+        }
+        parts.add(text.length() > 1 && text.startsWith("[") ? normalizeClass(text) : text);
       }
     }
-    return result.toString();
+    // A separator may vanish, as it does from the values, unless that leaves only an open pattern.
+    if ((hasLiteral && !hasOpenAlternative)
+        || tokens.stream().noneMatch(UNBOUNDED_OPERATOR.asMatchPredicate())) {
+      removedParts.stream().forEach(index -> parts.set(index, "()"));
+    }
+    return String.join("", parts);
   }
 
   /**

@@ -80,6 +80,9 @@ final class PartialTermTest {
           {"wildcard": {"doubled": "abx"}}; 0
           {"regexp": {"sku": "AB-?1.*"}}; 0 1
           {"regexp": {"sku": "[A-Z]{2}-?<70-80>"}}; 2
+          {"regexp": {"sku": "[A-Z]{2}-<70-80>"}}; 2
+          {"regexp": {"sku": "(AB|EF)-.*"}}; 0 1
+          {"regexp": {"sku": "(.*-.*|EF)"}}; ''
           {"regexp": {"sku": "\\"AB-\\"\\\\d{4}"}}; 1
           {"regexp": {"brand": "Red .*"}}; 0
           {"regexp": {"brand": "\\\\D+"}}; 0 1
@@ -124,7 +127,7 @@ final class PartialTermTest {
 
   /** Without its literal, each of these patterns would match some values. */
   @ParameterizedTest
-  @CsvSource({"wildcard, * ?* *??", "regexp, .* .+ . [a-z]* (.|..)"})
+  @CsvSource({"wildcard, * ?* *??", "regexp, .* .+ [a-z]* (.|..)+"})
   void literalThatFiltersRemoveMatchesNothing(String queryType, String operatorList) {
     Random random = new Random(1);
     List<String> operators = Splitter.on(' ').splitToList(operatorList);

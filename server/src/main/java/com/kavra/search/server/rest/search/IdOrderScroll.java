@@ -3,6 +3,7 @@ package com.kavra.search.server.rest.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SortKey;
 import com.kavra.search.server.rest.search.ScrollCursor.HitKey;
@@ -33,7 +34,7 @@ record IdOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence se
   /** Excludes the last id, since an update of its later sort keys can put it after the cursor. */
   private ObjectNode createBody() {
     List<SortKey> sort = search.request().sort();
-    int idKeyIndex = sort.getFirst() instanceof SortKey.Doc ? 1 : 0;
+    int idKeyIndex = getIdKeyIndex();
     JsonNode lastId = cursor.body().path("search_after").get(idKeyIndex);
     if (lastId == null || sort.size() == idKeyIndex + 1) {
       return cursor.body();
@@ -46,6 +47,10 @@ record IdOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence se
     }
 
     return body;
+  }
+
+  private int getIdKeyIndex() {
+    return search.request().sort().getFirst() instanceof SortKey.Doc ? 1 : 0;
   }
 
   private CompletableFuture<List<SearchResponse.Hit>> fetchTiedHits() {
@@ -73,10 +78,13 @@ record IdOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence se
       return cursor.createPage(search, response, hits, nextBody, List.of());
     }
     ArrayNode after = nextBody.putArray("search_after");
-    hits.getLast()
-        .rank()
-        .sortValues()
-        .forEach(value -> after.add(SearchResponseWriter.toJson(value)));
+    for (SortValue value : hits.getLast().rank().sortValues()) {
+      // The keys after the id decide nothing, and every field type accepts 0.
+      after.add(
+          after.size() <= getIdKeyIndex()
+              ? SearchResponseWriter.toJson(value)
+              : after.numberNode(0));
+    }
     Set<HitKey> tiedKeys =
         new LinkedHashSet<>(
             hits.size() <= tiedHits.size()
