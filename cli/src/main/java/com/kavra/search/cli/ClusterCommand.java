@@ -59,6 +59,10 @@ final class ClusterCommand {
     Map<String, String> nodeProperties = new HashMap<>();
 
     LocalClusterSettings override(LocalClusterSettings settings) {
+      if (nodeProperties.containsKey("security.directory")) {
+        throw new CommandException(
+            "kavra cluster uses plain HTTP on loopback; start a node with security.directory by kavra node");
+      }
       return new LocalClusterSettings(
           Objects.requireNonNullElse(basePort, settings.basePort()),
           heap != null ? heap : settings.heap(),
