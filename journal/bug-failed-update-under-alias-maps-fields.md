@@ -8,11 +8,8 @@ index's name. The update got 404, `code` became a `long`, and the valid item got
 **Cause.** [Inference over both names](bug-two-names-infer-separately.md) used an update that had not been
 [probed](bug-failed-update-maps-fields.md).
 
-**Fix.** Inference waits for that probe. One case is open: an update that is postponed, because the bulk has written its id
-under another name, cannot be probed before later items need the type. Skipping such updates [gave valid ones
-400](bug-postponed-update-loses-field-type.md).
+**Fix.** Inference waits for that probe. A postponed update needed [another fix](bug-postponed-update-maps-fields.md).
 
 **Cost.** An item with a new field may wait 100 ms for the probe.
 
-**Test.** `WriteValidationScenarioTest.failedUpdateUnderAnotherNameAddsNoField`. Its `failedPostponedUpdateAddsNoField` is
-expected to fail.
+**Test.** `WriteValidationScenarioTest.failedUpdateUnderAnotherNameAddsNoField`.

@@ -8,6 +8,6 @@
 
 **Fix.** Such an update maps its fields without a probe.
 
-**Cost.** It maps them even if it then gets 404, which is an [open bug](bug-failed-update-under-alias-maps-fields.md).
+**Cost.** It mapped them even if it then got 404, so [another fix](bug-postponed-update-maps-fields.md) replaced this one.
 
 **Test.** `WriteValidationScenarioTest.postponedUpdateAndItemsOfAnotherNameTakePartInTheInference`.

@@ -1,8 +1,8 @@
 package com.kavra.search.cluster.write;
 
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.cluster.IndexNameResolver;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,12 +16,16 @@ import java.util.Set;
  * Chooses the writes of a bulk request that are in flight together.
  *
  * <p>Two names may come to denote one index while their writes are in flight. A write therefore
- * waits for a later chunk if this one has its id under another name. The exception is two names of
- * indices, so that one index does not wait for another: see {@link PendingWrite#requiresIndexName}.
+ * waits for a later chunk if this one has its id under another name. The exceptions are two names
+ * of indices, so that one index does not wait for another, and an id that has waited for many
+ * chunks: see {@link PendingWrite#requiredIndexName}.
  */
-record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource) {
+record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidator validator) {
   /** Bounds the index creations that one bulk request has pending at the controller. */
   private static final int MAX_UNKNOWN_NAME_COUNT = 16;
+
+  /** Bounds the log rounds that the writes to one id take for alternating between names. */
+  private static final int MAX_POSTPONEMENT_COUNT = 16;
 
   /** Returns the next chunk of the {@code writes} without an outcome, as one list for each name. */
   Collection<List<PendingWrite>> selectChunk(List<PendingWrite> writes) {
@@ -37,55 +41,94 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource) {
         write.isInChunk = true;
         write.isPostponed = false;
         candidates.add(write);
-        hasOneName &= write.request.index().equals(candidates.getFirst().request.index());
+        hasOneName &= write.getGroupName().equals(candidates.getFirst().getGroupName());
       }
     }
-    return hasOneName ? List.of(candidates) : selectIndependentWrites(candidates);
+    return hasOneName
+        ? List.of(candidates)
+        : new Selection(mapSource.getMap(), validator).selectIndependentWrites(candidates);
   }
 
-  private Collection<List<PendingWrite>> selectIndependentWrites(List<PendingWrite> candidates) {
-    IndexNameResolver resolver = mapSource.getMap().getNameResolver();
-    Map<String, List<PendingWrite>> writesByName = new LinkedHashMap<>();
-    Map<String, String> firstNamesById = new HashMap<>();
-    Set<String> postponedIds = new HashSet<>();
-    Set<String> sharedIds = new HashSet<>();
-    Set<String> unknownNames = new HashSet<>();
-    for (PendingWrite write : candidates) {
+  /** Chooses among candidates that have several names. Used once. */
+  private static final class Selection {
+    private final ClusterMap map;
+    private final WriteValidator validator;
+    private final Map<String, PendingWrite> firstWritesById = new HashMap<>();
+    private final Set<String> postponedIds = new HashSet<>();
+    private final Set<String> sharedIds = new HashSet<>();
+    private final Set<String> unknownNames = new HashSet<>();
+
+    /** The indices to which a postponed update adds fields, unless it gets 404 or 409. */
+    private final Set<String> indicesAwaitingProbes = new HashSet<>();
+
+    Selection(ClusterMap map, WriteValidator validator) {
+      this.map = map;
+      this.validator = validator;
+    }
+
+    Collection<List<PendingWrite>> selectIndependentWrites(List<PendingWrite> candidates) {
+      candidates.forEach(this::selectOrPostponeWrite);
+      Map<String, List<PendingWrite>> writesByName = new LinkedHashMap<>();
+      for (PendingWrite write : candidates) {
+        if (write.isPostponed) {
+          write.postponementCount++;
+        } else if (write.outcome == null) {
+          if (sharedIds.contains(write.request.id())) {
+            write.requireIndex(resolveIndexName(write));
+          }
+          writesByName.computeIfAbsent(write.getGroupName(), _ -> new ArrayList<>()).add(write);
+        }
+      }
+      return writesByName.values();
+    }
+
+    private void selectOrPostponeWrite(PendingWrite write) {
       String name = write.request.index();
       String id = write.request.id();
-      boolean isUnknown = resolver.findIndices(name).isEmpty();
-      boolean isPostponed =
-          isUnknown
-              && unknownNames.size() == MAX_UNKNOWN_NAME_COUNT
-              && !unknownNames.contains(name);
-      if (id != null) {
-        String firstName = firstNamesById.computeIfAbsent(id, _ -> name);
-        boolean isShared = !firstName.equals(name);
-        isPostponed |=
-            postponedIds.contains(id)
-                || (isShared && !(isIndexName(resolver, firstName) && isIndexName(resolver, name)));
-        if (isPostponed) {
+      PendingWrite first = id == null ? write : firstWritesById.computeIfAbsent(id, _ -> write);
+      boolean isShared = !first.request.index().equals(name);
+      boolean isUnknown = map.getNameResolver().findIndices(name).isEmpty();
+      write.isPostponed =
+          postponedIds.contains(id)
+              || (isUnknown
+                  && unknownNames.size() == MAX_UNKNOWN_NAME_COUNT
+                  && !unknownNames.contains(name))
+              || (isShared
+                  && first.postponementCount < MAX_POSTPONEMENT_COUNT
+                  && !(hasIndexName(first) && hasIndexName(write)))
+              || (indicesAwaitingProbes.contains(resolveIndexName(write))
+                  && needsSchemaChange(write));
+      if (write.isPostponed) {
+        if (id != null) {
           postponedIds.add(id);
-        } else if (isShared) {
-          sharedIds.add(id);
         }
+        if (write.isUnprobedUpdate() && needsSchemaChange(write)) {
+          indicesAwaitingProbes.add(resolveIndexName(write));
+        }
+        return;
       }
-      write.isPostponed = isPostponed;
-      if (!isPostponed) {
-        writesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(write);
-        if (isUnknown) {
-          unknownNames.add(name);
-        }
+      if (isShared) {
+        sharedIds.add(id);
+      }
+      if (isUnknown) {
+        unknownNames.add(name);
       }
     }
-    for (List<PendingWrite> selected : writesByName.values()) {
-      selected.forEach(write -> write.requiresIndexName = sharedIds.contains(write.request.id()));
-    }
-    return writesByName.values();
-  }
 
-  private static boolean isIndexName(IndexNameResolver resolver, String name) {
-    List<IndexMetadata> indices = resolver.findIndices(name);
-    return !indices.isEmpty() && indices.getFirst().name().equals(name);
+    private boolean needsSchemaChange(PendingWrite write) {
+      validator.validateAll(List.of(write), map);
+      return write.needsSchemaChange();
+    }
+
+    /** Returns the name in {@code write} unless it is an alias of exactly one index. */
+    private String resolveIndexName(PendingWrite write) {
+      List<IndexMetadata> indices = map.getNameResolver().findIndices(write.request.index());
+      return indices.size() == 1 ? indices.getFirst().name() : write.request.index();
+    }
+
+    private boolean hasIndexName(PendingWrite write) {
+      List<IndexMetadata> indices = map.getNameResolver().findIndices(write.request.index());
+      return !indices.isEmpty() && indices.getFirst().name().equals(write.request.index());
+    }
   }
 }

@@ -42,7 +42,11 @@ record MappingExtension(
     Mapping mapping = base;
     List<PendingWrite> extendingWrites = new ArrayList<>();
     Set<@Nullable String> existingIds = new HashSet<>();
+    boolean skipsPostponedWrites = false;
     for (PendingWrite write : writes) {
+      if (skipsPostponedWrites && write.isPostponed) {
+        continue;
+      }
       Mapping extended;
       try {
         extended = write.needsSchemaChange() ? extendMapping(mapping, write, inference) : mapping;
@@ -63,7 +67,12 @@ record MappingExtension(
                   && write.request.condition().equals(WriteCondition.NONE));
       if (!extended.equals(mapping)) {
 
-        if (mayFail && !write.isPostponed) {
+        if (mayFail && write.isPostponed) {
+          // A later chunk probes it, and infers the fields of the writes that wait behind it.
+          skipsPostponedWrites = true;
+          continue;
+        }
+        if (mayFail) {
           return new MappingExtension(mapping, extendingWrites, write);
         }
         if (extendingWrites.size() == maxWriteCount) {

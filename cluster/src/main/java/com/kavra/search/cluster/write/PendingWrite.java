@@ -28,16 +28,19 @@ final class PendingWrite {
   @Nullable KavraException refusal;
 
   /**
-   * Whether a write to the same id of another index is in flight too. This write is then refused if
-   * its name becomes an alias, which could put the two into one index in either order.
+   * Set if a write to the same id is in flight under another name. This write is then refused if
+   * its name comes to denote another index, where the two could apply in either order.
    */
-  boolean requiresIndexName;
+  @Nullable String requiredIndexName;
 
   /** Whether {@link ChunkSelector} has reached this write. */
   boolean isInChunk;
 
   /** Whether {@link ChunkSelector} has let later writes overtake this one. */
   boolean isPostponed;
+
+  /** How many chunks have left this write for a later one. */
+  int postponementCount;
 
   /** Whether {@link UpdateProbes} has found the document and checked the condition. */
   boolean isProbed;
@@ -68,6 +71,21 @@ final class PendingWrite {
 
   PendingWrite(WriteRequest request) {
     this.request = request;
+  }
+
+  /** Returns the index or alias name that the writes of this one's {@link WriteGroup} share. */
+  String getGroupName() {
+    return requiredIndexName != null ? requiredIndexName : request.index();
+  }
+
+  /**
+   * Sets {@link #requiredIndexName}. An older map may have validated the write for another index.
+   */
+  void requireIndex(String indexName) {
+    requiredIndexName = indexName;
+    if (validated != null && !validated.index().name().equals(indexName)) {
+      validated = null;
+    }
   }
 
   Validated getValidated() {

@@ -83,7 +83,7 @@ final class SchemaResolver {
 
     Resolution(WriteGroup group, Consumer<WriteGroup> nextStep) {
       this.bulk = group.bulk();
-      this.indexName = group.writes().getFirst().request.index();
+      this.indexName = group.writes().getFirst().getGroupName();
       this.nextStep = nextStep;
       this.waiting = group.writes();
     }

@@ -44,11 +44,12 @@ final class UpdateProbes {
         nestedWrites.add(write);
       } else if (write.isUnprobedUpdate()) {
         probedIds.add(request.id());
-        probesByUpdate.put(
-            write,
+        PendingWrite probe =
             distinctProbes.computeIfAbsent(
                 new WriteRequest(request.index(), request.id(), EMPTY_UPDATE, request.condition()),
-                PendingWrite::new));
+                PendingWrite::new);
+        probe.requiredIndexName = write.requiredIndexName;
+        probesByUpdate.put(write, probe);
       } else {
         blockedIds.add(request.id());
       }

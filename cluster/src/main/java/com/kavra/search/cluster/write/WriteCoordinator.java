@@ -70,7 +70,9 @@ public final class WriteCoordinator {
             new SchemaResolver(validator, mapSource, admin, executor));
     bulkContext =
         new PendingBulk.Context(
-            new ChunkSelector(settings.maxChunkBytes(), mapSource), router::submitGroup, executor);
+            new ChunkSelector(settings.maxChunkBytes(), mapSource, validator),
+            router::submitGroup,
+            executor);
   }
 
   /**

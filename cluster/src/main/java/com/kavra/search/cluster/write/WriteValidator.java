@@ -93,6 +93,12 @@ final class WriteValidator {
     }
     String name = write.request.index();
     IndexMetadata index = map.getNameResolver().findSingleIndex(name);
+    if (write.requiredIndexName != null
+        && !write.requiredIndexName.equals(index == null ? name : index.name())) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "[%s] ceased to denote index [%s] while this request wrote the same id under another name",
+          name, write.requiredIndexName);
+    }
     if (index == null) {
       if (map.isReservedByRestore(name)) {
         throw ErrorType.UNAVAILABLE.createException("index [%s] is being restored", name);
@@ -102,11 +108,6 @@ final class WriteValidator {
     if (index.settings().isWriteBlocked()) {
       throw ErrorType.INDEX_BLOCKED.createException(
           "index [%s] blocked by: [FORBIDDEN/8/index write (api)];", index.name());
-    }
-    if (write.requiresIndexName && !index.name().equals(name)) {
-      throw ErrorType.UNAVAILABLE.createException(
-          "index [%s] was replaced by an alias while this request wrote the same id to another index",
-          name);
     }
     return index;
   }

@@ -43,6 +43,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -100,6 +101,52 @@ final class BulkOrderScenarioTest {
         .isEqualTo(LongStream.range(0, 30).map(i -> 1 + i / 3).boxed().toList());
   }
 
+  @ParameterizedTest
+  @CsvSource({"old, 1", "next, 2", "created, 2"})
+  void longAlternationOfOneIdEndsWithinTheTimeout(String otherName, int indexCount) {
+    NodeClient client = startClusterWithTwoIndices();
+    List<WriteOutcome> outcomes =
+        client
+            .cluster()
+            .getSimulator()
+            .waitFor(client.startBulk(createAlternation(otherName, 10_000)));
+
+    assertThat(getStatuses(outcomes).stream().distinct()).containsExactly(200);
+    assertThat(getVersions(outcomes))
+        .isEqualTo(LongStream.range(0, 10_000).map(i -> 1 + i / indexCount).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "next"})
+  void itemsOfALongAlternationAreRefusedIfTheirAliasMoves(String otherName) {
+    NodeClient client = startClusterWithTwoIndices();
+    Simulator simulator = client.cluster().getSimulator();
+    ShardId oldShard = getOldShard(client);
+    Hold batches =
+        client
+            .cluster()
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.WriteBatchRequest request
+                        && request.shardId().equals(oldShard)
+                        && request.batch().writeCount() > 1);
+    CompletableFuture<List<WriteOutcome>> bulk = client.startBulk(createAlternation(otherName, 20));
+    simulator.waitUntil(() -> batches.getHeldCount() > 0);
+    simulator.waitFor(
+        client
+            .getAdmin()
+            .updateAliases(
+                List.of(
+                    new AliasAction(AliasAction.Type.REMOVE, "old", "live"),
+                    new AliasAction(AliasAction.Type.ADD, "new", "live"))));
+    batches.release();
+
+    List<Integer> statuses = getStatuses(simulator.waitFor(bulk));
+    assertThat(statuses.subList(0, 16)).containsOnly(200);
+    assertThat(statuses).endsWith(503, 200, 503, 200);
+  }
+
   /** Tasks of the simulation are atomic, so the map source stands for the concurrent thread. */
   @Test
   void itemsKeepTheirOrderWheneverAnotherThreadReplacesTheMap() {
@@ -134,6 +181,12 @@ final class BulkOrderScenarioTest {
           .as("versions after %d reads of the stale map", staleReadCount)
           .isSorted();
     }
+  }
+
+  private static WriteRequest[] createAlternation(String otherName, int itemCount) {
+    return IntStream.range(0, itemCount)
+        .mapToObj(i -> createIndexRequest(i % 2 == 0 ? "live" : otherName, "a", "{'value':1}"))
+        .toArray(WriteRequest[]::new);
   }
 
   private static NodeClient startClusterWithTwoIndices() {

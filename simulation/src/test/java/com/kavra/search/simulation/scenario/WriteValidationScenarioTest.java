@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each write is validated against the acknowledged definition, and fails only for its own fault.
@@ -262,7 +261,6 @@ final class WriteValidationScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a postponed update cannot be probed before later items need the field's type")
   void failedPostponedUpdateAddsNoField() {
     assertThat(
             client.executeBulk(
@@ -270,6 +268,37 @@ final class WriteValidationScenarioTest {
                 createUpdateRequest("live", "missing", "{'size':42}", WriteCondition.NONE),
                 createIndexRequest("live", "b", "{'size':'XL','value':1}")))
         .containsExactly(200, 404, 200);
+  }
+
+  @Test
+  void failedUpdatesThatAlternateBetweenTwoNamesAddNoField() {
+    WriteRequest[] requests = new WriteRequest[3001];
+    Arrays.setAll(
+        requests,
+        i ->
+            createUpdateRequest(
+                i % 2 == 0 ? "live" : INDEX,
+                "id-" + i / 2,
+                "{'size':1,'extra':1}",
+                WriteCondition.NONE));
+    requests[3000] = createIndexRequest("live", "b", "{'size':'XL','value':1}");
+
+    assertThat(client.executeBulk(requests))
+        .containsOnly(404, 200)
+        .containsOnlyOnce(200)
+        .endsWith(200);
+    assertThat(findField("extra")).isNull();
+  }
+
+  @Test
+  void failedPostponedUpdateAfterAnItemWithANewFieldAddsNoField() {
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("sellers", "missing", "{'value':1}"),
+                createIndexRequest("live", "b", "{'color':'red','value':1}"),
+                createUpdateRequest("live", "missing", "{'size':42}", WriteCondition.NONE)))
+        .containsExactly(200, 200, 404);
+    assertThat(findField("size")).isNull();
   }
 
   private int indexDocument(String json) {
