@@ -13,7 +13,7 @@ An exception in the scan of one document fails only that document. Every wait fo
 timeout.
 
 **Not chosen.** A timer for the whole bulk: it cannot tell sent writes from unsent ones, and `ShardChannel` already
-ends the sent ones.
+ends the sent ones. A [later one](bug-coordinator-exception-hangs-bulk.md) reports an unknown outcome for both.
 
 **Cost.** None.
 

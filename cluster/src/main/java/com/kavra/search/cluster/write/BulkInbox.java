@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Hands requests from the HTTP threads to the coordinator's executor, at most once in each batch
@@ -12,7 +14,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * thread wake-up and one message to each shard. Thread-safe, and bounded by admission.
  */
 final class BulkInbox {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BulkInbox.class);
+
   private final SerialExecutor executor;
+  private final BulkWatchdog watchdog;
   private final long batchDelayNanos;
   private final Queue<PendingBulk> bulks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
@@ -20,6 +25,7 @@ final class BulkInbox {
 
   BulkInbox(SerialExecutor executor, Duration batchDelay) {
     this.executor = executor;
+    this.watchdog = new BulkWatchdog(executor);
     this.batchDelayNanos = batchDelay.toNanos();
     lastDrainNanos = executor.getMonotonicNanos() - batchDelayNanos;
   }
@@ -36,7 +42,12 @@ final class BulkInbox {
     lastDrainNanos = executor.getMonotonicNanos();
     isDrainScheduled.set(false);
     for (PendingBulk bulk = bulks.poll(); bulk != null; bulk = bulks.poll()) {
-      bulk.startNextChunk();
+      watchdog.watchBulk(bulk);
+      try {
+        bulk.startNextChunk();
+      } catch (RuntimeException e) {
+        LOGGER.error("A bulk request failed unexpectedly, and ends at its timeout", e);
+      }
     }
   }
 }

@@ -106,6 +106,13 @@ final class PendingBulk {
         .takeWhile(write -> write.isInChunk);
   }
 
+  /** Ends the writes that have no outcome. Any of them may have been sent (I4). */
+  void abandonWrites() {
+    failRemainingWrites(
+        ErrorType.WRITE_OUTCOME_UNKNOWN.createException(
+            "the write did not finish within the timeout; it may or may not apply, at most once"));
+  }
+
   void markOutcomeUnknown() {
     hasUnknownOutcome = true;
   }

@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -231,25 +232,26 @@ final class ShardChannel {
     if (route.equals(openingRoute)) {
       return;
     }
+    CompletableFuture<CommandResult.SessionOpened> opening =
+        context
+            .shardClient()
+            .execute(location, new ShardCommand.OpenSession(), CommandResult.SessionOpened.class);
     openingRoute = route;
     openingStartNanos = executor.getMonotonicNanos();
     var _ =
-        context
-            .shardClient()
-            .execute(location, new ShardCommand.OpenSession(), CommandResult.SessionOpened.class)
-            .whenCompleteAsync(
-                (opened, failure) -> {
-                  if (!route.equals(openingRoute)) {
-                    return;
-                  }
-                  openingRoute = null;
-                  if (failure == null) {
-                    sessionId = opened.sessionId();
-                    lastSessionUseNanos = executor.getMonotonicNanos();
-                    flushQueue();
-                  }
-                },
-                executor);
+        opening.whenCompleteAsync(
+            (opened, failure) -> {
+              if (!route.equals(openingRoute)) {
+                return;
+              }
+              openingRoute = null;
+              if (failure == null) {
+                sessionId = opened.sessionId();
+                lastSessionUseNanos = executor.getMonotonicNanos();
+                flushQueue();
+              }
+            },
+            executor);
   }
 
   private void probeLeader() {

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -262,6 +263,24 @@ class SearchPhasesTest {
     cluster.shards.forEach(shard -> shard.documentCount = documentCount);
     cluster.simulator.waitFor(startCheckedSearch(0, 10, 10_000));
     searcher.searchedScopes.clear();
+  }
+
+  @Test
+  void unexpectedExceptionEndsTheSearchAndReleasesItsSnapshots() {
+    searcher.scoreFunction =
+        number -> {
+          checkState(number > 0, "injected");
+          return number;
+        };
+    CompletableFuture<?> search =
+        coordinator.search(
+            () -> "listings",
+            ParsedSearch.parse("{}".getBytes(UTF_8)),
+            MemoryBudget.createUnlimited().openAccount());
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(search.exceptionNow()).hasMessageContaining("injected");
+    assertThat(cluster.countOpenSnapshots()).isZero();
   }
 
   private long countRepeats() {
