@@ -2,6 +2,7 @@ package com.kavra.search.engine;
 
 import com.kavra.search.model.PartitionId;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,19 @@ public interface EngineSnapshot {
    */
   default long getUndoBytes() {
     return 0;
+  }
+
+  /** Returns the ids of the live documents whose values this replica has not all indexed. */
+  default Set<String> getIncompleteDocumentIds() {
+    return Set.of();
+  }
+
+  /**
+   * Returns a view that throws no 503 for a field that {@link #getIncompleteDocumentIds} lack, for
+   * a reader whose result does not depend on them. It shares this snapshot's references.
+   */
+  default EngineSnapshot ignoreOmittedFields() {
+    return this;
   }
 
   /** Adds a reference and returns true, unless the last one was already released. */

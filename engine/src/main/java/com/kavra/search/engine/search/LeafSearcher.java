@@ -63,6 +63,22 @@ public final class LeafSearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<QueryResult> startSearch(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
+    if (snapshot.getIncompleteDocumentIds().isEmpty()) {
+      return startExecution(search, statistics, snapshot, scope);
+    }
+    return ResumableTask.fromStep(
+            () -> new IncompleteDocuments(snapshot, cache).areExcludedFrom(search, scope))
+        .thenRun(
+            areExcluded ->
+                startExecution(
+                    search,
+                    statistics,
+                    areExcluded ? snapshot.ignoreOmittedFields() : snapshot,
+                    scope));
+  }
+
+  private ResumableTask<QueryResult> startExecution(
+      CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
     SearchState state = SearchState.create(search, statistics, snapshot, scope);
     SearchExecution execution = new SearchExecution(state, cache, snapshot);
     return search.getRescoreQueries().isEmpty()

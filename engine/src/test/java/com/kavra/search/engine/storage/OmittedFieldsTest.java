@@ -81,6 +81,10 @@ final class OmittedFieldsTest {
         "{\"query\":{\"match_phrase\":{\"title\":\"w last\"}}}",
         "{\"query\":{\"prefix\":{\"title\":\"la\"}}}",
         "{\"query\":{\"fuzzy\":{\"title\":\"lost\"}}}",
+        "{'query':{'bool':{'filter':[{'match':{'title':'last'}},{'term':{'stock':1}}]}}}",
+        "{'query':{'bool':{'should':[{'match':{'title':'last'}},{'term':{'stock':77}}]}}}",
+        "{'query':{'bool':{'must':{'match':{'title':'last'}},'must_not':{'term':{'stock':77}}}}}",
+        "{'query':{'bool':{'must_not':{'bool':{'must_not':{'match':{'title':'last'}}}}}}}",
         "{\"query\":{\"bool\":{\"must_not\":{\"term\":{\"title\":\"other\"}}}}}"
       })
   void searchOfAnOmittedFieldFailsAndNamesTheDocument(String search) {
@@ -91,9 +95,32 @@ final class OmittedFieldsTest {
     assertUnavailable(smallHeap, search, "title");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'filter':{'term':{'stock':77}}",
+        "'filter':{'bool':{'filter':[{'prefix':{'title':'la'}},{'term':{'brand':'b'}}]}}",
+        "'must_not':{'ids':{'values':['large']}}"
+      })
+  void searchThatExcludesTheDocumentCachesNothingForOneThatDoesNot(String clause) {
+    smallHeap.index("large", LARGE_SOURCE);
+    for (int i = 0; i < 5; i++) {
+      smallHeap.index("small-" + i, "{\"title\":\"w last\",\"brand\":\"b\",\"stock\":77}");
+      smallHeap.runAllTasks();
+      for (String query :
+          List.of(
+              "{'match':{'title':'last'}}",
+              "{'prefix':{'title':'la'}}",
+              "{'match_phrase':{'title':'w last'}}")) {
+        assertThat(
+                countHits(smallHeap, "{'query':{'bool':{'must':%s,%s}}}".formatted(query, clause)))
+            .isEqualTo(i + 1);
+        assertUnavailable(smallHeap, "{'query':%s}".formatted(query), "title");
+      }
+    }
+  }
+
   @Test
-  @ExpectedToFail(
-      "a field that a replica left unindexed in one document gives 503 for every search of it")
   void omittedFieldIsSearchableInOtherDocuments() {
     smallHeap.index("large", LARGE_SOURCE);
     smallHeap.index("other", "{\"title\":\"unique\",\"stock\":77}");
@@ -103,6 +130,13 @@ final class OmittedFieldsTest {
                 smallHeap,
                 "{\"query\":{\"bool\":{\"filter\":[{\"match\":{\"title\":\"unique\"}},{\"term\":{\"stock\":77}}]}}}"))
         .isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("a search that may match a document by its unindexed field gets 503")
+  void documentWithAnOmittedFieldIsFound() {
+    smallHeap.index("large", LARGE_SOURCE);
+    assertThat(countHits(smallHeap, TITLE_SEARCH)).isEqualTo(1);
   }
 
   @Test
@@ -120,6 +154,9 @@ final class OmittedFieldsTest {
   @ValueSource(
       strings = {
         "{\"sort\":[\"brand\"]}",
+        "{'post_filter':{'term':{'stock':77}},'aggs':{'a':{'terms':{'field':'brand'}}}}",
+        "{'query':{'term':{'stock':77}},'aggs':{'a':{'terms':{'field':'brand','min_doc_count':0}}}}",
+        "{'query':{'term':{'stock':77}},'aggs':{'a':{'global':{},'aggs':{'b':{'terms':{'field':'brand'}}}}}}",
         "{\"aggs\":{\"a\":{\"terms\":{\"field\":\"brand\"}}}}",
         "{\"aggs\":{\"a\":{\"cardinality\":{\"field\":\"brand\"}}}}"
       })
@@ -240,7 +277,7 @@ final class OmittedFieldsTest {
   private static long countHits(EngineHarness harness, String json) {
     CompiledSearch search =
         CompiledSearch.compile(
-            SearchRequestParser.parse(json.getBytes(UTF_8)),
+            SearchRequestParser.parse(json.replace('\'', '"').getBytes(UTF_8)),
             new IndexId(1),
             EngineHarness.SCHEMA,
             0);

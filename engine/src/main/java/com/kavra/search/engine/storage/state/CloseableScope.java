@@ -13,6 +13,13 @@ final class CloseableScope implements CacheScope {
   @GuardedBy("this")
   private boolean isClosed;
 
+  private final CacheScope separateScope = this::addCloseListener;
+
+  /** Returns a scope with the same lifetime and another identity, which shares no cached value. */
+  CacheScope getSeparateScope() {
+    return separateScope;
+  }
+
   @Override
   public void addCloseListener(Runnable listener) {
     synchronized (this) {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.state;
 
+import com.google.common.collect.ImmutableSet;
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
@@ -15,6 +16,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,18 @@ public final class LeafSnapshot implements EngineSnapshot {
     }
     this.liveDocumentCount = liveCount;
     this.references = new ReferenceCount(() -> views.forEach(view -> view.getOpenLeaf().release()));
+  }
+
+  private LeafSnapshot(LeafSnapshot snapshot, List<LeafView> views) {
+    this.views = views;
+    this.leaves = Collections.unmodifiableList(views);
+    this.mapping = snapshot.mapping;
+    this.undoLog = snapshot.undoLog;
+    this.version = snapshot.version;
+    this.fieldTotals = snapshot.fieldTotals;
+    this.textChangeCount = snapshot.textChangeCount;
+    this.liveDocumentCount = snapshot.liveDocumentCount;
+    this.references = snapshot.references;
   }
 
   public List<LeafView> getViews() {
@@ -126,6 +140,18 @@ public final class LeafSnapshot implements EngineSnapshot {
   @Override
   public long getUndoBytes() {
     return undoLog.getBytesSince(version);
+  }
+
+  @Override
+  public Set<String> getIncompleteDocumentIds() {
+    return views.isEmpty()
+        ? Set.of()
+        : ImmutableSet.copyOf(views.getFirst().getOmittedFields().idsByFieldOrdinal().values());
+  }
+
+  @Override
+  public EngineSnapshot ignoreOmittedFields() {
+    return new LeafSnapshot(this, views.stream().map(LeafView::ignoreOmittedFields).toList());
   }
 
   @Override

@@ -35,6 +35,7 @@ public final class LeafView implements Leaf {
   private final OmittedFields omittedFields;
   private final long version;
   private final boolean isGrowing;
+  private final CacheScope cacheScope;
   private final int documentCount;
   private final int liveCount;
   private final Set<PartitionId> partitions;
@@ -52,9 +53,36 @@ public final class LeafView implements Leaf {
     this.omittedFields = omittedFields;
     this.version = version;
     this.isGrowing = isGrowing;
+    this.cacheScope = leaf.getCacheScope(isGrowing);
     this.documentCount = content.getDocumentCount();
     this.liveCount = columns.getLiveCount();
     this.partitions = leaf.getPartitions();
+  }
+
+  private LeafView(LeafView view) {
+    this.leaf = view.leaf;
+    this.content = view.content;
+    this.columns = view.columns;
+    this.mapping = view.mapping;
+    this.omittedFields = OmittedFields.NONE;
+    this.version = view.version;
+    this.isGrowing = view.isGrowing;
+    this.cacheScope = leaf.getCacheScope(isGrowing).getSeparateScope();
+    this.documentCount = view.documentCount;
+    this.liveCount = view.liveCount;
+    this.partitions = view.partitions;
+  }
+
+  /**
+   * Returns a view that reads incomplete fields. A cache hit skips {@link #checkComplete}, so it
+   * has its own scope.
+   */
+  LeafView ignoreOmittedFields() {
+    return new LeafView(this);
+  }
+
+  OmittedFields getOmittedFields() {
+    return omittedFields;
   }
 
   public OpenLeaf getOpenLeaf() {
@@ -119,7 +147,7 @@ public final class LeafView implements Leaf {
 
   @Override
   public CacheScope getCacheScope() {
-    return leaf.getCacheScope(isGrowing);
+    return cacheScope;
   }
 
   @Override

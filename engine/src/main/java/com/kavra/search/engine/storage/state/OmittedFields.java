@@ -15,8 +15,8 @@ import org.apache.lucene.store.DataOutput;
 /**
  * The live documents whose values this replica has not all indexed, and the fields concerned. A
  * committed document cannot be refused for a replica's lack of memory, because the others accept
- * it. So it is stored, and the replica answers no search that reads one of these fields. Immutable.
- * See journal/write-budget.md.
+ * it. So it is stored, and the replica answers no search that reads one of these fields and may
+ * match it. Immutable. See journal/write-budget.md.
  */
 public record OmittedFields(ImmutableListMultimap<Integer, String> idsByFieldOrdinal) {
   static final OmittedFields NONE = new OmittedFields(ImmutableListMultimap.of());

@@ -3,7 +3,6 @@ package com.kavra.search.engine.storage.state;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.google.common.collect.ImmutableSet;
-import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
@@ -228,7 +227,7 @@ public final class OpenLeaf {
   }
 
   /** Returns the scope of a snapshot in which the leaf is or is not growing. Thread-safe. */
-  CacheScope getCacheScope(boolean isGrowing) {
+  CloseableScope getCacheScope(boolean isGrowing) {
     return isGrowing ? growingCacheScope : cacheScope;
   }
 
