@@ -25,6 +25,7 @@ public final class DynamicTemplate {
   private final ObjectNode mapping;
   private final int matchingCost;
   private final List<Predicate<String>> pathConditions = new ArrayList<>();
+  private final List<String> regularExpressions = new ArrayList<>();
 
   /** Parses an object with the template's name as its only key, or throws a 400. */
   DynamicTemplate(JsonNode entry) {
@@ -79,6 +80,11 @@ public final class DynamicTemplate {
     return matchingCost;
   }
 
+  /** Throws a 400 for a pattern that only a stored template may have. */
+  void checkCharacterClasses() {
+    regularExpressions.forEach(RegularExpressions::checkCharacterClasses);
+  }
+
   boolean matches(String path, @Nullable FieldType type) {
     String typeName =
         switch (type) {
@@ -111,6 +117,9 @@ public final class DynamicTemplate {
               text.matches("\\*|string|long|double|boolean|date|object|binary");
           case "match_pattern" -> text.matches("simple|regex");
           case "match", "unmatch", "path_match", "path_unmatch" -> {
+            if (isRegex) {
+              regularExpressions.add(text);
+            }
             Predicate<String> pattern =
                 isRegex
                     ? RegularExpressions.compile(text)::matches

@@ -59,6 +59,7 @@ public final class MappingOptions {
         });
     MappingOptions options = new MappingOptions(parameters);
     options.listSampleFields();
+    options.templates.forEach(DynamicTemplate::checkCharacterClasses);
     return options;
   }
 

@@ -73,7 +73,8 @@ final class InferenceContextTest {
         InferenceContext.inferStoredFields(Mapping.EMPTY, "{\"price\": 5}".getBytes(UTF_8));
 
     assertThat(DocumentParser.parse(additions, "{\"price\": 19.9}".getBytes(UTF_8)).values())
-        .hasSize(1);
+        .extracting(value -> value.field().decodeValue(value.number()))
+        .containsExactly(19.9);
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.kavra.search.model.codec.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MappingTest {
   private static final String LISTING_MAPPING =
@@ -70,6 +71,32 @@ final class MappingTest {
         .hasMessageContaining("only when the index is created");
     assertThatThrownBy(() -> parseSettings("{\"shard_count\": 8}"))
         .hasMessageContaining("index.shard_count");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"match, [a-z&&[^b]]+", "path_unmatch, [a[bc]]"})
+  void classOperatorInATemplateIsRefusedOnlyInARequest(String key, String pattern) {
+    String json =
+        """
+        {"dynamic_templates": [{"codes": {"match_pattern": "regex", "%s": "%s", "mapping": {}}}]}"""
+            .formatted(key, pattern);
+    assertThatThrownBy(() -> parseMapping(json)).hasMessageContaining("character class");
+    assertThat(parseMapping(json.replace("regex", "simple")).toString()).contains(pattern);
+    assertThat(Json.MAPPER.readValue(json, MappingOptions.class).toJson().toString())
+        .contains(pattern);
+  }
+
+  @Test
+  @ExpectedToFail("release 0.1.0 stored an inferred long like an explicit one, which truncates")
+  void longThatVersion1InferredRefusesAFraction() {
+    FieldOptions options =
+        Json.MAPPER.readValue(
+            """
+            {"analyzer": null, "searchAnalyzer": null, "ignoreAbove": null, "scalingFactor": null,
+             "format": null, "index": null, "docValues": null}""",
+            FieldOptions.class);
+    FieldMapping field = new FieldMapping(0, "price", FieldType.LONG, options, null);
+    assertThatThrownBy(() -> field.encodeValue("5.99")).hasMessageContaining("fraction");
   }
 
   private static Mapping parseMapping(String json) {
