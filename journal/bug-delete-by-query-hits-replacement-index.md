@@ -6,6 +6,6 @@
 
 **Cause.** The deletes named their index. When the old shard refused them, the write coordinator resolved the name again, as it must for plain writes.
 
-**Fix.** `WriteRequest` can carry an index id, and gets 404 once that index is gone. `SearchSequence` pins the searches to the same ids, so an empty page of the new index no longer ends the request with 200. Scrolls and deletions on exact names no longer need the controller.
+**Fix.** `WriteRequest` can carry an index id, and gets 404 once that index is gone. `SearchSequence` pins the searches to the same ids, so an empty page of the new index no longer ends the request with 200. Scrolls and deletions on exact names no longer need the controller. A client's own `if_seq_no` write still follows its name: the request does not say from which index its number came.
 
 **Test.** `PinnedWriteScenarioTest`, and `QueryDeletionTest`, which checks the id of every delete.

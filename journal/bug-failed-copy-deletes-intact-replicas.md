@@ -16,7 +16,7 @@ voters than planned, and removed an intact one without adding any.
 
 A usable voter is removed only if as many usable voters remain as are planned. A swap counts its joiner, because the group removes
 the old voter only after the joiner has caught up. A replica that needs replacement is removed by a change of its own, which no
-failing joiner can undo.
+failing joiner can undo. The same method plans the metadata group.
 
 The same mistake was in three more steps:
 

@@ -10,6 +10,7 @@ the parser refused was skipped without being recorded.
 
 **Fix.** In entries of version 3, a skipped member rules out the update in place. Older entries keep their effect, because a peer's checkpoint may
 hold it. On the same path, a date that its format cannot print threw from `LiteralFormats` on every replica; it is now stored by rewriting.
+The same `catch` also [skipped sub-fields and copies](bug-move-drops-copy-to.md).
 
 **Cost.** Such a document is analysed again on the target.
 

@@ -12,7 +12,8 @@ the same mismatch, because `IndexBackup` stored the old settings with the new sc
 ## Fix
 
 A restore builds and validates its schema as `PUT _settings` does. Mappings are validated against the schema. A snapshot
-stores the settings and schema of one epoch.
+stores the settings and schema of one epoch. `similarity` and `ignore_index_settings` take the same path, and
+[empty lists](bug-empty-list-setting-dropped.md) survive it.
 
 A log that already has such a schema now opens: the field refuses its values with a 400 that names the remedy. The entry
 stopped every replica, so no later write was acknowledged, and the change needs no entry version. Sending the settings again

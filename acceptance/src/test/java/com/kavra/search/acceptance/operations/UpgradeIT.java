@@ -166,7 +166,7 @@ final class UpgradeIT {
     try (TestCluster cluster = TestCluster.start(directory, 3, Map.of(), basePort)) {
       cluster.waitUntilGreen();
       for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
-        writes.assertSameAnswers(cluster.getClient(nodeIndex));
+        writes.assertSameAnswers(cluster.getNode(nodeIndex));
       }
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.storage.StoredFormatFixture.Answer;
+import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,10 +94,30 @@ public final class GeneratedWrites {
     return writes;
   }
 
-  /** Checks the sources, versions, sequence numbers and query matches that {@code node} returns. */
-  public void assertSameAnswers(RestClient node) {
+  /**
+   * Checks the sources, versions, sequence numbers and query matches of the replicas on {@code
+   * node}.
+   */
+  public void assertSameAnswers(LocalNode node) {
     for (Answer expected : answers) {
-      assertThat(Answer.fetch(node, expected.path(), expected.body())).isEqualTo(expected);
+      // A node may ask another's replica, and the profile names those that answered.
+      JsonNode response =
+          await()
+              .pollDelay(Duration.ZERO)
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () ->
+                      node.getClient()
+                          .post(
+                              expected.path() + ",profile.shards.id",
+                              "{\"profile\":true," + expected.body().substring(1))
+                          .requireSuccess(),
+                  json ->
+                      json.required("profile").findValuesAsString("id").stream()
+                          .allMatch(id -> id.startsWith("[" + node.getName() + "]")));
+      assertThat(response.path("hits"))
+          .as("%s on %s", expected.body(), node.getName())
+          .isEqualTo(expected.response().path("hits"));
     }
   }
 
@@ -189,11 +210,7 @@ public final class GeneratedWrites {
 
   private void recordAnswers(String index) {
     String path = "/%s/_search?size=%d&sort=_id&filter_path=hits.hits".formatted(index, ID_COUNT);
-    answers.add(
-        Answer.fetch(
-            client,
-            path,
-            "{\"version\":true,\"seq_no_primary_term\":true,\"_source\":{\"excludes\":[\"title\"]}}"));
+    answers.add(Answer.fetch(client, path, "{\"version\":true,\"seq_no_primary_term\":true}"));
     assertThat(answers.getLast().response().findValues("_seq_no")).isNotEmpty();
     List<String> queries =
         new ArrayList<>(
@@ -203,9 +220,17 @@ public final class GeneratedWrites {
                 "{\"term\":{\"stock\":3}}"));
     for (String name : LATE_NAMES) {
       queries.add("{\"exists\":{\"field\":\"%s\"}}".formatted(name));
+      for (String value : List.of("3", "3.5", "one", "2026-02-03", "2026-02-03T04:05:06.789Z")) {
+        queries.add("{\"match\":{\"%s\":\"%s\"}}".formatted(name, value));
+        queries.add("{\"range\":{\"%s\":{\"gte\":\"%s\"}}}".formatted(name, value));
+      }
     }
     for (String query : queries) {
-      answers.add(Answer.fetch(client, path + "._id", "{\"query\":" + query + "}"));
+      Answer answer = Answer.fetch(client, path + "._id", "{\"query\":" + query + "}");
+      // A value may not fit the type that its field has got.
+      if (client.post(answer.path(), answer.body()).isSuccess()) {
+        answers.add(answer);
+      }
     }
   }
 
