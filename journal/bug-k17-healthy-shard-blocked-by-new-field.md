@@ -18,8 +18,7 @@ record is part of the schema, so checkpoints and new shards have it, and entries
 and would apply twice.
 
 **Cost.** Until a shard has had a write of the new epoch, each change batch of a move into it carries the schema.
-Other changes keep the strict check, since a stale coordinator must not pass a block or an alias swap. So does a field
-from a template with `null_value` or under `false_allow_templates`, for which a document of the previous epoch can
-have a value.
+Other changes keep the strict check, since a stale coordinator must not pass a block or an alias swap. A field
+in which a document of the previous epoch can have a value needed [another fix](bug-stalled-template-field-blocks-index.md).
 
 **Test.** `SchemaStallScenarioTest`, and two cases of `IndexDefinitionScenarioTest`.

@@ -22,7 +22,18 @@ public interface WriteSequence extends AutoCloseable {
   boolean tryAdmit(int index, PartitionId partition);
 
   /** Applies one write. A conflict or an invalid document is an outcome, not an exception. */
-  OperationOutcome apply(int index, PartitionId partition);
+  default OperationOutcome apply(int index, PartitionId partition) {
+    return apply(index, partition, /* hasPreviousEpoch= */ false);
+  }
+
+  /**
+   * Like {@link #apply(int, PartitionId)}.
+   *
+   * @param hasPreviousEpoch whether the write was validated without the fields that the schema has
+   *     appended. If they would change its effect, it gets {@link
+   *     OperationOutcome.MappingRequired}.
+   */
+  OperationOutcome apply(int index, PartitionId partition, boolean hasPreviousEpoch);
 
   @Override
   void close();

@@ -157,16 +157,15 @@ final class SchemaChangePlanner {
       return;
     }
     changeIndex(index, index.settings(), merged, index.aliases());
-    if (!merged.mayIndexValuesIgnoredBy(mapping)) {
-      updatedIndices.replaceAll(
-          (_, next) -> next.withSchema(next.schema().withPreviousSize(mapping.getSize())));
-    }
+
+    updatedIndices.replaceAll(
+        (_, next) -> next.withSchema(next.schema().withPreviousSize(mapping.getSize())));
   }
 
   void updateSettings(String expression, IndexSettings update) {
     for (IndexMetadata index : resolveAtLeastOneIndex(expression)) {
       Mapping mapping = index.schema().mapping();
-      AnalysisSettings analysis = index.schema().analysis().merge(update);
+      AnalysisSettings analysis = index.schema().mergeAnalysis(update);
       IndexAnalyzers.validateChange(mapping, index.schema().analysis(), analysis);
       changeIndex(index, index.settings().merge(update), analysis, mapping, index.aliases());
     }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.model.EntryVersion;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +56,29 @@ final class LateFieldsTest {
     harness.update("red", "{\"stock\":2}");
 
     assertThat(harness.countDocumentsWith("title.raw")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "XXL" | "keyword","ignore_above":2
+          "XXL" | "long","ignore_malformed":true
+          ""    | "long"
+          null  | "keyword"
+          """)
+  void copyOfAValueThatTheLateFieldIgnoresIsIndexed(String value, String type) {
+    harness.extendMapping(
+        "{\"properties\":{\"all\":{\"type\":\"keyword\",\"null_value\":\"none\"}}}");
+    harness.index("a", "{\"all\":\"sofa\",\"stock\":1,\"size\":" + value + "}");
+    harness.extendMapping(
+        "{\"properties\":{\"size\":{\"copy_to\":\"all\",\"type\":" + type + "}}}");
+    harness.update("a", "{\"stock\":2}");
+
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    assertThat(snapshot.getFieldStatistics("all")).isEqualTo(new FieldStatistics(1, 2));
+    snapshot.release();
   }
 
   @Test

@@ -188,6 +188,7 @@ public final class DocumentParser {
 
   private void parseValue(String path, JsonToken token, boolean hasPlainPath) {
     List<FieldMapping> fields = mapping.findFieldsAt(path);
+    int valueCount = values.getValueCount();
     if (fields.isEmpty() && !dynamicUpdate.isContentMapped(path)) {
       values.recordOtherMember();
       parser.skipChildren();
@@ -199,7 +200,7 @@ public final class DocumentParser {
     } else if (token == JsonToken.VALUE_NULL) {
       values.recordOtherMember();
       addNullValues(fields);
-      copyValue(fields);
+      copyValue(fields, /* isIgnored= */ values.getValueCount() == valueCount);
     } else if (token == JsonToken.START_OBJECT) {
       if (!fields.isEmpty()) {
         values.addMalformedObject(fields);
@@ -220,12 +221,13 @@ public final class DocumentParser {
       dynamicUpdate.addField(path, token, parser.getString());
     } else {
       addScalar(fields, hasPlainPath);
-      copyValue(fields);
+      copyValue(fields, /* isIgnored= */ values.getValueCount() == valueCount);
     }
   }
 
   /** Adds the current scalar to the {@code copy_to} targets of the first of {@code fields}. */
-  private void copyValue(List<FieldMapping> fields) {
+  private void copyValue(List<FieldMapping> fields, boolean isIgnored) {
+    int valueCount = values.getValueCount();
     List<String> targets =
         fields.isEmpty() ? List.of() : fields.getFirst().options().getCopyTargets();
     for (int i = 0; i < targets.size(); i++) {
@@ -238,6 +240,9 @@ public final class DocumentParser {
       } else if (!values.skipsInvalidValues() && dynamicUpdate.isContentMapped(targets.get(i))) {
         dynamicUpdate.addField(targets.get(i), parser.currentToken(), parser.getString());
       }
+    }
+    if (isIgnored && values.getValueCount() > valueCount) {
+      values.recordCopyOfIgnoredValue();
     }
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     Mapping#mergeDynamic}, before the document is parsed again and written; or null
  * @param omittedFieldOrdinals the fields of a stored document that have more values than {@code
  *     values} holds
+ * @param hasCopyOfIgnoredValue whether {@code copy_to} added a value that its own field lacks
  */
 public record ParsedDocument(
     byte[] source,
@@ -23,4 +24,5 @@ public record ParsedDocument(
     boolean hasOnlyMappedScalars,
     @Nullable Mapping dynamicUpdate,
     Set<Integer> omittedFieldOrdinals,
-    int nestedElementCount) {}
+    int nestedElementCount,
+    boolean hasCopyOfIgnoredValue) {}

@@ -47,6 +47,7 @@ final class ValueCollector {
   private Predicate<FieldMapping> fieldSelector = _ -> true;
   private @Nullable ElementTracker elements;
   private boolean hasOnlyMappedScalars = true;
+  private boolean hasCopyOfIgnoredValue;
 
   /** The number of values of each field after {@link #MAX_VALUE_COUNT} was reached. */
   private @Nullable Multiset<Integer> excessFieldOrdinals;
@@ -78,6 +79,14 @@ final class ValueCollector {
   /** Records a member that is not a scalar with exactly the values of its fields. */
   void recordOtherMember() {
     hasOnlyMappedScalars = false;
+  }
+
+  int getValueCount() {
+    return values.size();
+  }
+
+  void recordCopyOfIgnoredValue() {
+    hasCopyOfIgnoredValue = true;
   }
 
   /** Adds {@code literal} to each of {@code fields}, or throws a 4xx. */
@@ -125,7 +134,8 @@ final class ValueCollector {
         hasOnlyMappedScalars,
         dynamicUpdate,
         omittedOrdinals,
-        elements == null ? 0 : elements.getElementCount());
+        elements == null ? 0 : elements.getElementCount(),
+        hasCopyOfIgnoredValue);
   }
 
   private void addValue(FieldMapping field, Literal literal, boolean hasPlainPath) {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param epoch increases with every change of mapping or aliases; shards refuse older epochs (I1)
  * @param maxResultWindow {@code index.max_result_window}; 0, as in stored format version 1, gives
  *     its default
- * @param previousSize the size of the previous epoch's mapping, if this epoch only appended fields
- *     that no document of that epoch has; else null. A shard then serves both epochs.
+ * @param previousSize the size of the previous epoch's mapping, if this epoch only appended dynamic
+ *     fields; else null. A shard then serves both epochs.
  */
 public record IndexSchema(
     long epoch,
@@ -51,6 +51,13 @@ public record IndexSchema(
         ? this
         : new IndexSchema(
             epoch - 1, mapping.truncateTo(previousSize), analysis, maxResultWindow, null);
+  }
+
+  /**
+   * Returns the analysis settings after {@code update}, as the instance that a schema would hold.
+   */
+  public AnalysisSettings mergeAnalysis(IndexSettings update) {
+    return ANALYSIS_SETTINGS.intern(analysis.merge(update));
   }
 
   public IndexSchema withPreviousSize(Mapping.@Nullable Size newPreviousSize) {

@@ -185,20 +185,6 @@ public final class Mapping {
             .allMatch(field -> isUnmapped(field.name()) || hasEqualDefinition(field));
   }
 
-  /**
-   * Returns whether a field that this mapping has appended to {@code base} can get a value from a
-   * document that needs no new field under {@code base}.
-   */
-  public boolean mayIndexValuesIgnoredBy(Mapping base) {
-    return fields.stream()
-        .skip(base.fields.size())
-        .anyMatch(
-            field ->
-                field.options().getNullValue() != null
-                    || base.getDynamicMode(field.getSourcePath())
-                        == DynamicMode.FALSE_ALLOW_TEMPLATES);
-  }
-
   private boolean hasEqualDefinition(FieldMapping field) {
     FieldMapping own = fieldsByName.get(field.name());
     return own != null && own.type() == field.type() && own.options().equals(field.options());

@@ -88,7 +88,7 @@ public final class MemoryEngine implements ShardEngine {
       }
 
       @Override
-      public OperationOutcome apply(int index, PartitionId partition) {
+      public OperationOutcome apply(int index, PartitionId partition, boolean hasPreviousEpoch) {
         return applyWrite(partition, operations.get(index), timestampMillis);
       }
 

@@ -25,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Stalls each kind of change of an index at each of its steps, while clients run (I1). */
@@ -111,7 +110,6 @@ final class SchemaStallScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("shards refuse the previous epoch after any change but an ordinary dynamic field")
   void searchSucceedsWhileAFieldWithANullValueIsStalled() {
     Mapping extended =
         MappingParser.parse(

@@ -82,14 +82,15 @@ final class WriteApplier {
       return BatchResult.of(BatchResult.Status.SCHEMA_MISMATCH);
     }
 
+    boolean hasPreviousEpoch = batch.schemaEpoch() < metadata.getSchema().epoch();
     BinaryWriter results = new BinaryWriter(batch.writeCount() * 12);
     for (int index = firstIndex; index < firstIndex + batch.writeCount(); index++) {
-      ItemResult.CODEC.write(results, routeWrite(writes, index));
+      ItemResult.CODEC.write(results, routeWrite(writes, index, hasPreviousEpoch));
     }
     return new BatchResult(BatchResult.Status.APPLIED, results.toByteArray());
   }
 
-  private ItemResult routeWrite(DecodedWrites writes, int index) {
+  private ItemResult routeWrite(DecodedWrites writes, int index, boolean hasPreviousEpoch) {
     PartitionTable table = metadata.getPartitions();
     PartitionId partition = writes.firstPartitions.get(index);
     PartitionState state = table.getState(partition);
@@ -97,7 +98,7 @@ final class WriteApplier {
       // An id lives in one partition, so one lookup replaces a probe of each generation.
       PartitionId holder = writes.sequence.findPartition(index, isOwned);
       if (holder != null) {
-        return applyWrite(writes, index, holder, table.getState(holder));
+        return applyWrite(writes, index, holder, table.getState(holder), hasPreviousEpoch);
       }
     }
     ShardLocation nextGeneration = null;
@@ -108,14 +109,18 @@ final class WriteApplier {
       state = table.getState(partition);
     }
     if (state.phase().isOwned()) {
-      return applyWrite(writes, index, partition, state);
+      return applyWrite(writes, index, partition, state, hasPreviousEpoch);
     }
     return new ItemResult.Redirected(
         partition.generation(), state.successor() != null ? state.successor() : nextGeneration);
   }
 
   private ItemResult applyWrite(
-      DecodedWrites writes, int index, PartitionId partition, PartitionState state) {
+      DecodedWrites writes,
+      int index,
+      PartitionId partition,
+      PartitionState state,
+      boolean hasPreviousEpoch) {
     WriteOperation operation = writes.operations.get(index);
     if (writes.isBufferFull && !operation.isColumnUpdate()) {
       return new ItemResult.Finished(
@@ -129,10 +134,10 @@ final class WriteApplier {
       if (partition.generation() > 0 && writes.version.isAtLeast(EntryVersion.V3)) {
         engine.advanceSequenceNumber(partition, partition.getFirstSequenceNumber());
       }
-      return new ItemResult.Finished(writes.sequence.apply(index, partition));
+      return new ItemResult.Finished(writes.sequence.apply(index, partition, hasPreviousEpoch));
     }
     long sequenceNumber = engine.getNextSequenceNumber(partition);
-    OperationOutcome outcome = writes.sequence.apply(index, partition);
+    OperationOutcome outcome = writes.sequence.apply(index, partition, hasPreviousEpoch);
     if (engine.getNextSequenceNumber(partition) != sequenceNumber) {
       requireNonNull(metadata.findOutgoingMove(partition))
           .recordChange(operation.id(), sequenceNumber);

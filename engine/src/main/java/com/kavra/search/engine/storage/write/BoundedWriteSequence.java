@@ -49,9 +49,10 @@ public final class BoundedWriteSequence implements WriteSequence {
   }
 
   @Override
-  public OperationOutcome apply(int index, PartitionId partition) {
+  public OperationOutcome apply(int index, PartitionId partition, boolean hasPreviousEpoch) {
     try {
-      OperationOutcome outcome = getRemainingWrites().apply(index - firstIndex, partition);
+      OperationOutcome outcome =
+          getRemainingWrites().apply(index - firstIndex, partition, hasPreviousEpoch);
       if (isFlushRequired.getAsBoolean()) {
         closeRemainingWrites();
         firstIndex = index + 1;

@@ -30,7 +30,7 @@ final class DocumentIndexer {
    */
   void indexDocument(
       String id, ParsedDocument parsed, WriteBudget budget, Consumer<PreparedDocument> store) {
-    PreparedDocument ordinary = tryPrepareOrdinary(parsed, budget.documentMemoryBytes());
+    PreparedDocument ordinary = tryPrepareOrdinary(parsed, budget);
     if (ordinary != null) {
       store.accept(ordinary);
       return;
@@ -46,12 +46,11 @@ final class DocumentIndexer {
     }
   }
 
-  private @Nullable PreparedDocument tryPrepareOrdinary(
-      ParsedDocument parsed, long maxMemoryBytes) {
+  private @Nullable PreparedDocument tryPrepareOrdinary(ParsedDocument parsed, WriteBudget budget) {
     try {
-      return preparer.prepareOrdinary(parsed);
+      return preparer.prepareOrdinary(parsed, budget.entryVersion());
     } catch (KavraException e) {
-      if (maxMemoryBytes != TokenCounter.UNLIMITED) {
+      if (budget.documentMemoryBytes() != TokenCounter.UNLIMITED) {
         throw e;
       }
       return null;
@@ -61,7 +60,7 @@ final class DocumentIndexer {
   private TokenCounter countTokens(String id, ParsedDocument parsed, WriteBudget budget) {
     long maxMemoryBytes = budget.documentMemoryBytes();
     TokenCounter counter = new TokenCounter(parsed, maxMemoryBytes);
-    if (!preparer.tryCountTokens(parsed, counter)) {
+    if (!preparer.tryCountTokens(parsed, counter, budget.entryVersion())) {
       throw ErrorType.TOO_LARGE.createException(
           "[%s]: indexing the document needs more than the limit of %d bytes of memory, a third of the heap; shorten it, or map fewer sub-fields",
           id, maxMemoryBytes);

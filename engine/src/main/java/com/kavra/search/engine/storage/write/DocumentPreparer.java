@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.write;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
@@ -9,8 +10,10 @@ import com.kavra.search.engine.buffer.TokenLimitException;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.engine.storage.write.PreparedDocument.OverflowField;
 import com.kavra.search.engine.storage.write.TokenCounter.FieldCount;
+import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -20,11 +23,13 @@ import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns JSON into a {@link PreparedDocument} under one schema. Immutable and thread-safe. */
@@ -43,13 +48,19 @@ public final class DocumentPreparer {
   private static final int MAX_ORDINARY_TEXT_BYTES = 1 << 20;
 
   private final Mapping mapping;
+  private final Supplier<IndexSchema> previousSchema;
   private final List<Optional<TextAnalyzer>> analyzersByOrdinal;
+  private final BitSet searchableOrdinals = new BitSet();
   private final DocumentMemory memory;
 
   DocumentPreparer(IndexSchema schema) {
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
     mapping = schema.mapping();
+    previousSchema = Suppliers.memoize(schema::toOldestServedSchema);
     analyzersByOrdinal = mapping.getFields().stream().map(analyzers::findIndexAnalyzer).toList();
+    for (FieldMapping field : mapping.getFields()) {
+      searchableOrdinals.set(field.ordinal(), field.isIndexed() || field.hasDocValues());
+    }
     memory = new DocumentMemory(mapping);
   }
 
@@ -57,12 +68,31 @@ public final class DocumentPreparer {
     return mapping;
   }
 
+  /** Returns the mapping of the oldest epoch that the schema serves. */
+  Mapping getPreviousMapping() {
+    return previousSchema.get().mapping();
+  }
+
+  /**
+   * Returns whether the fields that the previous mapping lacks add a value to {@code json} or
+   * refuse it. Throws a 4xx if that mapping refuses it.
+   */
+  boolean dependsOnAppendedFields(byte[] json, EntryVersion version) {
+    int valueCount =
+        DocumentParser.parseLogged(getPreviousMapping(), json, version).values().size();
+    try {
+      return DocumentParser.parseLogged(mapping, json, version).values().size() != valueCount;
+    } catch (KavraException _) {
+      return true;
+    }
+  }
+
   DocumentMemory getMemory() {
     return memory;
   }
 
   /** Prepares an ordinary document, or returns null for a larger one. */
-  @Nullable PreparedDocument prepareOrdinary(ParsedDocument parsed) {
+  @Nullable PreparedDocument prepareOrdinary(ParsedDocument parsed, EntryVersion version) {
     if (parsed.source().length > MAX_ORDINARY_JSON_BYTES) {
       return null;
     }
@@ -72,7 +102,7 @@ public final class DocumentPreparer {
     DocumentTokens tokens =
         new DocumentTokens(expectedTokenCount, MAX_ORDINARY_TOKEN_COUNT, MAX_ORDINARY_TEXT_BYTES);
     List<OverflowField> overflowFields = new ArrayList<>();
-    return tryAnalyzeFields(fields, tokens, overflowFields)
+    return tryAnalyzeFields(fields, tokens, overflowFields, version)
         ? createDocument(
             parsed.source(),
             fields,
@@ -86,10 +116,10 @@ public final class DocumentPreparer {
   /**
    * Passes the tokens of {@code parsed} to {@code counter}, and returns whether they fit its limit.
    */
-  boolean tryCountTokens(ParsedDocument parsed, TokenCounter counter) {
+  boolean tryCountTokens(ParsedDocument parsed, TokenCounter counter, EntryVersion version) {
     for (List<FieldValue> values : groupByField(parsed)) {
       try {
-        if (!tryAnalyzeFields(List.of(values), counter, new ArrayList<>())) {
+        if (!tryAnalyzeFields(List.of(values), counter, new ArrayList<>(), version)) {
           return false;
         }
       } catch (KavraException e) {
@@ -192,10 +222,19 @@ public final class DocumentPreparer {
    * Returns false if {@code tokens} reached its limit. Nested text adds to {@code overflowFields}.
    */
   private boolean tryAnalyzeFields(
-      List<List<FieldValue>> fields, FieldTokenSink tokens, List<OverflowField> overflowFields) {
+      List<List<FieldValue>> fields,
+      FieldTokenSink tokens,
+      List<OverflowField> overflowFields,
+      EntryVersion version) {
     try {
       for (List<FieldValue> values : fields) {
-        analyzeField(values, tokens, overflowFields);
+        FieldMapping field = values.getFirst().field();
+        boolean refusesLongTokens =
+            version.isAtLeast(EntryVersion.V3) && searchableOrdinals.get(field.ordinal());
+        analyzeField(
+            values,
+            refusesLongTokens ? new TokenLengthChecker(tokens, field.name()) : tokens,
+            overflowFields);
       }
       return true;
     } catch (TokenLimitException _) {

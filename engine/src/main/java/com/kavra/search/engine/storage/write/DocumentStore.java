@@ -188,7 +188,7 @@ public final class DocumentStore {
 
   /**
    * Returns whether a live document has a value in a field that was mapped after its analysis, or
-   * is yet to be.
+   * is yet to be. A copy of an ignored value counts, since no field shows whether it was made.
    */
   boolean hasUnindexedField(CurrentDocument current, EntryVersion entryVersion) {
     if (!mayHaveUnindexedField(current)) {
@@ -199,7 +199,8 @@ public final class DocumentStore {
     }
     ParsedDocument parsed =
         DocumentParser.parseStored(getMapping(), current.readSource(getMapping()), entryVersion);
-    return (parsed.dynamicUpdate() != null && entryVersion.isAtLeast(EntryVersion.V3))
+    return ((parsed.dynamicUpdate() != null || parsed.hasCopyOfIgnoredValue())
+            && entryVersion.isAtLeast(EntryVersion.V3))
         || !DocumentPreparer.groupByField(parsed).stream()
             .allMatch(values -> current.hasField(values.getFirst().field()));
   }

@@ -212,14 +212,17 @@ final class OperationApplier {
 
     long seqNo = partition.getNextSequenceNumber();
     try {
+      DocumentPreparer preparer = store.getPreparer();
+      if (write.hasPreviousEpoch && preparer.dependsOnAppendedFields(json, budget.entryVersion())) {
+        return requireMapping(
+            store.getMapping().extractAdditions(preparer.getPreviousMapping().getSize()));
+      }
       ParsedDocument parsed = parseSource(json, budget);
       if (isLive
           && operation.action() instanceof WriteAction.Update
           && parsed.dynamicUpdate() != null
           && budget.entryVersion().isAtLeast(EntryVersion.V3)) {
-        Mapping additions = InferenceContext.inferStoredFields(store.getMapping(), json);
-        meter.recordUnmappedFields(operation.id(), additions.getSize());
-        return new OperationOutcome.MappingRequired(additions);
+        return requireMapping(InferenceContext.inferStoredFields(store.getMapping(), json));
       }
       store
           .getIndexer()
@@ -231,6 +234,11 @@ final class OperationApplier {
       throw e;
     }
     return createSuccess(version, seqNo);
+  }
+
+  private OperationOutcome requireMapping(Mapping additions) {
+    meter.recordUnmappedFields(operation.id(), additions.getSize());
+    return new OperationOutcome.MappingRequired(additions);
   }
 
   /** Release 0.1.0 had no limit on the values of a document, and may have acknowledged this one. */

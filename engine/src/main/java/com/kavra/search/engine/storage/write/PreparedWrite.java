@@ -25,9 +25,18 @@ final class PreparedWrite {
   /** The sequence number that {@link #located} had when it was patched. */
   long patchedSequenceNumber;
 
+  /** Whether the write was validated under the previous epoch of the schema. */
+  boolean hasPreviousEpoch;
+
   PreparedWrite(WriteOperation operation) {
     this.operation = operation;
     this.key = DocumentKey.of(operation.id());
+  }
+
+  /** Discards {@link #document}, since the writer must parse the source under both mappings. */
+  void markPreviousEpoch() {
+    hasPreviousEpoch = true;
+    document = null;
   }
 
   /** Returns the result of patching {@code current}, if that is prepared and changes a value. */

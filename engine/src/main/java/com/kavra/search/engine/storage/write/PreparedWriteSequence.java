@@ -97,10 +97,13 @@ public final class PreparedWriteSequence implements WriteSequence {
   }
 
   @Override
-  public OperationOutcome apply(int index, PartitionId partition) {
+  public OperationOutcome apply(int index, PartitionId partition, boolean hasPreviousEpoch) {
     PreparedWrite write = getWrite(index);
     int partitionOrdinal = partition.toOrdinal();
     CurrentDocument current = findCurrent(write, ordinal -> ordinal == partitionOrdinal);
+    if (hasPreviousEpoch) {
+      write.markPreviousEpoch();
+    }
     return OperationApplier.apply(store, meter, partitionOrdinal, write, current, timestampMillis);
   }
 

@@ -184,7 +184,9 @@ public record WritePreparer(
   private @Nullable PreparedDocument prepareIfMapped(byte[] json) {
     ParsedDocument parsed =
         DocumentParser.parseLogged(documentPreparer.getMapping(), json, entryVersion);
-    return parsed.dynamicUpdate() == null ? documentPreparer.prepareOrdinary(parsed) : null;
+    return parsed.dynamicUpdate() == null
+        ? documentPreparer.prepareOrdinary(parsed, entryVersion)
+        : null;
   }
 
   /** Returns null if the patch changes nothing, or an earlier write has changed the document. */
