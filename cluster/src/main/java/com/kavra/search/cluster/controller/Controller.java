@@ -18,6 +18,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
+import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,7 @@ final class Controller {
   private final NodePoller poller;
   private final NodeRegistry nodeRegistry;
   private final SchemaCoordinator schemas;
+  private final AnalyzerPreloader analyzerPreloader;
   private final GenerationCoordinator generations;
   private final MoveCoordinator moves;
   private final VoterChangeCoordinator voterChanges;
@@ -88,6 +90,7 @@ final class Controller {
     poller = new NodePoller(context);
     nodeRegistry = new NodeRegistry(context, poller);
     schemas = new SchemaCoordinator(context);
+    analyzerPreloader = new AnalyzerPreloader(context);
     generations = new GenerationCoordinator(context);
     moves = new MoveCoordinator(context);
     snapshots = new SnapshotCoordinator(context, snapshotRunner, schemas, () -> stopped);
@@ -123,15 +126,22 @@ final class Controller {
       throw ErrorType.BUSY.createException(
           "the controller has %d requests pending", pendingRequestCount);
     }
+    CompletableFuture<?> analyzers = analyzerPreloader.buildAnalyzers(request);
     pendingRequestCount++;
-    return confirmLeadership()
+    return analyzers
+        .thenCompose(_ -> confirmLeadership())
         .thenCompose(_ -> dispatchRequest(id, request))
         .exceptionallyCompose(
             failure ->
                 KavraException.unwrap(failure) instanceof MetadataUnavailableException error
                     ? completedFuture(new ControllerReply.Interrupted(error.getMessage()))
                     : failedFuture(failure))
-        .whenCompleteAsync((_, _) -> pendingRequestCount--, context.getExecutor());
+        .whenCompleteAsync(
+            (_, _) -> {
+              pendingRequestCount--;
+              Reference.reachabilityFence(analyzers);
+            },
+            context.getExecutor());
   }
 
   private CompletableFuture<ControllerReply> dispatchRequest(

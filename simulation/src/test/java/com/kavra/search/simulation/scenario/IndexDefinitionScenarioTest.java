@@ -144,6 +144,23 @@ final class IndexDefinitionScenarioTest {
     assertThat(client.awaitStatus(client.startSearch("products"))).isEqualTo(200);
   }
 
+  @Test
+  void controllerBuildsNewAnalyzersOnTheBlockingExecutor() {
+    client.createIndex("products", "{'partitions_per_generation': 1}", Listing.MAPPING);
+    NodeClient controller = NodeClient.connectToController(cluster);
+    controller.node().getProcess().blockDisk();
+    CompletableFuture<?> change =
+        controller
+            .getAdmin()
+            .updateSettings(
+                "products", parseJson("{'analysis.filter.words': {'type': 'unknown'}}"));
+    simulator.runFor(Duration.ofMillis(200));
+    assertThat(change).isNotDone();
+
+    controller.node().ensureRunning();
+    assertThat(controller.awaitStatus(change)).isEqualTo(400);
+  }
+
   private int updateAliases(AliasAction... actions) {
     return client.awaitStatus(client.getAdmin().updateAliases(List.of(actions)));
   }
