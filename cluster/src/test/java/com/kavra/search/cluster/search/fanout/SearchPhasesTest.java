@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.fanout;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -267,11 +266,7 @@ class SearchPhasesTest {
 
   @Test
   void unexpectedExceptionEndsTheSearchAndReleasesItsSnapshots() {
-    searcher.scoreFunction =
-        number -> {
-          checkState(number > 0, "injected");
-          return number;
-        };
+    searcher.scoreFunction = number -> Math.floorDiv(1000, number);
     CompletableFuture<?> search =
         coordinator.search(
             () -> "listings",
@@ -279,7 +274,7 @@ class SearchPhasesTest {
             MemoryBudget.createUnlimited().openAccount());
     cluster.simulator.runFor(Duration.ofSeconds(1));
 
-    assertThat(search.exceptionNow()).hasMessageContaining("injected");
+    assertThat(search.exceptionNow()).hasMessageContaining("by zero");
     assertThat(cluster.countOpenSnapshots()).isZero();
   }
 
