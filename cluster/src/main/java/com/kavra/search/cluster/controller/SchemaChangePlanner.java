@@ -149,7 +149,9 @@ final class SchemaChangePlanner {
     Mapping merged;
     try {
       merged = mapping.mergeDynamic(extended, getFieldLimit(index));
-      IndexAnalyzers.validate(merged, index.schema().analysis());
+      // Release 0.2.0 may have left an earlier field without its analyzer.
+      IndexAnalyzers.validate(
+          merged.extractAdditions(mapping.getSize()), index.schema().analysis());
     } catch (KavraException e) {
       if (isCurrent) {
         throw e;
