@@ -119,6 +119,7 @@ final class Controller {
     planning.requestRun();
   }
 
+  @SuppressWarnings("ReachabilityFenceUsage") // whenCompleteAsync serves as the finally block.
   CompletableFuture<ControllerReply> handleRequest(RequestId id, ControllerRequest request) {
     // Health must answer while changes fill the queue.
     if (pendingRequestCount

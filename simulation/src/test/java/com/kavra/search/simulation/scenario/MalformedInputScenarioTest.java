@@ -17,10 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -28,7 +29,7 @@ import tools.jackson.databind.JsonNode;
  * is answered by its timeout, and none stops a replica or the controller or affects a valid write.
  */
 @ParameterizedClass(name = "seed {0}")
-@ValueSource(longs = {1, 2, 3, 4})
+@MethodSource("listSeeds")
 final class MalformedInputScenarioTest {
   private static final String INDEX = "products";
   private static final int ROUND_COUNT = 12;
@@ -103,6 +104,11 @@ final class MalformedInputScenarioTest {
             "{'partitions_per_generation': 1}",
             "{'properties': {'value': {'type': 'long'}, 'created': {'type': 'date', 'format': 'yyyy-MM-dd\\u0027T\\u0027HH:mm:ssXXX'}}}");
     cluster.waitUntilSettled();
+  }
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("kavra.first.seed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seed.count", 4));
   }
 
   @AfterEach

@@ -13,6 +13,7 @@ final class CloseableScope implements CacheScope {
   @GuardedBy("this")
   private boolean isClosed;
 
+  @SuppressWarnings("UnnecessaryMethodReference") // The reference has its own identity.
   private final CacheScope separateScope = this::addCloseListener;
 
   /** Returns a scope with the same lifetime and another identity, which shares no cached value. */
