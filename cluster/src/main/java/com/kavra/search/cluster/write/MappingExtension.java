@@ -3,10 +3,12 @@ package com.kavra.search.cluster.write;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.DynamicMode;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
@@ -88,6 +90,37 @@ record MappingExtension(
       }
     }
     return new MappingExtension(mapping, extendingWrites, null);
+  }
+
+  /**
+   * Returns the first of {@code writes} with a value that no template maps, and that a field of a
+   * later write may refuse.
+   */
+  @Nullable PendingWrite findInvalidatedWrite(List<PendingWrite> writes) {
+    if (extendingWrites.isEmpty()
+        || mapping.getObjects().stream()
+            .noneMatch(object -> object.dynamic() == DynamicMode.FALSE_ALLOW_TEMPLATES)) {
+      return null;
+    }
+    return writes.stream()
+        .limit(writes.indexOf(extendingWrites.getLast()))
+        .filter(
+            write ->
+                write.outcome == null
+                    && write.refusal == null
+                    && !write.isPostponed
+                    && refusesWrite(write))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean refusesWrite(PendingWrite write) {
+    try {
+      listDocuments(write.request).forEach(json -> DocumentParser.parse(mapping, json));
+      return false;
+    } catch (KavraException _) {
+      return true;
+    }
   }
 
   /**

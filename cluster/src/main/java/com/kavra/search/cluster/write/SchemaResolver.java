@@ -2,6 +2,7 @@ package com.kavra.search.cluster.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
@@ -208,20 +209,40 @@ final class SchemaResolver {
     private CompletableFuture<Void> addFields(ClusterMap map, IndexMetadata index) {
       // The types of new fields must not depend on how the chunk was divided.
       Set<PendingWrite> members = Set.copyOf(waiting);
-      List<PendingWrite> writes =
+      List<PendingWrite> indexWrites =
           bulk.streamChunk()
               .filter(
                   write ->
                       members.contains(write)
-                          || (write.needsSchemaChange()
-                              && map.getNameResolver()
-                                  .findIndices(write.request.index())
-                                  .equals(List.of(index))))
+                          || map.getNameResolver()
+                              .findIndices(write.request.index())
+                              .equals(List.of(index)))
+              .toList();
+      List<PendingWrite> writes =
+          indexWrites.stream()
+              .filter(write -> members.contains(write) || write.needsSchemaChange())
               .toList();
       validator.validateAll(writes, map);
       MappingExtension extension =
           MappingExtension.infer(
               index.schema().mapping(), index.settings(), writes, maxWritesPerChange);
+      PendingWrite invalidated = extension.findInvalidatedWrite(indexWrites);
+      if (invalidated != null) {
+        // The fields of later writes wait until that one has ended.
+        int earlierCount =
+            Sets.intersection(
+                    Set.copyOf(extension.extendingWrites()),
+                    Set.copyOf(indexWrites.subList(0, indexWrites.indexOf(invalidated) + 1)))
+                .size();
+        if (earlierCount == 0) {
+          return members.contains(invalidated)
+              ? UpdateProbes.probeUpdates(bulk, waiting)
+              : awaitRetryDelay();
+        }
+        extension =
+            MappingExtension.infer(
+                index.schema().mapping(), index.settings(), writes, earlierCount);
+      }
       List<PendingWrite> extendingWrites = extension.extendingWrites();
       if (extendingWrites.isEmpty()) {
         if (waiting.stream().anyMatch(write -> write.refusal != null)) {

@@ -8,6 +8,7 @@ import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
@@ -15,15 +16,19 @@ import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Each write is validated against the acknowledged definition, and fails only for its own fault.
@@ -299,6 +304,29 @@ final class WriteValidationScenarioTest {
                 createUpdateRequest("live", "missing", "{'size':42}", WriteCondition.NONE)))
         .containsExactly(200, 200, 404);
     assertThat(findField("size")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, false", "b, false", "a, true", "b, true"})
+  void fieldOfALaterItemDoesNotRefuseAnUnmappedValueOfAnEarlierOne(String id, boolean addsField) {
+    putMapping(
+        "{'dynamic': 'false_allow_templates', 'dynamic_templates': [{'integers': {'match_mapping_type': 'long', 'mapping': {'type': 'long'}}}]}");
+    Hold batches =
+        cluster
+            .getNetwork()
+            .holdMessages(message -> message.body() instanceof ShardMessages.WriteBatchRequest);
+    CompletableFuture<List<WriteOutcome>> bulk =
+        client.startBulk(
+            createIndexRequest(
+                INDEX,
+                id,
+                addsField ? "{'size':'M','stock':1,'value':1}" : "{'size':'M','value':1}"),
+            createIndexRequest(INDEX, "b", "{'size':42,'value':2}"),
+            createIndexRequest(INDEX, "c", "{'size':'M','weight':1,'value':3}"));
+    simulator.runFor(Duration.ofMillis(300));
+    batches.release();
+
+    assertThat(getStatuses(simulator.waitFor(bulk))).containsExactly(200, 200, 400);
   }
 
   private int indexDocument(String json) {
