@@ -613,3 +613,15 @@ defaults of filters:
     - path: _analyze?filter_path=tokens.token
       body: {tokenizer: standard, filter: [{type: synonym, synonyms: ["tv => television\n\nfuton, couch"]}], text: tv}
       expected: {tokens: [{token: television}]}
+
+highlight of an ignored keyword:
+  indices:
+    - definition: {mappings: {properties: {tags: {type: keyword, ignore_above: 5}}}}
+      documents: [{tags: [oak veneer, oak]}, {tags: oak veneer}]
+  requests:
+    - path: _search?filter_path=**.highlight
+      body: {query: {bool: {should: [{match_all: {}}, {prefix: {tags: oak}}]}}, sort: [_id], highlight: {fields: {tags: {}}}}
+      expected: {hits: {hits: [{highlight: {tags: ['<em>oak</em>']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {bool: {should: [{match_all: {}}, {prefix: {tags: oak}}]}}, sort: [_id], highlight: {fields: {tags: {no_match_size: 50}}}}
+      expected: {hits: {hits: [{highlight: {tags: ['<em>oak</em>']}}]}}

@@ -206,10 +206,7 @@ final class ValueCollector {
   private static boolean isIgnored(FieldMapping field, String text) {
     return switch (field.type()) {
       case TEXT, BOOLEAN, DATE -> false;
-      case KEYWORD -> {
-        Integer ignoreAbove = field.options().getIgnoreAbove();
-        yield ignoreAbove != null && text.length() > ignoreAbove;
-      }
+      case KEYWORD -> field.options().isAboveIgnoreLimit(text);
       default -> text.isEmpty();
     };
   }

@@ -143,6 +143,11 @@ public final class FieldOptions {
     return coerces;
   }
 
+  /** Returns whether {@code ignore_above} keeps {@code value} out of the index. */
+  public boolean isAboveIgnoreLimit(String value) {
+    return ignoreAbove != null && value.length() > ignoreAbove;
+  }
+
   /** For keyword, the length in chars past which a value is not indexed. */
   public @Nullable Integer getIgnoreAbove() {
     return ignoreAbove;

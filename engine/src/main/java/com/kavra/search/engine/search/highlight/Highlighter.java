@@ -183,6 +183,9 @@ public final class Highlighter {
     int remainingLength = MAX_ANALYZED_LENGTH;
     for (String value : values) {
       CurrentTask.pollPreemption();
+      if (target.field().options().isAboveIgnoreLimit(value)) {
+        continue;
+      }
       String analyzedPart = value.substring(0, Math.min(value.length(), remainingLength));
       remainingLength -= analyzedPart.length();
       fragmenter.addValue(
