@@ -1,54 +1,65 @@
 # The limits on a node's heap
 
-H is the maximum heap size. Each limit is for the whole node, unless its row says otherwise.
+H is the maximum heap size. Every limit is for the whole node.
 
-## Held for long
+## One limit on the sum
 
-| Holder | Limit | MB at H = 256 | At 6,144 |
+The limits of the holders add up to 2.6 times the heap or more. Cutting them until the sum fits would more than halve the
+documented limits of requests, documents and the write buffer. So `SharedHeap` limits the sum of what they hold at each moment.
+
+| Part of the heap | Size | MB at H = 256 | At 6,144 |
 |---|---|---|---|
-| The engines' pool (`EngineMemory`): columns, segments, mappings, write buffers, undo logs, merges, leaves that snapshots retain | 2H/3 − 96 MB | 75 | 4,000 |
-| The minimum limits of the backlog, of growing chunks and of merges, which hold when the pool is full | H/12 + H/24 + H/16, less the quarter of the pool that columns leave | 29 | 152 |
-| Search cache | H/6 | 43 | 1,024 |
-| Term statistics (`VersionStore`) | H/16 | 16 | 384 |
-| Durable log entries (`LogMemory`) | H/16 | 16 | 384 |
+| The shared limit, for the first two tables below | 7H/8 − 32 MB | 192 | 5,344 |
 | Token streams (`TokenStreamCache`) | H/64 | 4 | 96 |
-| Compiled patterns and expressions | 2 × 8 MB | 16 | 16 |
-| Recorded searches, and recent updates of the cluster map | 6 MB + 2 MB | 8 | 8 |
-| **Sum** | | **207** | **6,064** |
+| Clustering models (`DocumentClusterer`) | H/32 | 8 | 192 |
+| Compiled patterns and expressions, recorded searches, recent updates of the cluster map | 8 + 8 + 6 + 2 MB | 24 | 24 |
+| The rest, for an empty node and the collector | | 28 | 488 |
+| **Sum** | | **256** | **6,144** |
 
-Free buffer pages are held weakly, and date formats softly. Index definitions may take H/4; the fields of those with a local
-replica also count in the pool.
+Under ZGC the shared limit is 5H/8. As the sum nears the shared limit, the holders yield in this order:
 
-## Held during one step
+1. The search cache evicts, down to nothing.
+2. Requests over 64 KB, builds of field data and large writes get 429. Requests always have H/16.
+3. Voters report less free heap, so that leaders refuse large documents by a number in the log entry.
+4. A committed large document or a clustering merge waits for requests to end, for at most 1 s, because they may wait for it.
+   Its reservation shrinks the pool, which makes writers flush.
+
+## Holders that are counted first
 
 | Holder | Limit | MB at H = 256 | At 6,144 |
 |---|---|---|---|
-| Requests (`MemoryBudget`) | H/4 | 64 | 1,536 |
-| One large document | H/3, or the free heap in its entry | 85 | 2,048 |
-| Ordinary documents being parsed (`DocumentMemory`) | H/8 | 32 | 768 |
+| The engines' pool (`EngineMemory`): columns, segments, mappings, write buffers, undo logs, merges, leaves that snapshots retain, session results, ids that change during moves | 2H/3 − 96 MB | 75 | 4,000 |
+| The minimum limits of the backlog, growing chunks, merges, and sessions with moves, which hold when the pool is full | H/12 + H/24 + H/16 + H/16, less the quarter of the pool that columns leave | 45 | 536 |
+| Log entries (`LogMemory`): durable, not durable, read from the disk for followers | H/16 + H/16 + H/64 | 36 | 864 |
 | Entries being applied (`ApplyBudget`) | About ten times H/128 | 20 | 480 |
-| Entries that are not durable | H/16 | 16 | 384 |
-| Documents prepared ahead | About four times H/128 | 8 | 192 |
-| Clustering | H/6 for each merge; one merge for each GB of heap | 43 | 1,024 a merge |
-| **Sum** | | **268** | **6,432** |
+| Ordinary documents being parsed (`DocumentMemory`), and those prepared ahead | H/8, and about four times H/128 | 40 | 960 |
+| Term statistics (`VersionStore`) | H/16 | 16 | 384 |
+| Index definitions (`DefinitionLimits`) | H/4 | 64 | 1,536 |
+| **Sum** | | **296** | **8,760** |
 
-Builds of field data have a budget of their own, in which one may take 3H/16.
+These do not yield to each other. All of them at their limits at one moment would still exceed the heap. That takes full columns
+beside definitions at their limit, a stalled log disk, and many shards that parse documents of the worst shape. No load has done it.
+
+## Holders that get the rest
+
+| Holder | Limit | MB at H = 256 | At 6,144 |
+|---|---|---|---|
+| One large document | H/3, or the free heap in its entry | 85 | 2,048 |
+| Training and applying clustering models (`ClusteringPermits`) | H/6 | 43 | 1,024 |
+| Requests (`MemoryBudget`) | H/4 | 64 | 1,536 |
+| Builds of field data | 3H/8 | 96 | 2,304 |
+| Search cache | H/6, and H/3 for built field data | 128 | 3,072 |
+| **Sum** | | **416** | **9,984** |
+
+## Other holders
+
+Send queues (`SendBudget`) hold H/4, and one frame and 64 KB more for each connection. Once a connection is open, that is direct memory.
+Free buffer pages are held weakly, and date formats softly.
 Log recovery holds one record twice for each 512 MB of heap, and merges decompress one large record at a time. A thread keeps
 68 KB for decompressing sources, and the batch arrays of its deepest search.
 
-The two sums together exceed the heap. Making them fit would have cut the documented limits of requests, documents and the write
-buffer to about half. Instead, large writes are admitted by what is really free: `HeapReservation` measures a coordinator's heap of up to 768 MB, the leader
-knows what the voters' engines hold, and reservations shrink the pool, which makes writers flush. A full search cache, a full
-request budget and a large document at one moment can still exhaust a heap.
-
-## Without a limit in bytes for the node
-
-| Holder | Bound |
-|---|---|
-| Ids that change during a move | 150 bytes for each document of the partition |
-| Results that sessions keep | The last batches of each coordinator and shard, at a few bytes a write |
-| Clustering models | A few megabytes for each shard of over 50,000 documents |
-| Entries that a leader reads from its disk for followers | One message for each follower and shard |
+Sessions and changed ids are replicated state, so no replica may drop them by itself. One that is over its share asks the leader to
+log `ExpireSessions` or `RequestAbort` (`MetadataMemoryLimiter`). A move drops its ids at that request, since its target may be down.
 
 ## What generated loads found
 
@@ -67,6 +78,6 @@ Two further loads ended nodes after ten seeds had passed:
 | Load | Cause | Change |
 |---|---|---|
 | Bulks of 300 listings to 500 indices, on 512 MB | A growing chunk was last measured before helper threads had added its tokens. Arrays of 512 KB took a whole G1 region each. | It is measured again at the snapshot, and `ArraySizes` counts regions. |
-| Eight clients with documents of 14 MB, on three nodes of 256 MB | Each node admitted its own requests, and then had to apply those of the others. | A leader reserves the copies of a large batch, and coordinators stop at H/6. That was not enough, so each voter must have room for two such batches. On 256 MB a replicated document then has under 10 MB. |
+| Eight clients with documents of 14 MB, on three nodes of 256 MB | Each node admitted its own requests, and then had to apply those of the others. | A leader reserves the copies of a large batch, and coordinators stop at H/6. See [the later change](bug-small-heaps-refuse-documents.md). |
 
 A pool of 107 MB was too large there: the nodes exited with 211 to 224 MB of live objects.

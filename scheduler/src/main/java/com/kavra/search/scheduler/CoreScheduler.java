@@ -38,7 +38,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private final ClassMetrics expensiveMetrics = new ClassMetrics();
   private final OverrunMonitor overrunMonitor;
   private final MemoryBudget memoryBudget =
-      MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory());
+      MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory(), SharedHeap.PROCESS);
   private final ExpensiveQueue expensiveQueue;
   private final SearchWorkers searchWorkers;
   private final @Nullable WorkerPool lowPriorityWorkers;

@@ -2,13 +2,12 @@ package com.kavra.search.scheduler;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.KavraException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Heap that a large write is about to allocate. On a small heap it is checked against the measured
- * use of the heap, so it also covers what no budget counts. Thread-safe. Each instance is closed
- * once.
+ * Heap that a large write is about to allocate, within the {@link SharedHeap}. On a small heap it
+ * is checked against the measured use of the heap, so it also covers what no budget counts.
+ * Thread-safe. Each instance is closed once.
  */
 public final class HeapReservation implements AutoCloseable {
   /** Smaller allocations fit into the heap above {@link #MAX_USED_FRACTION}. */
@@ -25,8 +24,9 @@ public final class HeapReservation implements AutoCloseable {
   /** The collections that reservations start take at most a twentieth of the time. */
   private static final int COLLECTION_INTERVAL_FACTOR = 19;
 
+  private static final SharedHeap HEAP = SharedHeap.PROCESS;
   private static final HeapReservation NONE = new HeapReservation(0, /* isRequest= */ false);
-  private static final AtomicLong RESERVED_BYTES = new AtomicLong();
+
   private static final AtomicLong REQUEST_BYTES = new AtomicLong();
   private static final long MAX_REQUEST_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
@@ -42,26 +42,17 @@ public final class HeapReservation implements AutoCloseable {
   private HeapReservation(long byteCount, boolean isRequest) {
     this.isRequest = isRequest;
     this.byteCount = byteCount;
+    HEAP.addReservedBytes(byteCount);
   }
 
   /**
-   * Reserves {@code byteCount}, or throws a 429. If the heap looks full, it first waits for a
+   * Reserves {@code byteCount}, or throws a 429. If a small heap looks full, it first waits for a
    * collection.
    */
   public static HeapReservation reserveBytes(long byteCount) {
-    HeapReservation reservation = reserveUnconditionally(byteCount);
-    if (reservation == NONE || Runtime.getRuntime().maxMemory() > MAX_COLLECTED_HEAP_BYTES) {
-      return reservation;
-    }
-    long limitBytes = (long) (MAX_USED_FRACTION * (double) Runtime.getRuntime().maxMemory());
-    if (readUsedBytes() + RESERVED_BYTES.get() > limitBytes
-        && measureLiveBytes() + RESERVED_BYTES.get() > limitBytes) {
-      reservation.close();
-      throw ErrorType.BUSY.createException(
-          "the write needs %d bytes of memory, which would take the node past the limit of its heap, %d bytes; retry later, or send smaller requests",
-          byteCount, limitBytes);
-    }
-    return reservation;
+    return byteCount < MIN_RESERVED_BYTES
+        ? NONE
+        : new HeapReservation(byteCount, /* isRequest= */ false).checkFreeHeap();
   }
 
   /**
@@ -72,17 +63,13 @@ public final class HeapReservation implements AutoCloseable {
     if (byteCount < MIN_RESERVED_BYTES) {
       return NONE;
     }
-    try {
-      if (REQUEST_BYTES.getAndAdd(byteCount) >= MAX_REQUEST_BYTES) {
-        throw ErrorType.BUSY.createException(
-            "the large writes in flight on the node have reached their memory limit of %d bytes; retry later",
-            MAX_REQUEST_BYTES);
-      }
-      return new HeapReservation(reserveBytes(byteCount).byteCount, /* isRequest= */ true);
-    } catch (KavraException e) {
+    if (REQUEST_BYTES.getAndAdd(byteCount) >= MAX_REQUEST_BYTES) {
       REQUEST_BYTES.addAndGet(-byteCount);
-      throw e;
+      throw ErrorType.BUSY.createException(
+          "the large writes in flight on the node have reached their memory limit of %d bytes; retry later",
+          MAX_REQUEST_BYTES);
     }
+    return new HeapReservation(byteCount, /* isRequest= */ true).checkFreeHeap();
   }
 
   /** Reserves {@code byteCount} for work that cannot be refused, so that other work is. */
@@ -90,20 +77,63 @@ public final class HeapReservation implements AutoCloseable {
     if (byteCount < MIN_RESERVED_BYTES) {
       return NONE;
     }
-    RESERVED_BYTES.addAndGet(byteCount);
-    return new HeapReservation(byteCount, /* isRequest= */ false);
+    HeapReservation reservation = new HeapReservation(byteCount, /* isRequest= */ false);
+    HEAP.trimCache();
+    return reservation;
+  }
+
+  /**
+   * Like {@link #reserveUnconditionally}, and then blocks for up to 1 s while requests hold that
+   * heap.
+   */
+  public static HeapReservation reserveAndAwaitBytes(long byteCount) {
+    HeapReservation reservation = reserveUnconditionally(byteCount);
+    if (reservation != NONE) {
+      HEAP.awaitUnusedBytes(byteCount);
+    }
+    return reservation;
   }
 
   public static long getReservedBytes() {
-    return RESERVED_BYTES.get();
+    return HEAP.getReservedBytes();
+  }
+
+  /** Returns what data, requests and their reservations leave for a log entry. May be negative. */
+  public static long getBytesForLogEntry() {
+    return HEAP.getUnusedBytes() - REQUEST_BYTES.get();
   }
 
   @Override
   public void close() {
     if (this != NONE) {
-      RESERVED_BYTES.addAndGet(-byteCount);
+      HEAP.addReservedBytes(-byteCount);
       REQUEST_BYTES.addAndGet(isRequest ? -byteCount : 0);
     }
+  }
+
+  /** Returns this reservation, or closes it and throws a 429. */
+  private HeapReservation checkFreeHeap() {
+    if (HEAP.getReservedBytes() <= HEAP.getUnusedBytes()) {
+      HEAP.trimCache();
+      if (fitsMeasuredHeap()) {
+        return this;
+      }
+    }
+    close();
+    throw ErrorType.BUSY.createException(
+        "the write needs %d bytes of memory, which would take the node past the limit of its heap, %d bytes; retry later, or send smaller requests",
+        byteCount, HEAP.getCapacityBytes());
+  }
+
+  private boolean fitsMeasuredHeap() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    // Earlier requests have allocated their copies, so the measurement includes those.
+    long unallocatedBytes =
+        HEAP.getReservedBytes() - REQUEST_BYTES.get() + (isRequest ? byteCount : 0);
+    long maxLiveBytes = (long) (MAX_USED_FRACTION * (double) heapBytes) - unallocatedBytes;
+    return heapBytes > MAX_COLLECTED_HEAP_BYTES
+        || readUsedBytes() <= maxLiveBytes
+        || measureLiveBytes() <= maxLiveBytes;
   }
 
   private static synchronized long measureLiveBytes() {

@@ -6,6 +6,7 @@ import com.kavra.search.model.KavraException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +24,9 @@ public final class MemoryBudget {
   private final long limitBytes;
   private final BooleanSupplier isHeapFull;
 
+  /** Tells whether the other holders of the heap leave a number of bytes. */
+  private final LongPredicate heapAdmission;
+
   /** Whether this is the budget of shared work, all of which one account may hold. */
   private final boolean isForSharedWork;
 
@@ -35,22 +39,33 @@ public final class MemoryBudget {
   }
 
   MemoryBudget(long limitBytes, BooleanSupplier isHeapFull) {
-    this(limitBytes, isHeapFull, /* isForSharedWork= */ false);
+    this(limitBytes, isHeapFull, _ -> true, /* isForSharedWork= */ false);
   }
 
-  private MemoryBudget(long limitBytes, BooleanSupplier isHeapFull, boolean isForSharedWork) {
+  private MemoryBudget(
+      long limitBytes,
+      BooleanSupplier isHeapFull,
+      LongPredicate heapAdmission,
+      boolean isForSharedWork) {
+    this.heapAdmission = heapAdmission;
     this.isHeapFull = isHeapFull;
     this.limitBytes = limitBytes;
     this.isForSharedWork = isForSharedWork;
     long sharedWorkBytes = (long) (SHARED_WORK_MULTIPLE * (double) limitBytes);
     sharedWorkBudget =
         Suppliers.memoize(
-            () -> new MemoryBudget(sharedWorkBytes, isHeapFull, /* isForSharedWork= */ true));
+            () ->
+                new MemoryBudget(
+                    sharedWorkBytes, isHeapFull, heapAdmission, /* isForSharedWork= */ true));
   }
 
   /** Returns the budget of a node whose heap has at most {@code heapBytes}. */
-  public static MemoryBudget createForHeap(long heapBytes) {
-    return new MemoryBudget(heapBytes / 4, new HeapPressure()::isHeapFull);
+  public static MemoryBudget createForHeap(long heapBytes, SharedHeap heap) {
+    return new MemoryBudget(
+        heapBytes / 4,
+        new HeapPressure()::isHeapFull,
+        heap::tryAdmitRequestBytes,
+        /* isForSharedWork= */ false);
   }
 
   /** Returns a budget that refuses nothing. */
@@ -81,6 +96,11 @@ public final class MemoryBudget {
     return usedBytes.get();
   }
 
+  /** Returns {@link #getUsedBytes} with that of the budget of shared work. */
+  public long getTotalUsedBytes() {
+    return getUsedBytes() + sharedWorkBudget.get().getUsedBytes();
+  }
+
   /** Returns the number of reservations that have failed. */
   public long getRefusalCount() {
     return refusalCount.sum();
@@ -108,6 +128,15 @@ public final class MemoryBudget {
     }
     if (requestBytes > MAX_MEDIUM_REQUEST_BYTES) {
       checkHeap();
+    }
+    // The check reads many counters, so a request makes it once for each 64 KiB of its growth.
+    if (requestBytes > MAX_SMALL_REQUEST_BYTES
+        && requestBytes % MAX_SMALL_REQUEST_BYTES <= byteCount
+        && !heapAdmission.test(byteCount)) {
+      refusalCount.increment();
+      throw ErrorType.BUSY.createException(
+          "the data, large writes and requests on the node have reached the memory limit of its heap, and the request needs %d bytes; retry later",
+          requestBytes);
     }
     long fillLimitBytes = getFillLimitBytes(requestBytes);
     long previousBytes;

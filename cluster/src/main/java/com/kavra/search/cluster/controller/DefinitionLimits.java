@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Bounds the size of index definitions (I12). Every node holds all of them on its heap, and a shard
  * logs its own in one entry. Confined to the control executor.
  */
-final class DefinitionLimits {
+public final class DefinitionLimits {
   /** Leaves space in an entry for a batch of a move's changes. */
   private static final int MAX_SCHEMA_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES - (2 << 20);
 
@@ -34,13 +34,18 @@ final class DefinitionLimits {
   private static final int MAX_EXEMPT_GROWTH_BYTES = 2048;
 
   private final long maxMemoryBytes;
-  private final LoadingCache<IndexMetadata, Long> memoryBytesByDefinition =
+  private static final LoadingCache<IndexMetadata, Long> MEMORY_BYTES_BY_DEFINITION =
       CacheBuilder.newBuilder()
           .weakKeys()
           .build(CacheLoader.from(DefinitionLimits::estimateMemoryBytes));
 
   DefinitionLimits(long heapBytes) {
     maxMemoryBytes = heapBytes / HEAP_SHARE_DIVISOR;
+  }
+
+  /** Returns the heap of {@code definitions}. Thread-safe. */
+  public static long sumMemoryBytes(Collection<IndexMetadata> definitions) {
+    return definitions.stream().mapToLong(MEMORY_BYTES_BY_DEFINITION::getUnchecked).sum();
   }
 
   /** Throws a 400 if a definition grows from {@code current} to {@code planned} past a limit. */
@@ -74,7 +79,8 @@ final class DefinitionLimits {
       return false;
     }
     long growthBytes =
-        memoryBytesByDefinition.getUnchecked(next) - memoryBytesByDefinition.getUnchecked(previous);
+        MEMORY_BYTES_BY_DEFINITION.getUnchecked(next)
+            - MEMORY_BYTES_BY_DEFINITION.getUnchecked(previous);
     return growthBytes > MAX_EXEMPT_GROWTH_BYTES
         || !next.schema().mapping().getSize().equals(previous.schema().mapping().getSize());
   }
@@ -89,7 +95,7 @@ final class DefinitionLimits {
   }
 
   private void checkTotalMemory(Collection<IndexMetadata> definitions) {
-    long memoryBytes = definitions.stream().mapToLong(memoryBytesByDefinition::getUnchecked).sum();
+    long memoryBytes = sumMemoryBytes(definitions);
     if (memoryBytes > maxMemoryBytes) {
       throw ErrorType.VALIDATION.createException(
           "the definitions of all indices would take %d bytes of memory, but the limit is %d, a quarter of the controller's heap; delete an index or increase the heap of every node",

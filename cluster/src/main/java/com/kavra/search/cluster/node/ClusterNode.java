@@ -61,6 +61,7 @@ public final class ClusterNode {
   private final SnapshotAdmin snapshotAdmin;
   private final RecoveryAdmin recoveryAdmin;
   private final RecoveryParticipant recoveryParticipant;
+  private final ReplicationService replication;
   private final ShardService shardService;
   private final LocalReplicas replicas;
   private final MembershipService membership;
@@ -80,7 +81,7 @@ public final class ClusterNode {
             resources.executors().createExecutor("control"),
             resources.fileExecutor(),
             createRandom.get());
-    ReplicationService replication =
+    replication =
         new ReplicationService(
             transport,
             resources.logFactory(),
@@ -240,6 +241,10 @@ public final class ClusterNode {
 
   public WriteCoordinator getWriteCoordinator() {
     return writeCoordinator;
+  }
+
+  public ReplicationService getReplicationService() {
+    return replication;
   }
 
   public SearchService getSearchService() {

@@ -19,14 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param engine the leader's
  */
 record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgress> followers) {
-  /**
-   * A replica holds a batch in a message, its log, three decoded forms, a source record and its
-   * buffer.
-   */
-  private static final int SOLE_VOTER_COPY_COUNT = 7;
-
-  /** A follower may get a batch while it coordinates one of the same size, and cannot refuse it. */
-  private static final int VOTER_COPY_COUNT = 12;
+  /** A replica holds a batch in its log, three decoded forms, a source record and its buffer. */
+  private static final int COPY_COUNT = 6;
 
   /** No node is quite empty, so a write that needs more of an empty node's free heap never fits. */
   private static final double MAX_FREE_HEAP_SHARE = 0.9;
@@ -93,15 +87,15 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
   }
 
   private LeaderReply.@Nullable Failed<BatchResult> findSizeRefusal(WriteBatch batch) {
-    long copyCount = voters.size() > 1 ? VOTER_COPY_COUNT : SOLE_VOTER_COPY_COUNT;
+
     long heapBytes = MAX_HEAP_BYTES;
     for (FollowerProgress follower : filterVotingFollowers()) {
       heapBytes = Math.min(heapBytes, follower.maxHeapBytes());
     }
     long maxWriteBytes =
         (long) (MAX_FREE_HEAP_SHARE * (double) EngineMemory.computeWritableBytes(heapBytes))
-            / copyCount;
-    long currentMaxBytes = Math.max(MIN_BATCH_LIMIT_BYTES, computeFreeHeapBytes() / copyCount);
+            / COPY_COUNT;
+    long currentMaxBytes = Math.max(MIN_BATCH_LIMIT_BYTES, computeFreeHeapBytes() / COPY_COUNT);
     if (batch.getSizeBytes() <= currentMaxBytes) {
       return null;
     }

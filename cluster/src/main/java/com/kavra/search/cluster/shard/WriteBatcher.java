@@ -45,7 +45,7 @@ final class WriteBatcher {
   private static final int SESSIONS_PER_INTERVAL = 6;
 
   /** The copies that a leader makes of a batch, beside one for each follower. */
-  private static final int LEADER_COPY_COUNT = 5;
+  private static final int LEADER_COPY_COUNT = 4;
 
   private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 

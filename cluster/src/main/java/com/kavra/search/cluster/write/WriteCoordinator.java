@@ -30,10 +30,10 @@ public final class WriteCoordinator {
   /** How long a write is retried unless the client says otherwise. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A pending write exists as its source and in encoded form. */
-  private static final int PENDING_COPY_COUNT = 2;
-
-  /** The chunk in flight also exists in a batch and in a message. */
+  /**
+   * A pending write exists as its source, which its request counts, and in encoded form. The chunk
+   * in flight also exists in a batch and in a message.
+   */
   private static final int IN_FLIGHT_COPY_COUNT = 2;
 
   private final ClusterMapSource mapSource;
@@ -104,8 +104,7 @@ public final class WriteCoordinator {
     HeapReservation reservation;
     try {
       reservation =
-          HeapReservation.reserveBytes(
-              PENDING_COPY_COUNT * sizeBytes + IN_FLIGHT_COPY_COUNT * maxWriteBytes);
+          HeapReservation.reserveForRequest(sizeBytes + IN_FLIGHT_COPY_COUNT * maxWriteBytes);
     } catch (KavraException e) {
       releaseAdmission.accept(0);
       return rejectWrites(requests.size(), e);

@@ -28,6 +28,9 @@ final class WriteValidator {
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteValidator.class);
 
+  private static final long MAX_DOCUMENT_MEMORY_BYTES =
+      WriteBudget.createForHeap(Runtime.getRuntime().maxMemory()).documentMemoryBytes();
+
   private final DocumentIdGenerator idGenerator;
 
   WriteValidator(DocumentIdGenerator idGenerator) {
@@ -75,7 +78,7 @@ final class WriteValidator {
         write.requiredMapping = null;
       }
       if (index != null && write.requiredMapping == null) {
-        encodeWrite(write, id, index, buffer);
+        encodeWrite(write, id, index, map, buffer);
       }
     } catch (KavraException e) {
       write.setRefusal(e);
@@ -113,7 +116,7 @@ final class WriteValidator {
   }
 
   private static void encodeWrite(
-      PendingWrite write, String id, IndexMetadata index, BinaryWriter buffer) {
+      PendingWrite write, String id, IndexMetadata index, ClusterMap map, BinaryWriter buffer) {
     WriteOperation operation = createOperation(id, write.request, index);
     if (operation == null) {
       return;
@@ -124,6 +127,10 @@ final class WriteValidator {
       throw ErrorType.TOO_LARGE.createException(
           "a document must be at most %d bytes, got %d",
           WriteBudget.MAX_DOCUMENT_BYTES, buffer.getSize());
+    }
+    if (index.getCopyCount() > 1 && map.getNodes().size() > 1) {
+      DecodedText.checkReplicatedValues(
+          index.schema().mapping(), operation.action(), MAX_DOCUMENT_MEMORY_BYTES);
     }
     write.validated =
         new PendingWrite.Validated(
@@ -154,7 +161,12 @@ final class WriteValidator {
   private static ParsedDocument parseDocument(IndexMetadata index, byte[] json) {
     Mapping mapping = index.schema().mapping();
     ParsedDocument parsed;
-    try (var _ = HeapReservation.reserveBytes(ParsedSize.forMapping(mapping).estimateBytes(json))) {
+    DecodedText.checkWideStrings(json, MAX_DOCUMENT_MEMORY_BYTES);
+    try (var _ =
+        HeapReservation.reserveBytes(
+            Math.max(
+                ParsedSize.forMapping(mapping).estimateBytes(json),
+                DecodedText.estimateBytes(json)))) {
       parsed = DocumentParser.parse(mapping, json);
     }
     int elementCount = parsed.nestedElementCount();

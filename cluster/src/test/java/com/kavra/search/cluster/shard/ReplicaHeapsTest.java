@@ -76,12 +76,14 @@ final class ReplicaHeapsTest {
 
     assertThat(((ShardEntry.Writes) ShardEntry.decode(entry)).budget().heapState())
         .isEqualTo(new WriteBudget.HeapState(56 << 20, true, 48 << 20));
-    assertThat(heaps.findRefusal(createBatch(3 << 20))).isNull();
-    assertThat(heaps.findRefusal(createBatch(5 << 20)))
+    assertThat(heaps.findRefusal(createBatch(7 << 20))).isNull();
+    assertThat(heaps.findRefusal(createBatch(9 << 20)))
         .returns(LeaderReply.Reason.BUSY, LeaderReply.Failed::reason)
         .asString()
-        .contains("limits a write to 4194304 bytes");
-    assertThat(heaps.findRefusal(createBatch(11 << 20)))
+        .contains("limits a write to 8388608 bytes");
+    assertThat(heaps.findRefusal(createBatch(WriteBudget.MAX_DOCUMENT_BYTES)))
+        .returns(LeaderReply.Reason.BUSY, LeaderReply.Failed::reason);
+    assertThat(heaps.findRefusal(createBatch(18 << 20)))
         .returns(LeaderReply.Reason.TOO_LARGE, LeaderReply.Failed::reason)
         .asString()
         .contains("the heap of 256 MiB");

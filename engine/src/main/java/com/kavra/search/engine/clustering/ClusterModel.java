@@ -54,6 +54,7 @@ final class ClusterModel {
   private final Int2IntMap termIdsByHash = new Int2IntOpenHashMap();
   private final int[] termTable;
   private final int maxShortLength;
+  private final int meanRowLength;
 
   /** The documents whose terms take a sixth of the heap. */
   private final int maxRangeSize;
@@ -74,7 +75,7 @@ final class ClusterModel {
                         field.readSample(
                             strideShift, sampleTermIds, MAX_TERM_COUNT, cancellationCheck))
                 .toList());
-    int meanRowLength = 1 + sample.columns().length / Math.max(1, sample.getRowCount());
+    meanRowLength = 1 + sample.columns().length / Math.max(1, sample.getRowCount());
     maxRangeSize = Ints.saturatedCast(HEAP_BYTES / 6 / BYTES_PER_ENTRY / meanRowLength);
     int[] sampleTable =
         new ClusterTrainer(sample, sampleTermIds.size()).trainTermTable(cancellationCheck);
@@ -96,6 +97,17 @@ final class ClusterModel {
     termTable = copyVotingTerms(sampleTermIds, sampleTable, termIdsByHash);
   }
 
+  static long estimateTrainingBytes(int documentCount) {
+    return (long) Math.min(documentCount, MAX_SAMPLE_COUNT) << 10;
+  }
+
+  /** Returns the heap that {@link #computeRanks} takes for a leaf of {@code documentCount}. */
+  long estimateRankingBytes(int documentCount) {
+    return (long) Math.min(documentCount, computeRangeSize(documentCount))
+        * meanRowLength
+        * BYTES_PER_ENTRY;
+  }
+
   long getMemoryBytes() {
     // A hash table that is half full has four integers for each term.
     return Integer.BYTES * (termTable.length + 4L * termIdsByHash.size());
@@ -104,10 +116,7 @@ final class ClusterModel {
   /** Sets {@code ranks[offset + document]} for every document of {@code field}. */
   void computeRanks(TextField field, int[] ranks, int offset, Runnable cancellationCheck) {
     Classifier classifier = new Classifier(termTable);
-    int rangeSize =
-        Math.min(
-            maxRangeSize,
-            Math.max(MIN_RANGE_SIZE, Math.ceilDiv(field.documentCount(), MAX_RANGE_COUNT)));
+    int rangeSize = computeRangeSize(field.documentCount());
     for (int from = 0; from < field.documentCount(); from += rangeSize) {
       int to = Math.min(field.documentCount(), from + rangeSize);
       SparseMatrix terms = field.readRange(from, to, termIdsByHash, cancellationCheck);
@@ -117,6 +126,11 @@ final class ClusterModel {
             computeRank(classifier, terms, document - from, field.lengths().get(document));
       }
     }
+  }
+
+  private int computeRangeSize(int documentCount) {
+    return Math.min(
+        maxRangeSize, Math.max(MIN_RANGE_SIZE, Math.ceilDiv(documentCount, MAX_RANGE_COUNT)));
   }
 
   private int computeRank(Classifier classifier, SparseMatrix terms, int row, int tokenCount) {

@@ -32,6 +32,10 @@ public final class ClusteredOrder implements DocumentOrder {
             addresses,
             count,
             ClusteringPermits.callWithPermit(
+                model
+                    .model()
+                    .estimateRankingBytes(
+                        leaves.stream().mapToInt(LeafContent::getDocumentCount).max().orElse(0)),
                 () -> model.computeRanks(leaves, ranges, cancellationCheck)),
             address -> {
               int index = ranges.findInputIndex(address);

@@ -63,7 +63,9 @@ public final class DocumentClusterer {
             .toList();
     model =
         new TrainedModel(
-            ClusteringPermits.callWithPermit(() -> new ClusterModel(fields, cancellationCheck)),
+            ClusteringPermits.callWithPermit(
+                ClusterModel.estimateTrainingBytes(documentCount),
+                () -> new ClusterModel(fields, cancellationCheck)),
             ordinal,
             documentCount);
     synchronized (this) {

@@ -11,6 +11,7 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.engine.storage.state.TokenPipeline;
+import com.kavra.search.engine.storage.write.DocumentMemory;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,6 +77,11 @@ public final class LeafEngineFactory implements EngineFactory {
         () -> () -> {},
         settings,
         Runtime.getRuntime().maxMemory());
+  }
+
+  /** Returns the heap of all engines, without their {@code HeapReservation}s. */
+  public long getMemoryBytes() {
+    return memory.getTotalBytes() + DocumentMemory.getParsingBytes();
   }
 
   @Override

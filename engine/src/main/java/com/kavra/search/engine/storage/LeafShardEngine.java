@@ -37,6 +37,7 @@ import com.kavra.search.engine.storage.write.WritePreparer;
 import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.scheduler.SharedHeap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -448,6 +449,7 @@ final class LeafShardEngine implements ShardEngine {
    * tick.
    */
   private void finishEntry() {
+    SharedHeap.PROCESS.trimCache();
     context.tokenPipeline().finishTasks();
     leaves.recordFinishedTokens();
     if (leaves.freezeIfFull()) {

@@ -19,6 +19,8 @@ final class ApplyBudget {
   /** Smaller runs never wait, so that the metadata group and single writes are not delayed. */
   private static final long MIN_RESERVED_BYTES = 16 << 10;
 
+  private static final int HEAP_BYTES_PER_ENTRY_BYTE = 10;
+
   private record Request(long runBytes, Runnable grantAction) {}
 
   private final long limitBytes;
@@ -50,6 +52,11 @@ final class ApplyBudget {
     }
     addReservation(groupId, runBytes);
     return true;
+  }
+
+  /** Returns the heap of the entries that are being applied. A large document reserves its own. */
+  synchronized long estimateHeapBytes() {
+    return HEAP_BYTES_PER_ENTRY_BYTE * Math.min(reservedBytes, limitBytes);
   }
 
   /** Ends the group's reservation, if it has one. */

@@ -81,6 +81,11 @@ public final class ReplicationService {
     return fileTransfer;
   }
 
+  /** Returns the heap of the log entries that are cached or being applied. */
+  public long getMemoryBytes() {
+    return logFactory.getMemoryBytes() + applyBudget.estimateHeapBytes();
+  }
+
   /**
    * Opens this node's replica of a group, which must not be open. The future completes on {@code
    * executor}, before the first call to {@code stateMachine}. It fails with {@link

@@ -48,6 +48,11 @@ public interface LogFactory {
     return Integer.MAX_VALUE;
   }
 
+  /** Returns the heap of the entries that the open logs cache. */
+  default long getMemoryBytes() {
+    return 0;
+  }
+
   /** Returns whether the logs support {@link ReplicatedLog#forceSoleVoter}. */
   default boolean canForceVoters() {
     return true;

@@ -119,6 +119,11 @@ public final class RaftLogFactory implements LogFactory {
     return LogStore.findLastPosition(directory, filter);
   }
 
+  @Override
+  public long getMemoryBytes() {
+    return memory.getUsedBytes();
+  }
+
   private LogStore openStore(
       Path directory, List<NodeId> foundingVoters, LogCheckpoint checkpoint, long minimumIndex) {
     try {

@@ -88,6 +88,15 @@ final class NodeInstance implements Closeable {
     FencedTransport transport = new FencedTransport(sockets);
 
     SearchCache cache = SearchCache.createDefault();
+    LeafEngineFactory engines =
+        new LeafEngineFactory(
+            writeHelperExecutor,
+            scheduler.getIndexingExecutor(),
+            scheduler.getBackgroundExecutor(),
+            fileExecutor,
+            scheduler::createBackgroundPacer,
+            config.engine().withMergeJitter(random),
+            Runtime.getRuntime().maxMemory());
     NodeResources resources =
         new NodeResources(
             transport,
@@ -96,18 +105,14 @@ final class NodeInstance implements Closeable {
             fileExecutor,
             scheduler,
             config.logLibrary().createLogFactory(transport, executors, fileExecutor, random),
-            new LeafEngineFactory(
-                writeHelperExecutor,
-                scheduler.getIndexingExecutor(),
-                scheduler.getBackgroundExecutor(),
-                fileExecutor,
-                scheduler::createBackgroundPacer,
-                config.engine().withMergeJitter(random),
-                Runtime.getRuntime().maxMemory()),
+            engines,
             new LeafSearcher(cache),
             random);
     clusterNode = ClusterNode.start(resources, config.settings(), directory);
     closer.register(this::stopClusterNode);
+    closer.register(
+        new HeapHolders(clusterNode, engines, executors.createExecutor("heap"))
+            .registerHolders(scheduler.getMemoryBudget(), cache));
 
     ResponseCounts responseCounts = new ResponseCounts();
     Router router = createRouter(config, clusterNode, scheduler, cache, responseCounts);

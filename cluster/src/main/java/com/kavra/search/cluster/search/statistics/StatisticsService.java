@@ -55,6 +55,11 @@ public final class StatisticsService {
     environment.mapSource().addListener(this::markVersionsOfEmptiedShards);
   }
 
+  /** Returns the heap of the versions of all indices. */
+  public long computeMemoryBytes() {
+    return store.computeMemoryBytes();
+  }
+
   /**
    * Covers a shard that took writes only between a version and the next search, which see neither.
    */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,16 @@ final class VersionStore {
     if (Math.abs(entry.documentCount - documentCount) > documentCount / 64) {
       entry.documentCount = documentCount;
     }
+  }
+
+  long computeMemoryBytes() {
+    return entries.values().stream()
+        .flatMap(
+            entry ->
+                Stream.concat(
+                    Stream.ofNullable(entry.version), Stream.ofNullable(entry.stagedVersion)))
+        .mapToLong(version -> version.getSummary().counts().getMemoryBytes())
+        .sum();
   }
 
   long getInstalledCount() {

@@ -10,6 +10,7 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
+import com.kavra.search.scheduler.SharedHeap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -117,6 +118,7 @@ public final class CheckpointReader {
           purpose == Purpose.NEW_IMPORT
               ? context.memory().reserveImportedColumns(columnBytes)
               : context.memory().reserveStoredColumns(path, columnBytes);
+      SharedHeap.PROCESS.trimCache();
       LoadedContent content =
           new LoadedContent(
               new ArrayList<>(), manifest.partitions(), manifest.textChangeCount(), reservation);

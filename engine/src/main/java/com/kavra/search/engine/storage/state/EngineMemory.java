@@ -46,6 +46,7 @@ public final class EngineMemory {
   private static final double MAX_REPLAYED_SHARE = 0.75;
 
   private static final long BYTES_PER_MAPPED_FIELD = 350;
+  private static final long HEAP_BYTES_PER_PREPARED_BYTE = 4;
 
   private final EngineSettings settings;
   private final long heapBytes;
@@ -142,9 +143,16 @@ public final class EngineMemory {
     return Math.clamp(freeBytes, settings.bufferLimitBytes() / 4, settings.bufferLimitBytes());
   }
 
-  /** Returns the heap that the engines leave for requests and log entries. */
+  /** Returns the heap that the engines and the other holders leave for a log entry. */
   public long getFreeHeapBytes() {
-    return Math.max(heapBytes / 16, writableBytes - getUsedBytes());
+    return Math.max(
+        heapBytes / 16,
+        Math.min(writableBytes - getUsedBytes(), HeapReservation.getBytesForLogEntry()));
+  }
+
+  /** Returns the heap of the pool and of the documents that are analysed ahead. */
+  public long getTotalBytes() {
+    return getUsedBytes() + HEAP_BYTES_PER_PREPARED_BYTE * preparedBytes.get();
   }
 
   public boolean isBufferFull() {

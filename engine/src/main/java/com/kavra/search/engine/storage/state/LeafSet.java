@@ -117,6 +117,11 @@ public final class LeafSet {
   public boolean recordAddedDocument(long addedBytes) {
     uncheckedBytes += Math.max(MIN_DOCUMENT_BYTES, addedBytes);
     isMeasurementOutdated = true;
+    if (growingLeaf != null && addedBytes >= context.settings().chunkBytes()) {
+      // The next such document needs this one's heap.
+      freezeEarly(growingLeaf);
+      return true;
+    }
     if (uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
       measureGrowingChunk();
     }

@@ -39,7 +39,7 @@ final class DocumentIndexer {
     TokenCounter counter = countTokens(id, parsed, budget);
     long maxMemoryBytes = context.settings().maxDocumentMemoryBytes();
     try (var _ =
-        HeapReservation.reserveUnconditionally(
+        HeapReservation.reserveAndAwaitBytes(
             Math.min(counter.getTokenMemoryBytes(), maxMemoryBytes))) {
       store.accept(preparer.prepareCounted(parsed, counter, maxMemoryBytes));
       context.tokenPipeline().finishTasks();

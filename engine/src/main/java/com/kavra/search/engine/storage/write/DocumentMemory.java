@@ -40,7 +40,9 @@ public final class DocumentMemory {
   <T extends @Nullable Object> T callWithMemory(long jsonBytes, Supplier<T> step) {
     if (isLarge(jsonBytes)) {
       lockLargeDocument();
-      try (var _ = HeapReservation.reserveUnconditionally(estimateHeapBytes(jsonBytes))) {
+      // The parsed size is a loose upper bound, so only the copies are worth a wait.
+      try (var _ = HeapReservation.reserveUnconditionally(parsedSize.estimateMaxBytes(jsonBytes));
+          var _ = HeapReservation.reserveAndAwaitBytes(SOURCE_COPY_COUNT * jsonBytes)) {
         return step.get();
       }
     }
@@ -83,6 +85,11 @@ public final class DocumentMemory {
     if (LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
       LARGE_DOCUMENT_LOCK.unlock();
     }
+  }
+
+  /** Returns the heap of the ordinary documents that are being parsed. */
+  public static long getParsingBytes() {
+    return (long) SHARED_BYTES - BYTE_PERMITS.availablePermits();
   }
 
   boolean isLarge(long jsonBytes) {

@@ -37,6 +37,10 @@ public final class LogMemory {
     }
   }
 
+  public long getUsedBytes() {
+    return usedBytes.get() + readLimitBytes - readPermits.availablePermits();
+  }
+
   void recordSizeChange(long oldBytes, long newBytes) {
     usedBytes.addAndGet(newBytes - oldBytes);
     nonEmptyCacheCount.addAndGet(Long.signum(newBytes) - Long.signum(oldBytes));
