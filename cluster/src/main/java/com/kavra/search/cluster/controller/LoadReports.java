@@ -227,9 +227,16 @@ final class LoadReports implements ReplicaStates {
         && isIntact(nodeId, report)
         && !report.warmingUp()
         && hasReached(report, catchUpIndexesByNode.getOrDefault(nodeId, Map.of()))
-        && (isConnected(nodeId, report)
-            || disconnectedIntervalCounts.getOrDefault(new Replica(nodeId, groupId), 0)
-                <= MAX_DISCONNECTED_INTERVALS);
+        && !isCutFromLeader(nodeId, groupId);
+  }
+
+  /** Returns whether a replica has been without a leader for longer than an election takes. */
+  boolean isCutFromLeader(NodeId nodeId, GroupId groupId) {
+    ReplicaReport report = findReport(nodeId, groupId);
+    return report != null
+        && !isConnected(nodeId, report)
+        && disconnectedIntervalCounts.getOrDefault(new Replica(nodeId, groupId), 0)
+            > MAX_DISCONNECTED_INTERVALS;
   }
 
   /** Returns whether the node holds a replica that must be deleted and copied again. */

@@ -9,6 +9,7 @@ import com.kavra.search.cluster.planner.MoveScheduler;
 import com.kavra.search.cluster.planner.PartitionBalancer;
 import com.kavra.search.cluster.planner.SearchReplicaPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -20,10 +21,13 @@ import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.replication.GroupId;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +49,10 @@ final class Rebalancer {
 
   private final ControllerContext context;
   private final Map<ShardId, Long> emptySinceNanos = new HashMap<>();
+
+  /** Shards whose leader is chosen for its links, and not for balance, until the work ends. */
+  private final Set<ShardId> partlyCutShards = new HashSet<>();
+
   private Map<NodeId, String> zonesByActiveNode = Map.of();
   private LayoutContext layoutContext;
   private long firstNodeChangeNanos;
@@ -79,7 +87,13 @@ final class Rebalancer {
     for (IndexMetadata index : map.getIndices()) {
       context.commitIfNeeded("rebalance " + index.id(), current -> planIndex(current, index.id()));
     }
-    LeaderBalancer.planTransfers(map, context.reports()::getActiveVoters)
+    checkLinksOfLeaders(map);
+    LeaderBalancer.planTransfers(
+            map,
+            shard ->
+                partlyCutShards.contains(shard.id())
+                    ? List.of()
+                    : context.reports().getActiveVoters(shard))
         .forEach(
             (shardId, target) ->
                 context
@@ -100,6 +114,30 @@ final class Rebalancer {
       lastAssessment = new Assessment(map.getVersion(), hasPlacementWork(map));
     }
     return lastAssessment.isRebalancing();
+  }
+
+  /** Moves and voter changes wait for a copy that is cut from its leader. */
+  private void checkLinksOfLeaders(ClusterMap map) {
+    if (!partlyCutShards.isEmpty() && !isRebalancing(map)) {
+      partlyCutShards.clear();
+    }
+    for (ShardInfo shard : map.getShards()) {
+      GroupId groupId = ShardService.toGroupId(shard.id());
+      NodeId leader = shard.getLeader();
+      List<NodeId> hosts = shard.getServingReplicas();
+      if (leader != null
+          && hosts.stream().anyMatch(host -> context.reports().isCutFromLeader(host, groupId))
+          && isRebalancing(map)) {
+        partlyCutShards.add(shard.id());
+        new LeaderHandover(context)
+            .startCheck(
+                groupId,
+                leader,
+                shard.getVoters(),
+                hosts.stream().map(map::getNode).toList(),
+                target -> context.shardClient().transferLeadership(shard, target));
+      }
+    }
   }
 
   private static LayoutContext createLayoutContext(ControllerContext context) {

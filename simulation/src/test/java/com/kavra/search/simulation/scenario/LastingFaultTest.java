@@ -27,6 +27,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -94,6 +95,11 @@ final class LastingFaultTest {
   @EnumSource
   void operationEndsDespiteAFailingDisk(Operation operation) {
     checkRandomStep(operation.ordinal(), operation, LastingFault.FAILING_DISK);
+  }
+
+  @Test
+  void drainEndsIfTheLeaderOfItsTargetIsCutFromOneVoter() {
+    new Run(/* seed= */ 7004, Operation.DRAIN, LastingFault.CUT_FROM_ONE_NODE).checkFaultAtStep(1);
   }
 
   @Tag("long")
