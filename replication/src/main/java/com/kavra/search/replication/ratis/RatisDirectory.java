@@ -55,11 +55,22 @@ final class RatisDirectory {
   AcknowledgedIndex recoverLog(long checkpointIndex, long minimumIndex) throws IOException {
     OptionalLong acknowledgedIndex = AcknowledgedIndex.readIndex(root);
     long lastIndex = checkpointIndex;
-    for (RatisSegment segment : RatisSegment.listSegments(root)) {
+    List<RatisSegment> segments = RatisSegment.listSegments(root);
+    int obsoleteCount = 0;
+    long segmentEndIndex = 0;
+    for (int i = 0; i < segments.size(); i++) {
+      RatisSegment segment = segments.get(i);
       if (segment.previousIndex() > lastIndex) {
         throw new CorruptLogException("the entries before " + segment.file() + " are missing");
       }
-      lastIndex = Math.max(lastIndex, segment.recoverRecords(acknowledgedIndex));
+      if (segment.previousIndex() > segmentEndIndex) {
+        obsoleteCount = i;
+      }
+      segmentEndIndex = segment.recoverRecords(acknowledgedIndex);
+      lastIndex = Math.max(lastIndex, segmentEndIndex);
+    }
+    if (!segments.isEmpty() && !segments.getLast().mayEndAt(segmentEndIndex)) {
+      throw new CorruptLogException("the end of " + segments.getLast().file() + " is missing");
     }
     long requiredIndex = Math.max(minimumIndex, acknowledgedIndex.orElse(0));
     if (lastIndex < requiredIndex) {
@@ -69,6 +80,10 @@ final class RatisDirectory {
     }
     if (lastIndex > 0) {
       checkVoteFile();
+    }
+    // Ratis refuses a gap even if the checkpoint covers it.
+    for (RatisSegment segment : segments.subList(0, obsoleteCount)) {
+      Files.delete(segment.file());
     }
     return new AcknowledgedIndex(root, lastIndex);
   }

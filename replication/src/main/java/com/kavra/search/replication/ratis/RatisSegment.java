@@ -90,6 +90,11 @@ record RatisSegment(Path file, long previousIndex, boolean isOpen) {
     return lastIndex;
   }
 
+  /** The name of a closed segment ends with its last index, counted from 0. */
+  boolean mayEndAt(long lastIndex) {
+    return isOpen || file.toString().endsWith("-" + (lastIndex - 1));
+  }
+
   /** Returns the entries up to the first record that is not intact. */
   List<LogEntry> readEntries() throws IOException {
     byte[] content = UnreadableLogException.readFile(file);

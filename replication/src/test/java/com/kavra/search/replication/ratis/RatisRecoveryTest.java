@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the files that a crash leaves of a Ratis log with one voter. */
 final class RatisRecoveryTest {
@@ -141,6 +143,32 @@ final class RatisRecoveryTest {
     assertThatThrownBy(() -> openGroup(List.of())).hasCauseInstanceOf(CorruptLogException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void dropsTheSegmentsBeforeAGapThatTheCheckpointCovers(boolean isDeleted) throws IOException {
+    // Each term starts a segment.
+    for (int term = 0; term < 3; term++) {
+      ReplicatedGroup<Integer> group = openGroup();
+      environment.waitUntil(() -> group.getStatus().isLeader());
+      group.writeCheckpoint().join();
+      group.close().join();
+    }
+    List<RatisSegment> segments = RatisSegment.listSegments(logDirectory);
+    Path lostFile = segments.get(1).file();
+    Files.write(lostFile, new byte[(int) Files.size(lostFile)]);
+    if (isDeleted) {
+      Files.delete(lostFile);
+    }
+    assertThatThrownBy(this::openGroup).hasCauseInstanceOf(CorruptLogException.class);
+
+    ReplicatedGroup<Integer> group =
+        openGroup(List.of(new NodeId(0)), stateMachine.getRecoveredGroupState());
+    environment.waitUntil(() -> group.getStatus().isLeader());
+    group.close().join();
+
+    assertThat(RatisSegment.listSegments(logDirectory).getFirst()).isEqualTo(segments.get(2));
+  }
+
   private void zeroFrom(int offset) throws IOException {
     Files.write(segment, Arrays.copyOf(Arrays.copyOf(content, offset), content.length + 100));
   }
@@ -150,10 +178,17 @@ final class RatisRecoveryTest {
   }
 
   private ReplicatedGroup<Integer> openGroup(List<NodeId> foundingVoters) {
+    return openGroup(foundingVoters, null);
+  }
+
+  private ReplicatedGroup<Integer> openGroup(List<NodeId> foundingVoters, byte[] checkpointState) {
     stateMachine = new ListStateMachine(host.directory().resolve("state"), host.fileExecutor());
     GroupConfig config =
         new GroupConfig(
-            new GroupId("list"), host.directory().resolve("group"), foundingVoters, null);
+            new GroupId("list"),
+            host.directory().resolve("group"),
+            foundingVoters,
+            checkpointState);
     return service.openGroup(config, stateMachine, host.groupExecutor()).join();
   }
 }
