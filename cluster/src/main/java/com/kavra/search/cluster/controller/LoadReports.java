@@ -31,10 +31,15 @@ final class LoadReports implements ReplicaStates {
   /** A change of leader disconnects replicas for less than the time between two intervals. */
   private static final int MAX_DISCONNECTED_INTERVALS = 1;
 
+  private static final int JOIN_RETRY_INTERVALS = 10;
+
   private final Map<NodeId, Map<GroupId, ReplicaReport>> reportsByNode = new HashMap<>();
   private final Map<NodeId, List<GroupId>> unusableReplicasByNode = new HashMap<>();
   private final Map<NodeId, Integer> maxReplicaCounts = new HashMap<>();
-  private final Set<Replica> failedJoiners = new HashSet<>();
+
+  /** For each failed joiner, the number of poll intervals since its last attempt. */
+  private final Map<Replica, Integer> failedJoiners = new HashMap<>();
+
   private final Set<NodeId> nodesWithFailingDisk = new HashSet<>();
 
   /** For how many poll intervals in a row each replica was out of contact with its leader. */
@@ -86,7 +91,7 @@ final class LoadReports implements ReplicaStates {
     reportsByNode.remove(nodeId);
     unusableReplicasByNode.remove(nodeId);
     maxReplicaCounts.remove(nodeId);
-    failedJoiners.removeIf(joiner -> joiner.nodeId().equals(nodeId));
+    failedJoiners.keySet().removeIf(joiner -> joiner.nodeId().equals(nodeId));
     nodesWithFailingDisk.remove(nodeId);
   }
 
@@ -180,14 +185,26 @@ final class LoadReports implements ReplicaStates {
 
   @Override
   public boolean hasFailedToJoin(NodeId nodeId, GroupId groupId) {
-    return failedJoiners.contains(new Replica(nodeId, groupId));
+    return failedJoiners.containsKey(new Replica(nodeId, groupId));
+  }
+
+  @Override
+  public boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId) {
+    return failedJoiners.getOrDefault(new Replica(nodeId, groupId), JOIN_RETRY_INTERVALS)
+        < JOIN_RETRY_INTERVALS;
+  }
+
+  /** Called at the start of each poll interval. */
+  void ageJoinFailures() {
+    failedJoiners.replaceAll(
+        (_, intervalCount) -> Math.min(intervalCount + 1, JOIN_RETRY_INTERVALS));
   }
 
   void recordJoinOutcome(NodeId nodeId, GroupId groupId, boolean isVoter) {
     if (isVoter) {
       failedJoiners.remove(new Replica(nodeId, groupId));
     } else {
-      failedJoiners.add(new Replica(nodeId, groupId));
+      failedJoiners.put(new Replica(nodeId, groupId), 0);
     }
   }
 

@@ -64,6 +64,7 @@ final class VoterChangeCoordinator {
 
   /** Counts {@code interval} against each change that has made no progress since the last call. */
   void startInterval(Duration interval) {
+    context.reports().ageJoinFailures();
     Map<GroupId, GroupMembership> groups = new HashMap<>();
     groups.put(MetadataReplica.GROUP_ID, context.getMap().getMetadataGroup());
     context

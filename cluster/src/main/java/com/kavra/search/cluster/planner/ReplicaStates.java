@@ -22,4 +22,7 @@ public interface ReplicaStates {
 
   /** Returns whether the last attempt to make the node a voter of the group was abandoned. */
   boolean hasFailedToJoin(NodeId nodeId, GroupId groupId);
+
+  /** Returns whether that was in the last few seconds. */
+  boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId);
 }

@@ -198,9 +198,13 @@ public final class VoterPlanner {
       nextVoters.remove(damagedVoter.get());
       return Optional.of(membership.withNextVoters(nextVoters));
     }
+    // With a substitute in place, a retry can wait until the node has deleted its failed copy.
+    boolean lacksVoters =
+        voters.stream().filter(nodeId -> isActive(map, nodeId)).count() < plannedVoters.size();
     Predicate<NodeId> canJoin =
         nodeId ->
             !voters.contains(nodeId)
+                && (lacksVoters || !states.hasRecentlyFailedToJoin(nodeId, groupId))
                 && map.isReachable(nodeId)
                 && isActive(map, nodeId)
                 && !states.hasFailingDisk(nodeId)

@@ -82,6 +82,11 @@ final class PlacementModel implements ReplicaStates {
     return false;
   }
 
+  @Override
+  public boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId) {
+    return false;
+  }
+
   void setIndexBytes(long sizeBytes) {
     indexBytes = sizeBytes;
   }

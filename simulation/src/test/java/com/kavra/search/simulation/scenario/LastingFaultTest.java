@@ -102,6 +102,12 @@ final class LastingFaultTest {
     new Run(/* seed= */ 7004, Operation.DRAIN, LastingFault.CUT_FROM_ONE_NODE).checkFaultAtStep(1);
   }
 
+  @Test
+  void voterChangeEndsWithASubstituteForANodeThatIsCutFromTheGroup() {
+    new Run(/* seed= */ 9509, Operation.VOTER_CHANGE, LastingFault.CUT_FROM_OTHER_SHARD)
+        .checkFaultAtStep(9);
+  }
+
   @Tag("long")
   @TestFactory
   Stream<DynamicTest> operationEndsWithEachFaultAtEachStep() {
