@@ -148,11 +148,6 @@ public final class FieldOptions {
     return ignoreAbove != null && value.length() > ignoreAbove;
   }
 
-  /** For keyword, the length in chars past which a value is not indexed. */
-  public @Nullable Integer getIgnoreAbove() {
-    return ignoreAbove;
-  }
-
   /** For scaled_float, the factor applied before rounding. */
   public @Nullable Double getScalingFactor() {
     return scalingFactor;

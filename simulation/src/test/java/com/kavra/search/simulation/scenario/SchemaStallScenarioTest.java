@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Stalls each kind of change of an index at each of its steps, while clients run (I1). */
@@ -117,6 +118,14 @@ final class SchemaStallScenarioTest {
     stallChange(
         () -> controller.getAdmin().addDynamicFields(cluster.getIndex().id(), 1, extended),
         Step.APPLYING_ON_THE_LAST_SHARD);
+
+    assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("shards that have applied the change refuse the published epoch")
+  void searchSucceedsWhileAnAliasChangeIsStalled() {
+    stallChange(() -> startChange(Kind.ALIAS), Step.APPLYING_ON_THE_LAST_SHARD);
 
     assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
   }
