@@ -20,6 +20,7 @@ import com.kavra.search.server.rest.document.WriteEndpoints;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -30,11 +31,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class EventLoopWorkTest {
   private final Router router = new Router();
 
-  /** Its serialization ends only on a search worker. */
-  record EndlessValue(String threadName) {
+  /** Its serialization is quick only on a search worker. */
+  record SlowValue(String threadName) {
     @Override
     public String threadName() {
-      while (!getThreadName().equals("search")) {
+      long endNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+      while (!getThreadName().equals("search") && System.nanoTime() - endNanos < 0) {
         CurrentTask.pollPreemption();
       }
       return getThreadName();
@@ -45,7 +47,7 @@ final class EventLoopWorkTest {
   void slowRenderingStartsAgainOnAWorker() throws IOException {
     router.register(
         Route.of(Role.SEARCH, "GET", "/value"),
-        _ -> RestResponse.ofJson(200, json -> json.writePOJO(new EndlessValue(""))).toFuture());
+        _ -> RestResponse.ofJson(200, json -> json.writePOJO(new SlowValue(""))).toFuture());
 
     assertThat(sendRequest(formatHead("GET /value"))).isEqualTo("{\"threadName\":\"search\"}");
   }
