@@ -8,4 +8,6 @@
 
 **Fix.** `ColdStartAllowance` tolerates that queue once, within bounds on its length, its duration and the tasks served. The cost is latency in place of errors: none of the 800 failed, and their p99 was 1.8 s. Synthetic searches at startup would lower that, but lengthen every start.
 
-**Test.** `ColdStartAllowanceTest`.
+The event loop has a shedder of its own, which still refused 1,097 searches at 407 a second after a restart. It now uses the same allowance.
+
+**Tests.** `ColdStartAllowanceTest` and `RequestAdmissionTest.slowEventLoopOfAColdProcessAdmitsSearches`.

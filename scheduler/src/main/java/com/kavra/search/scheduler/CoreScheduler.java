@@ -117,6 +117,11 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public boolean toleratesColdStartDelay() {
+    return searchWorkers.toleratesColdStartDelay();
+  }
+
+  @Override
   public long estimateQueueDelayNanos() {
     return searchWorkers.estimateQueueDelayNanos();
   }

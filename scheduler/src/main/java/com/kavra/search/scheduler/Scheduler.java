@@ -29,6 +29,14 @@ public interface Scheduler {
     return false;
   }
 
+  /**
+   * Returns whether to admit a search despite a long delay, because the process is still compiling
+   * the code of its first searches. The first call starts the limited time for which that holds.
+   */
+  default boolean toleratesColdStartDelay() {
+    return false;
+  }
+
   /** Returns how long a simple task would wait for a worker if it were submitted now. */
   default long estimateQueueDelayNanos() {
     return 0;

@@ -135,6 +135,10 @@ final class SearchWorkers implements AutoCloseable {
     return loadShedder.isShedding(clock.getMonotonicNanos());
   }
 
+  boolean toleratesColdStartDelay() {
+    return coldStart.toleratesQueue(countUndeferredTasks(), clock.getMonotonicNanos());
+  }
+
   long estimateQueueDelayNanos() {
     return getQueuedCount() / workerCount * stepNanos.getMean();
   }

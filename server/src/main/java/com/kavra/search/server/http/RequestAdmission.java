@@ -46,7 +46,7 @@ final class RequestAdmission {
                       head.bodyLength(), isLoopOverloaded || isSheddingReads(nowNanos), nowNanos);
           case SEARCH ->
               !route.isMonitoring()
-                  && (isLoopOverloaded
+                  && ((isLoopOverloaded && !scheduler.toleratesColdStartDelay())
                       || (eventLoopLoad.isBatchFull() && scheduler.isSheddingLoad()));
           default -> false;
         };

@@ -1,11 +1,15 @@
 package com.kavra.search.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.scheduler.CoreScheduler;
+import com.kavra.search.scheduler.ExpensiveWorkMode;
 import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.scheduler.SchedulerConfig;
 import com.kavra.search.server.rest.document.GetEndpoints;
 import com.kavra.search.server.rest.search.SearchEndpoints;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -43,15 +47,7 @@ class RequestAdmissionTest {
   @ParameterizedTest
   @CsvSource({"/listings/_search, 1", "/_search/scroll, 1", "/listings/_doc/1, 0"})
   void shedSearchesAreCounted(String uri, long expectedCount) {
-    Router router = new Router();
-    SearchCoordinator coordinator = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
-    new SearchEndpoints(null, coordinator).register(router);
-    new GetEndpoints(coordinator).register(router);
-    HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri);
-    request.headers().add("Host", "localhost");
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    RequestHead head =
-        RequestHead.check(request, router, HttpServerConfig.of(address, AccessPolicy.LOCAL));
+    RequestHead head = createHead(uri);
     ResponseCounts counts = new ResponseCounts();
     RequestAdmission admission =
         new RequestAdmission(
@@ -66,6 +62,37 @@ class RequestAdmissionTest {
         .hasMessage("the node has more requests than it can serve");
 
     assertThat(counts.getShedSearchCount()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void slowEventLoopOfAColdProcessAdmitsSearches() {
+    RequestHead head = createHead("/listings/_search");
+    // Ends in a long iteration of an overloaded loop, at the present time.
+    nowNanos = System.nanoTime() - 3 * SECOND;
+    EventLoopLoad load = new EventLoopLoad(nowNanos);
+    try (CoreScheduler scheduler =
+        CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
+      RequestAdmission admission =
+          new RequestAdmission(scheduler, new LargeWriteExecutor(1), new ResponseCounts());
+      boolean isOverloaded = false;
+      for (; nowNanos - System.nanoTime() < 0; nowNanos += SECOND / 100) {
+        isOverloaded = load.recordRequest(nowNanos);
+      }
+
+      assertThatNoException().isThrownBy(() -> admission.checkRequest(head, load));
+      assertThat(isOverloaded).isTrue();
+    }
+  }
+
+  private static RequestHead createHead(String uri) {
+    Router router = new Router();
+    SearchCoordinator coordinator = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
+    new SearchEndpoints(null, coordinator).register(router);
+    new GetEndpoints(coordinator).register(router);
+    HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri);
+    request.headers().add("Host", "localhost");
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    return RequestHead.check(request, router, HttpServerConfig.of(address, AccessPolicy.LOCAL));
   }
 
   private int countAcceptedWrites(int perSecond, boolean isOverloaded) {
