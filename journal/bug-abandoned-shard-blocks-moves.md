@@ -14,6 +14,8 @@ nodes could not start.
 ## Fix
 
 An abandoned shard counts as having no majority. Its moves use no capacity, and no new one starts.
+An independent tester (a model) suspected the same of copies: the voter changes and search replicas of a shard without a majority
+now leave the incoming copies of their nodes to other shards.
 
 ## Cost
 
@@ -21,4 +23,4 @@ None known.
 
 ## Test
 
-`MoveSchedulerTest`.
+`MoveSchedulerTest` and `VoterPlannerTest`.

@@ -62,7 +62,7 @@ public final class MoveScheduler {
         .filter(
             move ->
                 Stream.of(move.source(), move.target())
-                    .allMatch(shardId -> hasMajority(map.getShard(shardId))))
+                    .allMatch(shardId -> VoterPlanner.canMakeProgress(map, map.getShard(shardId))))
         .forEach(this::addMove);
   }
 
@@ -184,12 +184,7 @@ public final class MoveScheduler {
 
   /** Voter changes go first, because they restore redundancy. */
   private boolean isReady(ShardInfo shard) {
-    return shard.hasPlannedVoters() && hasMajority(shard);
-  }
-
-  private boolean hasMajority(ShardInfo shard) {
-    return !map.isShardAbandoned(shard.id())
-        && VoterPlanner.hasReachableMajority(map, shard.getVoters());
+    return shard.hasPlannedVoters() && VoterPlanner.canMakeProgress(map, shard);
   }
 
   private Stream<NodeId> getNodes(ShardId source, ShardId target) {

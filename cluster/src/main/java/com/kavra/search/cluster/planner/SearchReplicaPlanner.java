@@ -31,8 +31,10 @@ public final class SearchReplicaPlanner {
     this.map = map;
     this.states = states;
     for (ShardInfo shard : map.getShards()) {
-      incomingCopies.addAll(shard.membership().getHosts());
-      shard.getServingReplicas().forEach(incomingCopies::remove);
+      if (VoterPlanner.canMakeProgress(map, shard)) {
+        incomingCopies.addAll(shard.membership().getHosts());
+        shard.getServingReplicas().forEach(incomingCopies::remove);
+      }
     }
   }
 

@@ -53,7 +53,9 @@ public final class VoterPlanner {
             hasCapacity)
         .ifPresent(membership -> changes.add(new MapChange.PutMetadataGroup(membership)));
     Map<NodeId, Integer> incomingCopyCounts = new HashMap<>();
-    map.getShards().forEach(shard -> countIncomingCopies(shard.membership(), incomingCopyCounts));
+    map.getShards().stream()
+        .filter(shard -> canMakeProgress(map, shard))
+        .forEach(shard -> countIncomingCopies(shard.membership(), incomingCopyCounts));
     for (ShardInfo shard : sortRetriesLast(map, states)) {
       GroupId groupId = ShardService.toGroupId(shard.id());
       planNextVoters(
@@ -115,6 +117,11 @@ public final class VoterPlanner {
 
   public static boolean hasReachableMajority(ClusterMap map, List<NodeId> voters) {
     return isMajority(voters, map::isReachable);
+  }
+
+  /** The copies and moves of any other shard use no capacity, and may wait indefinitely. */
+  static boolean canMakeProgress(ClusterMap map, ShardInfo shard) {
+    return !map.isShardAbandoned(shard.id()) && hasReachableMajority(map, shard.getVoters());
   }
 
   /** Shards that a planned node has failed to join take turns, after the others. */

@@ -272,7 +272,8 @@ public final class SnapshotAdmin {
     }
   }
 
-  private void recordRepositoryFailure(@Nullable Throwable failure) {
+  /** Counts {@code failure} as that of a job, if the repository has caused it. */
+  public void recordRepositoryFailure(@Nullable Throwable failure) {
     if (failure != null && KavraException.from(failure).getType() == ErrorType.SNAPSHOT_FAILED) {
       LoggerFactory.getLogger(SnapshotAdmin.class)
           .error("Cannot start a snapshot job: {}", KavraException.from(failure).getMessage());

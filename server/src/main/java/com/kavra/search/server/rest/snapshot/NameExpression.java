@@ -5,7 +5,10 @@ import com.kavra.search.model.NamePatterns;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Names and patterns of repositories or snapshots. */
+/**
+ * Names and patterns of repositories or snapshots. A term that starts with {@code -} excludes
+ * earlier matches.
+ */
 record NameExpression(List<String> terms) {
 
   /** Parses a comma-separated list. Null and {@code _all} match every name. */
@@ -15,11 +18,30 @@ record NameExpression(List<String> terms) {
   }
 
   boolean matches(String name) {
-    return terms.stream().anyMatch(term -> NamePatterns.matches(term, name));
+    return terms.reversed().stream()
+        .filter(term -> NamePatterns.matches(getPattern(term), name))
+        .findFirst()
+        .filter(term -> !isExclusion(term))
+        .isPresent();
   }
 
-  /** Returns the terms that must match something. */
+  boolean matchesEveryName() {
+    return terms.contains("*") && terms.stream().noneMatch(NameExpression::isExclusion);
+  }
+
+  /** Returns the names that must exist. A misspelled exclusion would delete what it is to keep. */
   List<String> getExactNames() {
-    return terms.stream().filter(term -> !term.contains("*")).toList();
+    return terms.stream()
+        .filter(term -> !term.contains("*"))
+        .map(NameExpression::getPattern)
+        .toList();
+  }
+
+  private static boolean isExclusion(String term) {
+    return term.startsWith("-");
+  }
+
+  private static String getPattern(String term) {
+    return isExclusion(term) ? term.substring(1) : term;
   }
 }

@@ -109,6 +109,7 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
 
   private CompletableFuture<RestResponse> deleteSnapshots(RestRequest request) {
     return fetchSnapshots(request)
+        .whenComplete((_, failure) -> admin.recordRepositoryFailure(failure))
         .thenCompose(
             snapshots ->
                 admin.startDeletion(
@@ -124,6 +125,7 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
     RestoreOptions options = parseBody(request, SnapshotBodies::readRestore);
     String name = request.getPathVariable("snapshot");
     return fetchSnapshots(request)
+        .whenComplete((_, failure) -> admin.recordRepositoryFailure(failure))
         .thenCompose(
             snapshots -> admin.startRestore(requireSnapshot(request, snapshots, name), options))
         .thenCompose(
@@ -191,8 +193,9 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
 
   /** A pattern that was meant for other names must not match the id of a damaged snapshot. */
   private static boolean isSelected(NameExpression names, SnapshotSummary summary) {
-    return summary.isDamaged()
-        ? names.terms().contains("*") || names.terms().contains(summary.name())
-        : names.matches(summary.name());
+    return names.matches(summary.name())
+        && (!summary.isDamaged()
+            || names.matchesEveryName()
+            || names.terms().contains(summary.name()));
   }
 }
