@@ -103,6 +103,12 @@ final class ImportDamagedFileTest extends ImportTestCase {
   }
 
   @Test
+  void shiftedFirstRowDoesNotChangeTheTypeOfAColumn() throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id,price,title\n2,Desk,oak,\n1,19.99,\n"))).isOne();
+    assertThat(server.getDocuments()).isEqualTo(Map.of("1", FIRST_ROW));
+  }
+
+  @Test
   void keepsATelephoneNumberAndAnUnpairedSurrogate() throws IOException {
     Path json = writeFile("a.jsonl", "{\"id\":2,\"v\":\"\\ud83d \\ud83d\"}");
 

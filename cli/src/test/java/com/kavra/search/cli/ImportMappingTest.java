@@ -70,6 +70,7 @@ final class ImportMappingTest extends ImportTestCase {
           a.jsonl | {"id":1,"v":[1,89014103211118510720]}        | text
           a.jsonl | {"id":1,"v":[100000000000000000000,0.5]}     | double
           a.csv   | id,v/1,2026-01-02/2,00952                    | text
+          a.csv   | id,v/1,2026-01-02/2,2019/3,20260304          | text
           a.csv   | id,v/1,2026-01-02/2,2026-03/3,TBD            | text
           a.jsonl | {"id":1,"v":["2026-01-02","20260304"]}       | text
           a.jsonl | {"id":1,"v":38}/{"id":2,"v":"XL"}            | text
@@ -128,6 +129,14 @@ final class ImportMappingTest extends ImportTestCase {
         .asString()
         .contains("\"code\":{\"type\":\"text\"");
     assertThat(server.getDocuments().get("1")).contains("\"code\":\"952\"", "\"price\":5.0");
+  }
+
+  @Test
+  void yearOrMonthKeepsAColumnOfDates() throws IOException {
+    server.setMapping("{}");
+
+    assertThat(runImport(writeFile("a.csv", "id,v\n1,2026-01-02\n2,2019\n3,1899-05\n"))).isZero();
+    assertThat(server.getMappingUpdates()).noneMatch(update -> update.contains("text"));
   }
 
   @Test

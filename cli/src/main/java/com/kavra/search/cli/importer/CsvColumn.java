@@ -36,6 +36,7 @@ final class CsvColumn {
   /** Cells of one kind have the same effect on the type of their field. */
   private record CellKind(
       FieldMapping asString,
+      boolean isYearOrMonth,
       boolean isInRange,
       boolean isBoolean,
       Set<DecimalSeparator> separators,
@@ -200,6 +201,7 @@ final class CsvColumn {
     sampleCells.putIfAbsent(
         new CellKind(
             asString,
+            scalar.isYearOrMonth(),
             scalar.isInRangeOf(asString),
             isBooleanCell(cell),
             readings.keySet(),

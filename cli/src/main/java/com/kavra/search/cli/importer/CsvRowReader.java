@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.IntNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,7 +25,8 @@ final class CsvRowReader {
   private final String inputName;
   private final RowSink sink;
   private final boolean allowsShortRows;
-  private final List<CsvColumn> columns = new ArrayList<>();
+  private final List<Supplier<CsvColumn>> columnFactories = new ArrayList<>();
+  private List<CsvColumn> columns;
   private int minCellCount = Integer.MAX_VALUE;
 
   private CsvRowReader(CsvTable table, ImportOptions options, IndexMapping mapping, RowSink sink) {
@@ -45,10 +47,19 @@ final class CsvRowReader {
       }
       Declaration declaration =
           name.equals(options.idField()) ? Declaration.STRING : findDeclaration(mapping, name);
-      columns.add(
-          new CsvColumn(
-              name, declaration, options.csv().decimalSeparator(), mapping.mapping().getOptions()));
+      columnFactories.add(
+          () ->
+              new CsvColumn(
+                  name,
+                  declaration,
+                  options.csv().decimalSeparator(),
+                  mapping.mapping().getOptions()));
     }
+    columns = createColumns();
+  }
+
+  private List<CsvColumn> createColumns() {
+    return columnFactories.stream().map(Supplier::get).toList();
   }
 
   /** Makes the first pass over {@code input}. */
@@ -85,6 +96,10 @@ final class CsvRowReader {
   private void observeLine(Line line) {
     if (lacksDelimiter(line) || lacksCells(line) || line.cells().size() > columns.size()) {
       return;
+    }
+    if (minCellCount > Math.max(table.header().cellCount(), line.cellCount())) {
+      // Beside this row, every earlier one has extra cells.
+      columns = createColumns();
     }
     minCellCount = Math.min(minCellCount, line.cellCount());
     if (hasExtraCells(line)) {

@@ -109,7 +109,8 @@ final class ObservedField {
       return false;
     }
     if (field.type() == FieldType.DATE && scalar.token() == JsonToken.VALUE_STRING) {
-      return scalar.inferField(options).equals(field);
+      return scalar.inferField(options).equals(field)
+          || (field.options().getFormat() == null && scalar.isYearOrMonth());
     }
     return !isNumber(field)
         || scalar.token().isNumeric()

@@ -4,6 +4,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DynamicMapper;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.MappingOptions;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.POJONode;
@@ -11,6 +12,8 @@ import tools.jackson.databind.util.RawValue;
 
 /** A JSON scalar as the server receives it. The text of a string has no quotes. */
 record Scalar(JsonToken token, String text) {
+  private static final Pattern YEAR_OR_MONTH = Pattern.compile("[12]\\d{3}(-(0[1-9]|1[0-2]))?");
+
   /** Returns a node that is written as {@code text}. A decimal node turns 0.0000001 into 1E-7. */
   static JsonNode createFractionNode(String text) {
     return Json.MAPPER.getNodeFactory().rawValueNode(new RawValue(text));
@@ -44,5 +47,9 @@ record Scalar(JsonToken token, String text) {
     } catch (IllegalArgumentException _) {
       return false;
     }
+  }
+
+  boolean isYearOrMonth() {
+    return YEAR_OR_MONTH.matcher(text).matches();
   }
 }
