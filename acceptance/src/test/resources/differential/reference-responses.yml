@@ -625,3 +625,21 @@ highlight of an ignored keyword:
     - path: _search?filter_path=**.highlight
       body: {query: {bool: {should: [{match_all: {}}, {prefix: {tags: oak}}]}}, sort: [_id], highlight: {fields: {tags: {no_match_size: 50}}}}
       expected: {hits: {hits: [{highlight: {tags: ['<em>oak</em>']}}]}}
+
+analyzed prefix without tokens:
+  indices:
+    - definition: {mappings: {properties: {title: {type: text}}}}
+      documents: [{title: red sofa}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: 'red + &*', fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: 'red &*', fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {simple_query_string: {query: '-&*', fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: 'red AND &*', fields: [title], analyze_wildcard: true}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}

@@ -1,7 +1,6 @@
 package com.kavra.search.engine.analysis;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
@@ -23,8 +22,6 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
 
   /** A digit and a letter, since a filter may remove either kind. */
   private static final List<String> PLACEHOLDERS = List.of("7", "q");
-
-  private static final Pattern UNBOUNDED_OPERATOR = Pattern.compile("[*+@]|\\{\\d*,}");
 
   private static final String QUANTIFIERS = "?*+{";
   private static final String OPERATORS = QUANTIFIERS + ".|()[\"";
@@ -57,10 +54,7 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
                 && !operators.contains(tokens.get(index));
     IntPredicate isQuantifier =
         index -> index < tokens.size() && QUANTIFIERS.indexOf(tokens.get(index).charAt(0)) >= 0;
-    List<String> parts = new ArrayList<>();
-    BitSet removedParts = new BitSet();
-    boolean hasLiteral = false;
-    boolean hasOpenAlternative = false;
+    RegexpBuilder result = new RegexpBuilder();
     for (int start = 0, end; start < tokens.size(); start = end) {
       end = start + 1;
       // A quantifier applies to one character, which therefore is a literal of its own.
@@ -72,26 +66,20 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
       if (isQuoted || isCharacter.test(start)) {
         String literal = isQuoted ? text.substring(1, text.length() - 1) : removeEscapes(text);
         String normalized = normalizeLiteral(literal, start == 0, end == tokens.size());
-        removedParts.set(parts.size(), normalized.isEmpty());
-        hasLiteral |= !normalized.isEmpty() && !isQuantifier.test(end);
-        parts.add(
-            normalized.isEmpty() || normalized.equals(literal)
-                ? text
-                : formatLiteral(normalized, isQuantifier.test(end)));
-      } else {
-        if (text.equals("|")) {
-          hasOpenAlternative |= !hasLiteral;
-          hasLiteral = false;
+        if (normalized.isEmpty()) {
+          result.addRemovedLiteral(text);
+        } else {
+          result.addLiteral(
+              normalized.equals(literal) ? text : formatLiteral(normalized, isQuantifier.test(end)),
+              isQuantifier.test(end));
         }
-        parts.add(text.length() > 1 && text.startsWith("[") ? normalizeClass(text) : text);
+      } else {
+        result.addOperator(
+            text.length() > 1 && text.startsWith("[") ? normalizeClass(text) : text,
+            isQuantifier.test(end));
       }
     }
-    // A separator may vanish, as it does from the values, unless that leaves only an open pattern.
-    if ((hasLiteral && !hasOpenAlternative)
-        || tokens.stream().noneMatch(UNBOUNDED_OPERATOR.asMatchPredicate())) {
-      removedParts.stream().forEach(index -> parts.set(index, "()"));
-    }
-    return String.join("", parts);
+    return result.buildExpression();
   }
 
   /**

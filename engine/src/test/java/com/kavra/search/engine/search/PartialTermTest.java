@@ -82,6 +82,8 @@ final class PartialTermTest {
           {"regexp": {"sku": "[A-Z]{2}-?<70-80>"}}; 2
           {"regexp": {"sku": "[A-Z]{2}-<70-80>"}}; 2
           {"regexp": {"sku": "(AB|EF)-.*"}}; 0 1
+          {"regexp": {"sku": "(AB|EF)-(x|[0-9]+)|.*-.*"}}; 0 1
+          {"regexp": {"sku": "(AB)?.*-.*"}}; ''
           {"regexp": {"sku": "(.*-.*|EF)"}}; ''
           {"regexp": {"sku": "\\"AB-\\"\\\\d{4}"}}; 1
           {"regexp": {"brand": "Red .*"}}; 0

@@ -53,11 +53,14 @@ final class SimpleQueryExpander extends SimpleQueryParser {
   }
 
   @Override
-  protected @Nullable Query newPrefixQuery(String text) {
-    return operands.matchPrefix(
-        query.analyzesWildcards() ? Maps.filterKeys(fields, FieldPatterns::hasTerms) : fields,
-        text,
-        query.analyzesWildcards());
+  protected Query newPrefixQuery(String text) {
+    Query prefix =
+        operands.matchPrefix(
+            query.analyzesWildcards() ? Maps.filterKeys(fields, FieldPatterns::hasTerms) : fields,
+            text,
+            query.analyzesWildcards());
+    // Unlike a word without tokens, such a prefix is a condition that nothing meets.
+    return prefix != null ? prefix : OperandBuilder.wrapQuery(new SearchQuery.MatchNone(1));
   }
 
   @Override
