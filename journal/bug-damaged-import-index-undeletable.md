@@ -17,6 +17,10 @@ parse at each opening.
 The plan lists a shard if every complete copy waits for a checkpoint. It then continues without those files, like any survivor
 that lacks them. Foreign names are ignored.
 
+Another tester (a model) found two faults in the first version. It forced one of three running voters while the other two elected
+their own leader, and it waited for a copy with a damaged checkpoint. Such a copy is now left out, and the shard is abandoned
+instead if the other voters would still be a majority. `RecoveryPlanTest` covers both.
+
 ## Cost
 
 None known.

@@ -20,3 +20,6 @@ None. After a restart the gauge again has only the failures in the map.
 ## Test
 
 `SnapshotScenarioTest.unmountedRepositoryCountsAsAFailure` and `failureStillCountsAfterTheSnapshotIsDeleted`.
+
+A restore or deletion that could not list its repository raised no alert either, as another tester (a model) suspected.
+`SnapshotIT.restoreAndDeletionCountAnUnmountedRepositoryAsAFailure` covers that.

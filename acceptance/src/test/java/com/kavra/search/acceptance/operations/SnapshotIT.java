@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
@@ -171,6 +172,28 @@ final class SnapshotIT {
     assertError(
         client.post("/_snapshot/damaged/one/_restore" + WAIT, ""), 500, "fails its checksum");
     assertThat(client.get("/damaged").status()).isEqualTo(404);
+  }
+
+  @Test
+  void restoreAndDeletionCountAnUnmountedRepositoryAsAFailure() throws IOException {
+    RestClient client = target.getClient(0);
+    putRepository(client, "unmounted", "").requireSuccess();
+    Files.move(directory.resolve("shared/unmounted"), directory.resolve("shared/moved"));
+
+    for (Supplier<RestResponse> request :
+        List.<Supplier<RestResponse>>of(
+            () -> client.post("/_snapshot/unmounted/one/_restore", ""),
+            () -> client.delete("/_snapshot/unmounted/one"))) {
+      long startMillis = System.currentTimeMillis();
+      assertError(request.get(), 500, "NoSuchFileException");
+      assertThat(
+              client
+                  .get("/_kavra/stats")
+                  .requireSuccess()
+                  .at("/cluster/last_failed_snapshot_job_millis")
+                  .asLong())
+          .isGreaterThanOrEqualTo(startMillis);
+    }
   }
 
   @Test

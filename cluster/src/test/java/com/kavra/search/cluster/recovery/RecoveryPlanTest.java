@@ -2,6 +2,7 @@ package com.kavra.search.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.model.NodeId;
@@ -32,6 +33,32 @@ final class RecoveryPlanTest {
   @Test
   void groupWithALeaderIsLeftAlone() {
     assertThat(findLostGroups(List.of(MetadataReplica.GROUP_ID))).isEmpty();
+  }
+
+  @Test
+  void noneOfThreeBlockedVotersIsForcedBesideTheOthers() {
+    assertThat(findCandidates(/* damagedCount= */ 0)).isEmpty();
+  }
+
+  @Test
+  void blockedVoterContinuesWithoutTheDamagedOnes() {
+    assertThat(findCandidates(/* damagedCount= */ 1)).isEqualTo(createIds(2, 3));
+    assertThat(findCandidates(/* damagedCount= */ 2)).isEqualTo(createIds(3));
+  }
+
+  /** Of three voters, the first have damaged checkpoints, and the others lack an import. */
+  private static List<NodeId> findCandidates(int damagedCount) {
+    List<NodeId> voters = createIds(1, 2, 3);
+    List<GroupId> groups = List.of(MetadataReplica.GROUP_ID);
+    Survey damaged = new Survey(1, List.of(), groups, List.of(), List.of(), List.of());
+    Survey blocked = new Survey(1, List.of(), List.of(), List.of(), List.of(), groups);
+    return RecoveryPlan.findLostGroups(
+            ClusterMap.EMPTY.applyChanges(
+                List.of(new MapChange.PutMetadataGroup(GroupMembership.create(voters)))),
+            List.of(),
+            Maps.toMap(voters, voter -> voter.value() <= damagedCount ? damaged : blocked))
+        .getFirst()
+        .candidates();
   }
 
   private List<RecoveryPlan.LostGroup> findLostGroups(List<GroupId> ledGroups) {
