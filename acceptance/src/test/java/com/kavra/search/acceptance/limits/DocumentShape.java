@@ -35,7 +35,9 @@ enum DocumentShape {
         .formatted(
             shardCount,
             replicaCount,
-            joinItems(ANALYZER_COUNT, "\"whole%d\":{\"tokenizer\":\"keyword\"}"::formatted),
+            joinItems(
+                ANALYZER_COUNT,
+                "\"whole%d\":{\"tokenizer\":\"keyword\",\"filter\":[\"truncate\"]}"::formatted),
             joinItems(
                 ANALYZER_COUNT,
                 "\"token%1$d\":{\"type\":\"text\",\"analyzer\":\"whole%1$d\"}"::formatted),

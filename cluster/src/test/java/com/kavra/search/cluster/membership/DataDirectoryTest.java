@@ -115,11 +115,11 @@ class DataDirectoryTest {
     Path faultyRoot =
         new FilterFileSystemProvider("undeletable://", root.getFileSystem()) {
           @Override
-          public void delete(Path path) throws IOException {
+          public boolean deleteIfExists(Path path) throws IOException {
             if (path.endsWith("undeletable")) {
               throw new AccessDeniedException(path.toString());
             }
-            super.delete(path);
+            return super.deleteIfExists(path);
           }
         }.wrapPath(root);
 
