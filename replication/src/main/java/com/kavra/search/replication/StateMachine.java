@@ -23,8 +23,12 @@ public interface StateMachine<R> {
    */
   R apply(long index, byte[] command);
 
-  /** Shows the commands that are committed when the first is applied. They are read on demand. */
-  default void prepareReplay(Iterator<byte[]> commands) {}
+  /**
+   * Shows the commands that are committed when the first is applied. They are read on demand.
+   *
+   * @param ownCommands those of them that the log had when it opened
+   */
+  default void prepareReplay(Iterator<byte[]> commands, Iterator<byte[]> ownCommands) {}
 
   /**
    * Makes everything applied so far visible to readers. Called when the group starts, after each

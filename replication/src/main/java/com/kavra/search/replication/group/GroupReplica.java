@@ -398,7 +398,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
         if (entry instanceof LogEntry.Data data) {
           if (!isReplayPrepared) {
             isReplayPrepared = true;
-            stateMachine.prepareReplay(new CommittedCommands(log, entry.index()));
+            stateMachine.prepareReplay(
+                new CommittedCommands(log, entry.index(), Long.MAX_VALUE),
+                new CommittedCommands(log, entry.index(), log.getLastIndexAtOpen()));
           }
           if (!tryApplyRecord(data)) {
             break;

@@ -21,11 +21,13 @@ import java.util.function.LongFunction;
  */
 final class RaftLog implements ReplicatedLog {
   private final RaftMember member;
+  private final long lastIndexAtOpen;
   private final LogStore store;
 
   RaftLog(RaftMember member) {
     this.member = member;
     this.store = member.getStore();
+    this.lastIndexAtOpen = store.getOutline().getLastIndex();
   }
 
   /** Returns a future that completes when the log stops. */
@@ -115,6 +117,11 @@ final class RaftLog implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> transferLeadership(NodeId target) {
     return callLeader(leader -> leader.transferLeadership(target));
+  }
+
+  @Override
+  public long getLastIndexAtOpen() {
+    return lastIndexAtOpen;
   }
 
   @Override

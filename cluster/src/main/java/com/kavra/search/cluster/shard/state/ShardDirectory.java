@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * engine/N/         the running engine's files, discarded at each start
  * imports/EXPORT/   partitions that are arriving, until a checkpoint covers them
  * exports/EXPORT/   partitions that are leaving, discarded at each start
- * no-version-1-log  marks a replica that has no log of release 0.1.0 of its own
+ * no-version-1-log  marks a replica that must not replay entries of release 0.1.0
  * </pre>
  *
  * A directory whose name ends in {@code .partial} is still being written. The methods that touch
@@ -48,9 +48,18 @@ public record ShardDirectory(Path root) {
     return root.resolve("imports");
   }
 
-  /** Returns whether this replica got every entry of version 1 from a peer, after an upgrade. */
+  /** Returns whether this replica is new, or was down while release 0.2.0 ran. */
   boolean hasNoVersion1Log() {
     return Files.exists(root.resolve(NO_VERSION_1_LOG_MARKER));
+  }
+
+  void markNoVersion1Log() {
+    try {
+      Files.write(root.resolve(NO_VERSION_1_LOG_MARKER), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    syncDirectory(root);
   }
 
   /** Creates the directories durably, and removes what does not survive a restart. */
@@ -67,7 +76,7 @@ public record ShardDirectory(Path root) {
         Files.createDirectories(directory);
       }
       if (Files.notExists(getLogDirectory())) {
-        Files.write(root.resolve(NO_VERSION_1_LOG_MARKER), new byte[0]);
+        markNoVersion1Log();
       }
       DurableFiles.syncDirectory(root);
     } catch (IOException e) {

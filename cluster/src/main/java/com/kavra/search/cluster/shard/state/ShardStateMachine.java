@@ -48,7 +48,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private final Executor fileExecutor;
   private final CheckpointStore checkpoints;
   private final ImportStore imports;
-  private final boolean hasNoVersion1Log;
+
   private final byte @Nullable [] recoveredGroupState;
   private final List<Listener> listeners = new ArrayList<>();
   private volatile Content content;
@@ -61,6 +61,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private int lastEngineNumber;
   private boolean isControlStateChanged;
   private boolean wasReplayedByRelease2;
+  private boolean hasNoVersion1Log;
   private CompletableFuture<?> pendingCheckpoint = completedFuture(true);
 
   /** Observes a replica on its writer thread. */
@@ -203,21 +204,32 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
 
   /** If release 0.2.0 has appended entries, they followed its replay of those of version 1. */
   @Override
-  public void prepareReplay(Iterator<byte[]> commands) {
-    wasReplayedByRelease2 =
-        Iterators.find(
-                Iterators.transform(commands, ShardEntry::decodeVersion),
-                version -> version != EntryVersion.V1,
-                EntryVersion.V1)
-            == EntryVersion.V2;
+  public void prepareReplay(Iterator<byte[]> commands, Iterator<byte[]> ownCommands) {
+    wasReplayedByRelease2 = continuesWithVersion2(commands);
+    if (wasReplayedByRelease2 && !hasNoVersion1Log && !continuesWithVersion2(ownCommands)) {
+      // This replica was down while 0.2.0 ran. After a restart, its log would no longer show that.
+      directory.markNoVersion1Log();
+      hasNoVersion1Log = true;
+    }
+  }
+
+  private static boolean continuesWithVersion2(Iterator<byte[]> commands) {
+    return Iterators.find(
+            Iterators.transform(commands, ShardEntry::decodeVersion),
+            version -> version != EntryVersion.V1,
+            EntryVersion.V1)
+        == EntryVersion.V2;
   }
 
   @Override
   public EntryResult apply(long index, byte[] command) {
     ShardEntry decoded = ShardEntry.decode(command);
-    if (decoded.version() == EntryVersion.V1 && hasNoVersion1Log && index <= lastIndexOfPeers) {
-      // The log does not say by which release's rules the other replicas applied this entry.
-      throw new CheckpointRequiredException("a new replica does not replay entries of version 1");
+    if (decoded.version() == EntryVersion.V1 && hasNoVersion1Log) {
+      if (index <= lastIndexOfPeers) {
+        // The log does not say by which release's rules the other replicas applied this entry.
+        throw new CheckpointRequiredException("a new replica does not replay entries of version 1");
+      }
+      hasAppliedWithoutFiles = true;
     }
     boolean hasVersion2Rules = wasReplayedByRelease2 && decoded.version() == EntryVersion.V1;
     return switch (hasVersion2Rules ? decoded.withVersion2Rules() : decoded) {

@@ -194,9 +194,18 @@ final class TestShard implements AutoCloseable {
 
   /** Recovers from the last checkpoint and replays the rest of the log. */
   void restart() {
+    restart(log.size());
+  }
+
+  /**
+   * Like {@link #restart()}, with a peer as the source of all but {@code ownEntryCount} entries.
+   */
+  void restart(int ownEntryCount) {
     close();
     machine = openStateMachine();
-    machine.prepareReplay(log.stream().skip(checkpointIndex).iterator());
+    machine.prepareReplay(
+        log.stream().skip(checkpointIndex).iterator(),
+        log.stream().limit(ownEntryCount).skip(checkpointIndex).iterator());
     for (int i = checkpointIndex; i < log.size(); i++) {
       machine.apply(i + 1, log.get(i));
     }

@@ -117,7 +117,25 @@ final class WriteApplierTest {
 
       assertThatThrownBy(() -> joiner.applyEntry(entry))
           .isInstanceOf(CheckpointRequiredException.class);
+      joiner.getStateMachine().setLastIndexOfPeers(0);
+      joiner.applyEntry(entry);
+      assertThat(joiner.getStateMachine().hasAppliedWithoutFiles()).isTrue();
     }
+  }
+
+  @Test
+  void replicaThatSkippedRelease2CopiesACheckpoint() {
+    shard.writeCheckpoint();
+    for (WriteBudget budget :
+        List.of(WriteBudget.UNLIMITED, new WriteBudget(1 << 20, 1 << 26, EntryVersion.V2))) {
+      shard.applyEntry(
+          new ShardEntry.Writes(
+              1, false, budget, List.of(shard.createBatch(FIRST, "lamp", createIndexAction(1)))));
+    }
+
+    assertThatThrownBy(() -> shard.restart(/* ownEntryCount= */ 0))
+        .isInstanceOf(CheckpointRequiredException.class);
+    assertThatThrownBy(shard::restart).isInstanceOf(CheckpointRequiredException.class);
   }
 
   @Test
