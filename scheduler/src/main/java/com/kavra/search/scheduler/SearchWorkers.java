@@ -44,6 +44,10 @@ final class SearchWorkers implements AutoCloseable {
    */
   private static final int MIN_SHEDDING_QUEUE_LENGTH = 32;
 
+  private static final long MAX_DEFERRED_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final String DEFERRED_REFUSAL_REASON =
+      "the node has more slow searches of this kind than it can serve";
+
   private static final int CAPACITY = 8192;
   private static final int DEFERRED_CAPACITY = CAPACITY / 2;
 
@@ -178,6 +182,13 @@ final class SearchWorkers implements AutoCloseable {
             && costlyShapes.isCostly(entry.getShape(), nowNanos));
   }
 
+  /** The first second of a flood is queued like any burst, and can be many seconds of work. */
+  private boolean isOverdue(TaskEntry deferredEntry, long nowNanos) {
+    return !deferredEntry.hasStarted()
+        && deferredShedder.isShedding(nowNanos)
+        && nowNanos - deferredEntry.getSubmitNanos() > MAX_DEFERRED_WAIT_NANOS;
+  }
+
   private void recordLongSlice(TaskEntry entry, long sliceNanos) {
     long nowNanos = clock.getMonotonicNanos();
     floodDetector.recordLongSlice(entry.getShape(), sliceNanos, nowNanos);
@@ -228,6 +239,9 @@ final class SearchWorkers implements AutoCloseable {
         entry.resumeAfterEvent(SearchWorkers.this::enqueueTask);
       } else if (entry.isExpensive()) {
         demotedTaskConsumer.accept(entry);
+      } else if (isDeferred && isOverdue(entry, startNanos)) {
+        entry.rejectAsBusy(DEFERRED_REFUSAL_REASON);
+        deferredTasks.chargeStep(workerIndex, startNanos, clock.getMonotonicNanos() - startNanos);
       } else if (!isDeferred && shouldDefer(entry, startNanos)) {
         deferTask(entry, workerIndex, startNanos);
         dequeueNanos.addSample(
@@ -312,7 +326,7 @@ final class SearchWorkers implements AutoCloseable {
       if (!entry.hasStarted()
           && (deferredShedder.shouldReject(delayNanos, nowNanos)
               || getDeferredCount() >= DEFERRED_CAPACITY)) {
-        entry.rejectAsBusy("the node has more slow searches of this kind than it can serve");
+        entry.rejectAsBusy(DEFERRED_REFUSAL_REASON);
       } else {
         deferredTasks.addLast(entry);
         wakeWorkerForBacklog(workerIndex);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -48,6 +49,22 @@ final class ShapeMixTest {
           .as("refusals of %s beside %s", light, costly)
           .isZero();
       assertThat(workers.countCompletions(costly)).isPositive();
+    }
+  }
+
+  @Test
+  void backlogOfTheFirstSecondOfAFloodIsRefused() {
+    Traffic light =
+        new Traffic(1, /* meanMillis= */ 0.2, /* logDeviation= */ 0.1, /* cpuShare= */ 0.5);
+    Traffic costly =
+        new Traffic(2, /* meanMillis= */ 3, /* logDeviation= */ 0.1, /* cpuShare= */ 4);
+
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.runTraffic(List.of(light), PHASE_DURATION);
+      workers.runTraffic(List.of(light, costly), Duration.ofSeconds(3));
+
+      assertThat(workers.getMaxDeferredCount()).isGreaterThan(2000);
+      assertThat(workers.getDeferredCount()).isLessThan(100);
     }
   }
 

@@ -77,6 +77,10 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     return mix.stream().mapToInt(completions::count).sum();
   }
 
+  int getDeferredCount() {
+    return workers.getDeferredCount();
+  }
+
   int getMaxDeferredCount() {
     return maxDeferredCount;
   }
