@@ -46,6 +46,10 @@ public final class LoadShedder {
 
   /** Returns whether to reject a request that would wait for {@code expectedDelayNanos}. */
   public boolean shouldReject(long expectedDelayNanos, long nowNanos) {
+    return shouldReject(expectedDelayNanos, INTERVAL_NANOS, nowNanos);
+  }
+
+  private boolean shouldReject(long expectedDelayNanos, long toleranceNanos, long nowNanos) {
     arrivalRate.recordArrivals(1, nowNanos);
     if (expectedDelayNanos <= targetDelayNanos) {
       if (aboveTarget) {
@@ -61,7 +65,7 @@ public final class LoadShedder {
     lastAboveTargetNanos = nowNanos;
     boolean overloaded =
         isShedding(nowNanos)
-            || nowNanos - aboveTargetSinceNanos >= INTERVAL_NANOS
+            || nowNanos - aboveTargetSinceNanos >= toleranceNanos
             || (expectedDelayNanos > surgeDelayNanos
                 && (isSurge() || nowNanos - sheddingEndNanos < RECURRENCE_NANOS));
     if (overloaded) {
@@ -71,9 +75,10 @@ public final class LoadShedder {
     return overloaded;
   }
 
-  /** Like {@link #shouldReject}, but tolerates a queue for a whole interval even in a surge. */
-  boolean shouldRejectAfterInterval(long expectedDelayNanos, long nowNanos) {
-    return shouldReject(Math.min(expectedDelayNanos, surgeDelayNanos), nowNanos);
+  /** Like {@link #shouldReject}, but tolerates a queue for two intervals, even in a surge. */
+  boolean shouldRejectInFlood(long expectedDelayNanos, long nowNanos) {
+    return shouldReject(
+        Math.min(expectedDelayNanos, surgeDelayNanos), 2 * INTERVAL_NANOS, nowNanos);
   }
 
   /** Returns whether a request has been rejected within the last interval. */

@@ -131,7 +131,7 @@ final class SearchWorkers implements AutoCloseable {
     long delayNanos = estimateSheddableDelayNanos(countUndeferredTasks(), dequeueNanos.getMean());
     // The queue at the start of a flood drains as soon as its shapes are known.
     return isFlooded(nowNanos)
-        ? loadShedder.shouldRejectAfterInterval(delayNanos, nowNanos)
+        ? loadShedder.shouldRejectInFlood(delayNanos, nowNanos)
         : loadShedder.shouldReject(delayNanos, nowNanos);
   }
 
@@ -196,13 +196,21 @@ final class SearchWorkers implements AutoCloseable {
   }
 
   /**
-   * In a flood, counts a task after the slice that has made it long, or in which it ended short.
+   * Reports a measured slice. A task is long by the sum of its slices, because a preempted slice
+   * ends with little CPU time.
    */
-  private void recordTaskCost(TaskEntry entry, long sliceCpuNanos, long nowNanos) {
-    boolean wasLong = entry.getCpuNanos() - sliceCpuNanos >= LONG_SLICE_NANOS;
-    boolean isLong = entry.getCpuNanos() >= LONG_SLICE_NANOS;
-    if (!wasLong && (isLong || entry.hasSucceeded()) && isFlooded(nowNanos)) {
-      costlyShapes.recordTask(entry.getShape(), isLong, nowNanos);
+  private void recordMeasuredSlice(TaskEntry entry, long sliceCpuNanos, long startNanos) {
+    long taskCpuNanos = entry.getMeasuredCpuNanos();
+    boolean wasLong = taskCpuNanos - sliceCpuNanos >= LONG_SLICE_NANOS;
+    boolean isLong = taskCpuNanos >= LONG_SLICE_NANOS;
+    if (isLong) {
+      // The shares of the workers are elapsed time.
+      long elapsedNanos = clock.getMonotonicNanos() - startNanos;
+      double slowdown = (double) elapsedNanos / Math.max(1, sliceCpuNanos);
+      recordLongSlice(entry, wasLong ? elapsedNanos : (long) (slowdown * (double) taskCpuNanos));
+    }
+    if (!wasLong && (isLong || entry.hasSucceeded()) && isFlooded(startNanos)) {
+      costlyShapes.recordTask(entry.getShape(), isLong, startNanos);
     }
   }
 
@@ -289,19 +297,15 @@ final class SearchWorkers implements AutoCloseable {
         entry.requestMeasurement();
       }
       long sliceCpuNanos = entry.runSlice(startNanos, SLICE_NANOS);
-      if (startingTasks.compareAndSet(workerIndex, entry, null)
-          && sliceCpuNanos >= LONG_SLICE_NANOS) {
+      boolean wasReportedAsOverrun =
+          isFirstSlice && !startingTasks.compareAndSet(workerIndex, entry, null);
+      if (isFirstSlice && !wasReportedAsOverrun && sliceCpuNanos >= LONG_SLICE_NANOS) {
         remainingMeasuredCounts[workerIndex] = MEASURED_SLICE_COUNT;
-        if (isMeasured) {
-          recordLongSlice(entry, sliceCpuNanos);
-        }
       }
-      if (!isFirstSlice && sliceCpuNanos >= LONG_SLICE_NANOS) {
-        recordLongSlice(entry, sliceCpuNanos);
+      if ((isMeasured || !isFirstSlice) && !wasReportedAsOverrun) {
+        recordMeasuredSlice(entry, sliceCpuNanos, startNanos);
       }
-      if (isMeasured || !isFirstSlice) {
-        recordTaskCost(entry, sliceCpuNanos, startNanos);
-      }
+
       if (entry.hasEnded()) {
         coldStart.recordEndedTask();
         demotionPolicy.recordEndedTask(entry.getCpuNanos());

@@ -37,6 +37,7 @@ final class TaskEntry implements TimeSlice {
   private ClassMetrics metrics;
   private long sliceEndNanos;
   private long cpuNanos;
+  private long measuredCpuNanos;
   private @Nullable Integer shape;
   private boolean isMeasurementRequested;
   private boolean started;
@@ -71,6 +72,7 @@ final class TaskEntry implements TimeSlice {
     if (isMeasured) {
       long sliceCpuNanos = measureSlice();
       addCpuTime(sliceCpuNanos);
+      measuredCpuNanos += sliceCpuNanos;
       return sliceCpuNanos;
     }
     if (ThreadLocalRandom.current().nextInt(CPU_SAMPLING_PERIOD) == 0) {
@@ -210,6 +212,11 @@ final class TaskEntry implements TimeSlice {
 
   long getCpuNanos() {
     return cpuNanos;
+  }
+
+  /** Like {@link #getCpuNanos}, without a first slice of which only the elapsed time is known. */
+  long getMeasuredCpuNanos() {
+    return measuredCpuNanos;
   }
 
   private void endWithFailure(Throwable cause) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Generated mixes of light and costly shapes on the search workers, in simulated time (P4). */
@@ -65,6 +66,23 @@ final class ShapeMixTest {
 
       assertThat(workers.getMaxDeferredCount()).isGreaterThan(2000);
       assertThat(workers.getDeferredCount()).isLessThan(100);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.4", "1, 0.6", "20, 0.4", "20, 0.6"})
+  void floodIsDetectedWhileTheWorkersArePreempted(int costlyShapeCount, double availableCpuShare) {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Traffic> light = generateShapes(random, 1, 0.15, 0.2, availableCpuShare / 2);
+    List<Traffic> costly = generateShapes(random, costlyShapeCount, 2, 4, /* cpuShare= */ 1.5);
+
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, random)) {
+      workers.setAvailableCpuShare(availableCpuShare);
+      workers.runTraffic(light, PHASE_DURATION);
+      workers.runTraffic(
+          Stream.concat(light.stream(), costly.stream()).toList(), PHASE_DURATION.multipliedBy(2));
+
+      assertThat(workers.countRefusals(light)).isZero();
     }
   }
 

@@ -31,6 +31,8 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   private final Multiset<Traffic> completions = HashMultiset.create();
   private WorkerPool.Work work;
   private long nowNanos;
+  private long cpuNanos;
+  private double availableCpuShare = 1;
   private long arrivalNanos;
   private int maxDeferredCount;
 
@@ -68,6 +70,11 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     Arrays.setAll(stepEndNanos, index -> stepEndNanos[index] + duration.toNanos());
   }
 
+  /** Lets other threads preempt the workers for all but {@code share} of the time. */
+  void setAvailableCpuShare(double share) {
+    availableCpuShare = share;
+  }
+
   int countRefusals(List<Traffic> mix) {
     return mix.stream().mapToInt(refusals::count).sum();
   }
@@ -92,7 +99,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
 
   @Override
   public long getThreadCpuNanos() {
-    return nowNanos;
+    return cpuNanos;
   }
 
   @Override
@@ -122,7 +129,9 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
         new FakeTask(
             slice -> {
               do {
-                nowNanos += Math.min(WORK_STEP_NANOS, remainingNanos[0]);
+                long stepNanos = Math.min(WORK_STEP_NANOS, remainingNanos[0]);
+                cpuNanos += stepNanos;
+                nowNanos += (long) (stepNanos / availableCpuShare);
                 remainingNanos[0] -= WORK_STEP_NANOS;
               } while (remainingNanos[0] > 0 && !slice.isExpired());
               return remainingNanos[0] <= 0;
