@@ -1,24 +1,28 @@
-# Heaps of 256 MB refused documents within the documented 15 MB
+# Heaps of 256 MB refuse replicated documents within the documented 15 MB
 
 Found in the project's own records: after [an earlier fix](memory-limits.md#what-generated-loads-found), a replicated document of over
-9 MB got 413. Release 0.2.0 documented 15 MB for that heap, but did not store such documents safely. With one sequential client
+9 MB gets 413. Release 0.2.0 documented 15 MB for that heap, but did not store such documents safely. With one sequential client
 and documents of 14.9 MB, every node exited after 3 to 5 of them, with one or three nodes and with G1 or Serial.
 
 ## Cause
 
-Each voter needed room for twelve copies, in case it coordinated another large write. Its reported free heap did not include
-requests, and no caller used the limit of H/6 on a coordinator's large writes.
+Each voter needs room for twelve copies, because a follower cannot refuse the entries that arrive beside its other work.
 
 ## Fix
 
-Coordinators use that limit, the reported free heap includes requests, and a voter needs room for six copies. A chunk is frozen
-at once after a document of its own size, which otherwise kept the next one out for 10 s.
+Open; an attempt failed. Coordinators now use their limit of H/6 on large writes, which had no caller, and the reported free heap
+includes requests. With that and six copies, eight clients wrote documents of 14 to 14.9 MB to 3 to 12 shards, and no node exited
+in four runs. Two other loads did end a node, so the twelve copies are back:
 
-That was not enough for long strings, which Jackson decodes with up to 8 bytes a character. With eight clients, a text value of
-14.5 MB still ended a node, and with one character that is not ASCII a single client did. `DecodedText` counts that memory
-against a document's third of the heap. On 256 MB one such string has at most 10.7 MB; from 384 MB the limit has no effect.
+- Eight clients with a text value of 14.5 MB.
+- An independent tester (a model) paused a follower during 12 writes of 14 MB to six indices. It exited while it caught up.
+
+A follower would need one limit on the large entries that it accepts for all of its logs.
+
+Two more changes stay. A chunk is frozen at once after a document of its own size, which otherwise kept the next one out for 10 s.
+Jackson takes up to 8 bytes a character for a string that is not ASCII, and `DecodedText` counts that against a document's third
+of the heap. From 384 MB that limit has no effect.
 
 ## Test
 
-`ReplicaHeapsTest.fullestFollowerLimitsBatchesAndTheLoggedBudget` and `DecodedTextTest`. In four runs, eight clients wrote
-documents of 14 to 14.9 MB to 3 to 12 shards on three nodes. No node exited, and each acknowledged document was read after a kill.
+`ReplicaHeapsTest.emptyVotersWithSmallHeapsTakeTheLargestDocument` is expected to fail. `DecodedTextTest` checks the limit on strings.

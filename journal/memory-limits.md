@@ -78,6 +78,6 @@ Two further loads ended nodes after ten seeds had passed:
 | Load | Cause | Change |
 |---|---|---|
 | Bulks of 300 listings to 500 indices, on 512 MB | A growing chunk was last measured before helper threads had added its tokens. Arrays of 512 KB took a whole G1 region each. | It is measured again at the snapshot, and `ArraySizes` counts regions. |
-| Eight clients with documents of 14 MB, on three nodes of 256 MB | Each node admitted its own requests, and then had to apply those of the others. | A leader reserves the copies of a large batch, and coordinators stop at H/6. See [the later change](bug-small-heaps-refuse-documents.md). |
+| Eight clients with documents of 14 MB, on three nodes of 256 MB | Each node admitted its own requests, and then had to apply those of the others. | A leader reserves the copies of a large batch, and coordinators stop at H/6. That was not enough, so each voter must have room for two such batches. On 256 MB a replicated document then has [under 10 MB](bug-small-heaps-refuse-documents.md). |
 
 A pool of 107 MB was too large there: the nodes exited with 211 to 224 MB of live objects.

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgress> followers) {
   /** A replica holds a batch in its log, three decoded forms, a source record and its buffer. */
-  private static final int COPY_COUNT = 6;
+  private static final int SOLE_VOTER_COPY_COUNT = 6;
+
+  /** A follower may get the batches of several shards at once, and cannot refuse them. */
+  private static final int VOTER_COPY_COUNT = 12;
 
   /** No node is quite empty, so a write that needs more of an empty node's free heap never fits. */
   private static final double MAX_FREE_HEAP_SHARE = 0.9;
@@ -87,6 +90,7 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
   }
 
   private LeaderReply.@Nullable Failed<BatchResult> findSizeRefusal(WriteBatch batch) {
+    long copyCount = voters.size() > 1 ? VOTER_COPY_COUNT : SOLE_VOTER_COPY_COUNT;
 
     long heapBytes = MAX_HEAP_BYTES;
     for (FollowerProgress follower : filterVotingFollowers()) {
@@ -94,8 +98,8 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
     }
     long maxWriteBytes =
         (long) (MAX_FREE_HEAP_SHARE * (double) EngineMemory.computeWritableBytes(heapBytes))
-            / COPY_COUNT;
-    long currentMaxBytes = Math.max(MIN_BATCH_LIMIT_BYTES, computeFreeHeapBytes() / COPY_COUNT);
+            / copyCount;
+    long currentMaxBytes = Math.max(MIN_BATCH_LIMIT_BYTES, computeFreeHeapBytes() / copyCount);
     if (batch.getSizeBytes() <= currentMaxBytes) {
       return null;
     }

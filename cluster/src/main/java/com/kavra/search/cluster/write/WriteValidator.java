@@ -78,7 +78,7 @@ final class WriteValidator {
         write.requiredMapping = null;
       }
       if (index != null && write.requiredMapping == null) {
-        encodeWrite(write, id, index, map, buffer);
+        encodeWrite(write, id, index, buffer);
       }
     } catch (KavraException e) {
       write.setRefusal(e);
@@ -116,7 +116,7 @@ final class WriteValidator {
   }
 
   private static void encodeWrite(
-      PendingWrite write, String id, IndexMetadata index, ClusterMap map, BinaryWriter buffer) {
+      PendingWrite write, String id, IndexMetadata index, BinaryWriter buffer) {
     WriteOperation operation = createOperation(id, write.request, index);
     if (operation == null) {
       return;
@@ -127,10 +127,6 @@ final class WriteValidator {
       throw ErrorType.TOO_LARGE.createException(
           "a document must be at most %d bytes, got %d",
           WriteBudget.MAX_DOCUMENT_BYTES, buffer.getSize());
-    }
-    if (index.getCopyCount() > 1 && map.getNodes().size() > 1) {
-      DecodedText.checkReplicatedValues(
-          index.schema().mapping(), operation.action(), MAX_DOCUMENT_MEMORY_BYTES);
     }
     write.validated =
         new PendingWrite.Validated(

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.storage.LeafEngineFactory;
+import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.mapping.AnalysisSettings;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 final class ReplicaHeapsTest {
   private static final List<NodeId> VOTERS = List.of(new NodeId(0), new NodeId(1), new NodeId(2));
@@ -76,17 +79,38 @@ final class ReplicaHeapsTest {
 
     assertThat(((ShardEntry.Writes) ShardEntry.decode(entry)).budget().heapState())
         .isEqualTo(new WriteBudget.HeapState(56 << 20, true, 48 << 20));
-    assertThat(heaps.findRefusal(createBatch(7 << 20))).isNull();
-    assertThat(heaps.findRefusal(createBatch(9 << 20)))
+    assertThat(heaps.findRefusal(createBatch(3 << 20))).isNull();
+    assertThat(heaps.findRefusal(createBatch(5 << 20)))
         .returns(LeaderReply.Reason.BUSY, LeaderReply.Failed::reason)
         .asString()
-        .contains("limits a write to 8388608 bytes");
-    assertThat(heaps.findRefusal(createBatch(WriteBudget.MAX_DOCUMENT_BYTES)))
-        .returns(LeaderReply.Reason.BUSY, LeaderReply.Failed::reason);
-    assertThat(heaps.findRefusal(createBatch(18 << 20)))
+        .contains("limits a write to 4194304 bytes");
+
+    assertThat(heaps.findRefusal(createBatch(11 << 20)))
         .returns(LeaderReply.Reason.TOO_LARGE, LeaderReply.Failed::reason)
         .asString()
         .contains("the heap of 256 MiB");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "voters with heaps of 256 MB refuse documents of over 9 MB",
+      withExceptions = AssertionFailedError.class)
+  void emptyVotersWithSmallHeapsTakeTheLargestDocument() {
+    FollowerProgress follower =
+        new FollowerProgress(
+            VOTERS.get(1),
+            1,
+            0,
+            false,
+            0,
+            false,
+            EngineMemory.computeWritableBytes(HEAP_BYTES),
+            HEAP_BYTES);
+
+    assertThat(
+            new ReplicaHeaps(engine, VOTERS, List.of(follower))
+                .findRefusal(createBatch(WriteBudget.MAX_DOCUMENT_BYTES)))
+        .isNull();
   }
 
   @Test
