@@ -4,7 +4,6 @@ import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.ClusterAdmin;
-import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -229,26 +228,13 @@ final class LastingFaultTest {
       }
     }
 
-    /**
-     * The planner keeps choosing a node that answers polls but cannot receive a copy, until an
-     * operator drains it. A move likewise waits for a replica of its target that has a full disk.
-     */
+    /** A move waits for a replica of its target that has a full disk, until that is drained. */
     private void drainFaultyJoiner() {
       ClusterMap map = cluster.getNewestMap();
       NodeId nodeId = faultyNode.getId();
       boolean isAwaited =
-          map.getShards().stream()
-                  .anyMatch(
-                      shard ->
-                          shard.plannedVoters().contains(nodeId)
-                              && !shard.getVoters().contains(nodeId))
-              || (faultyNode.getMachine().hasDiskBeenFull()
-                  && map.getMoves().stream()
-                      .anyMatch(
-                          move ->
-                              map.getShard(move.target()).getServingReplicas().contains(nodeId)))
-              || (VoterPlanner.planMetadataVoters(map).contains(nodeId)
-                  && !map.getMetadataGroup().voters().contains(nodeId));
+          map.getMoves().stream()
+              .anyMatch(move -> map.getShard(move.target()).getServingReplicas().contains(nodeId));
       if (isAwaited && !hasEnded) {
         scenario.getAdmin().drainNodes(List.of(faultyNode.getName()));
       }
