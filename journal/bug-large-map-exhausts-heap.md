@@ -17,4 +17,4 @@ objects in `_meta`, still exhausted a heap of 256 MB. The estimate now counts ev
 **Cost.** A small heap now limits the number of large definitions. A node with a much smaller heap than the
 controller's is not protected.
 
-**Test.** `DefinitionLimitsTest`.
+**Test.** `DefinitionLimitsTest` and `LargeDefinitionScenarioTest`.

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The target of a move stores a changed document whole, whatever has been mapped since. */
@@ -89,6 +90,19 @@ final class MovedChangeTest {
     putSource("{\"sold\":\"999999999999999\"}", EntryVersion.V3);
 
     assertThat(harness.getSource("a")).isEqualTo("{\"sold\":\"999999999999999\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V2, 0", "V3, 1"})
+  void firstChangeOfVersion3IndexesALateField(EntryVersion version, long expectedCount) {
+    harness.extendMapping(
+        "{\"dynamic\":\"false_allow_templates\",\"properties\":{\"amount\":{\"type\":\"long\"}}}");
+    putSource("{\"amount\":1,\"size\":\"S\"}", EntryVersion.V2);
+    harness.extendMapping("{\"properties\":{\"size\":{\"type\":\"keyword\"}}}");
+
+    putSource("{\"amount\":2,\"size\":\"S\"}", version);
+
+    assertThat(harness.countDocumentsWith("size")).isEqualTo(expectedCount);
   }
 
   private void putSource(String source, EntryVersion version) {

@@ -3,6 +3,8 @@ package com.kavra.search.replication.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,27 @@ final class ApplyBudgetTest {
     budget.cancel(new GroupId("stopped"));
     budget.release(new GroupId("first"));
     assertThat(grantedGroups).containsExactly("third");
+  }
+
+  @Test
+  void replicaAppliesALargeEntryOnlyOnceItsNodeHasBudget() {
+    SimulatedGroup group = new SimulatedGroup(1, 3, 3, ReadBarrierMode.LEADERLESS);
+    SimulatedGroup.Node leader = group.waitUntilSettled();
+    SimulatedGroup.Node follower = group.nodes.get(1);
+    // Simulated replicas never apply concurrently, so the test reserves the budget itself.
+    ApplyBudget followerBudget =
+        (ApplyBudget) assertThat(follower.getGroup()).extracting("context.applyBudget").actual();
+    GroupId otherGroup = new GroupId("other");
+    assertThat(followerBudget.tryReserve(otherGroup, Runtime.getRuntime().maxMemory(), () -> {}))
+        .isTrue();
+
+    group.simulator.waitFor(leader.getGroup().append(new byte[32 << 10]));
+    group.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(follower.stateMachine.getPublishedValues()).isEmpty();
+
+    followerBudget.release(otherGroup);
+    group.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(follower.stateMachine.getPublishedValues()).containsExactly(0L);
   }
 
   private boolean tryReserve(String groupName, long runBytes) {
