@@ -18,8 +18,9 @@ The plan lists a shard if every complete copy waits for a checkpoint. It then co
 that lacks them. Foreign names are ignored.
 
 Another tester (a model) found two faults in the first version. It forced one of three running voters while the other two elected
-their own leader, and it waited for a copy with a damaged checkpoint. Such a copy is now left out, and the shard is abandoned
-instead if the other voters would still be a majority. `RecoveryPlanTest` covers both.
+their own leader, and it waited for a copy with a damaged checkpoint. Such a copy is now left out, and peers that would be a majority
+are closed first, apart from one. `RecoveryPlanTest` and
+`RecoveryScenarioTest.threeRunningVotersWithADamagedImportKeepTheWritesAfterIt` cover these cases.
 
 ## Cost
 

@@ -144,6 +144,11 @@ public final class MembershipService {
     return reconciler.deleteRemovedReplica(groupId);
   }
 
+  /** Closes a replica and reports it as unusable, until it is deleted or this node restarts. */
+  public CompletableFuture<Void> closeUntilRemoval(GroupId groupId) {
+    return reconciler.closeUntilRemoval(groupId);
+  }
+
   /** Completes, with the reason, when the node has stopped because it needs a new identity. */
   public CompletableFuture<String> getIdentityLoss() {
     return identityLoss;

@@ -68,6 +68,7 @@ final class ReplicaReconciler {
   private static final class Replica {
     boolean open;
     boolean needsReplacement;
+    boolean isClosedUntilRemoval;
     boolean hasDamagedCheckpoint;
     int readFailureCount;
     CompletableFuture<Void> transition = completedFuture(null);
@@ -133,6 +134,22 @@ final class ReplicaReconciler {
     return replica.transition;
   }
 
+  /** Keeps a replica closed until it is deleted or this node restarts. */
+  CompletableFuture<Void> closeUntilRemoval(GroupId groupId) {
+    Replica replica = replicas.get(groupId);
+    if (replica == null) {
+      return completedFuture(null);
+    }
+    replica.isClosedUntilRemoval = true;
+    replica.transition =
+        replica.transition.thenCompose(
+            _ -> {
+              replica.needsReplacement = true;
+              return closeReplica(groupId, replica);
+            });
+    return replica.transition;
+  }
+
   /** Closes every replica and opens no more. */
   CompletableFuture<Void> stop() {
     stopped = true;
@@ -166,7 +183,7 @@ final class ReplicaReconciler {
     Throwable failure = replica.open ? host.findFailure(groupId) : null;
     if (membership == null) {
       startTransition(groupId, replica, () -> deleteReplica(groupId, replica));
-    } else if (host.isAbandoned(groupId, localMap.getMap())) {
+    } else if (replica.isClosedUntilRemoval || host.isAbandoned(groupId, localMap.getMap())) {
       if (replica.open) {
         startTransition(groupId, replica, () -> closeReplica(groupId, replica));
       }

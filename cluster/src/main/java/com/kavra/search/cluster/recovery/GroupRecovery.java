@@ -21,11 +21,13 @@ import com.kavra.search.replication.GroupId;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,6 +77,32 @@ record GroupRecovery(
               return Optional.of(
                   new Survivor(group, best.nodeId(), positions.subList(1, positions.size())));
             });
+  }
+
+  /** If the peers could elect a second leader, closes all but the best source of a checkpoint. */
+  CompletableFuture<Survivor> closeMajorityOfPeers(Survivor survivor) {
+    GroupMembership membership = survivor.group().membership();
+    if (Stream.of(membership.voters(), membership.nextVoters())
+        .noneMatch(
+            voters ->
+                survivor.peers().stream().filter(peer -> voters.contains(peer.nodeId())).count()
+                    > voters.size() / 2)) {
+      return completedFuture(survivor);
+    }
+    ForceRequest request =
+        new ForceRequest(
+            survivor.group().getId(),
+            survivor.createMembership().changeNumber(),
+            List.of(),
+            List.of());
+    ReplicaPosition source =
+        Collections.max(survivor.peers(), Comparator.comparingLong(ReplicaPosition::appliedIndex));
+    return Futures.collectAll(
+            survivor.peers().stream()
+                .filter(peer -> !peer.equals(source))
+                .map(peer -> sendRequest(peer.nodeId(), RecoveryMessages.CLOSE_REPLICA, request))
+                .toList())
+        .thenApply(_ -> new Survivor(survivor.group(), survivor.nodeId(), List.of(source)));
   }
 
   /**

@@ -86,8 +86,14 @@ final class IndexRecovery {
               if (survivor.isEmpty()) {
                 return completedFuture(false);
               }
-              survivors.put(shardId, survivor.get());
-              return groups.forceCommands(survivor.get(), List.of(new ShardCommand.DeleteIndex()));
+              return groups
+                  .closeMajorityOfPeers(survivor.get())
+                  .thenCompose(
+                      remaining -> {
+                        survivors.put(shardId, remaining);
+                        return groups.forceCommands(
+                            remaining, List.of(new ShardCommand.DeleteIndex()));
+                      });
             });
   }
 

@@ -26,6 +26,10 @@ final class RecoveryMessages {
   static final MessageType<ForceRequest, Boolean> FORCE_SOLE_VOTER =
       MessageType.ofRecords("recovery.force_sole_voter", ForceRequest.class, Boolean.class);
 
+  /** Makes a peer of the survivor close its replica before the request is forced. */
+  static final MessageType<ForceRequest, Boolean> CLOSE_REPLICA =
+      MessageType.ofRecords("recovery.close_replica", ForceRequest.class, Boolean.class);
+
   /** Starts a {@link DuplicateRemoval} unless it is running, and returns whether it has ended. */
   static final MessageType<DuplicateCheck, Boolean> REMOVE_DUPLICATES =
       MessageType.ofRecords("recovery.remove_duplicates", DuplicateCheck.class, Boolean.class);

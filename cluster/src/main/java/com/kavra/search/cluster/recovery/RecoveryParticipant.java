@@ -92,6 +92,12 @@ public record RecoveryParticipant(
     registerHandler(RecoveryMessages.REMOVE_DUPLICATES, (_, check) -> pollRemoval(removals, check));
     registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
     registerHandler(
+        RecoveryMessages.CLOSE_REPLICA,
+        (_, request) ->
+            isOutdated(request)
+                ? completedFuture(false)
+                : membership.closeUntilRemoval(request.groupId()).thenApply(_ -> true));
+    registerHandler(
         RecoveryMessages.REMOVE_METADATA_HOSTS, (_, _) -> replaceMetadataGroup(List.of()));
     registerHandler(RecoveryMessages.DELETE_METADATA_REPLICA, this::deleteMetadataReplica);
     registerHandler(
@@ -179,10 +185,14 @@ public record RecoveryParticipant(
   }
 
   /** A request that arrives after its recovery is in the map would split the regrown group. */
+  private boolean isOutdated(ForceRequest request) {
+    GroupMembership current = RecoveryPlan.findMembership(localMap.getMap(), request.groupId());
+    return current == null || current.changeNumber() >= request.changeNumber();
+  }
+
   private CompletableFuture<Boolean> forceSoleVoter(ForceRequest request) {
     GroupId groupId = request.groupId();
-    GroupMembership current = RecoveryPlan.findMembership(localMap.getMap(), groupId);
-    if (current == null || current.changeNumber() >= request.changeNumber()) {
+    if (isOutdated(request)) {
       return completedFuture(false);
     }
     return (groupId.equals(MetadataReplica.GROUP_ID)

@@ -133,19 +133,12 @@ public record RecoveryPlan(
     Set<NodeId> blockedNodes =
         Maps.filterValues(surveys, survey -> survey.blockedGroups().contains(groupId)).keySet();
     if (!survivors.isEmpty() && Sets.union(blockedNodes, damagedNodes).containsAll(survivors)) {
-      // Each replica waits for a checkpoint that no other can supply. One of them can become the
-      // only
-      // voter unless the others would elect a second leader.
+      // Each replica waits for a checkpoint that no other can supply.
       List<NodeId> running =
           candidates.stream().filter(node -> !damagedNodes.contains(node)).toList();
-      List<NodeId> usable =
-          running.size() - 1
-                  > Math.min(membership.voters().size(), membership.nextVoters().size()) / 2
-              ? List.of()
-              : running;
       return Optional.of(
           new LostGroup(
-              shard, membership, usable.stream().filter(survivors::contains).toList(), usable));
+              shard, membership, running.stream().filter(survivors::contains).toList(), running));
     }
 
     // During a change, the log may count the joiners beside the old voters, or the reverse.

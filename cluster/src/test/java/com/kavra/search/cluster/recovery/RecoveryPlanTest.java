@@ -36,11 +36,6 @@ final class RecoveryPlanTest {
   }
 
   @Test
-  void noneOfThreeBlockedVotersIsForcedBesideTheOthers() {
-    assertThat(findCandidates(/* damagedCount= */ 0)).isEmpty();
-  }
-
-  @Test
   void blockedVoterContinuesWithoutTheDamagedOnes() {
     assertThat(findCandidates(/* damagedCount= */ 1)).isEqualTo(createIds(2, 3));
     assertThat(findCandidates(/* damagedCount= */ 2)).isEqualTo(createIds(3));

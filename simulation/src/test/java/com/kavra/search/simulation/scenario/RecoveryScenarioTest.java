@@ -29,6 +29,7 @@ import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.simulation.fault.DiskImage;
 import com.kavra.search.simulation.workload.InsertWorkload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -430,6 +431,27 @@ final class RecoveryScenarioTest {
     assertThat(openSessions()).doesNotContainAnyElementsOf(lostSessions);
     assertThat(((WriteOutcome.Success) sendWrites(survivor, ids, INDEX_ACTION).getFirst()).seqNo())
         .isGreaterThan(lostNumber);
+  }
+
+  @Test
+  void threeRunningVotersWithADamagedImportKeepTheWritesAfterIt() {
+    startCluster(3);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    movePartition(node, PARTITION);
+    writeIds(node, listIds(0), INDEX_ACTION);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    for (SimulatedNode host : cluster.getNodes()) {
+      DiskImage.capture(host.getDataDirectory().resolve("member/groups/shard-" + target, "imports"))
+          .damageFiles("")
+          .restore();
+      host.ensureRunning();
+    }
+    simulator.runFor(Duration.ofSeconds(15));
+
+    runRecovery(node);
+
+    cluster.waitUntilSettled();
+    assertThat(cluster.getNodes()).map(this::countDocuments).containsOnly((long) DOCUMENT_COUNT);
   }
 
   @Test
