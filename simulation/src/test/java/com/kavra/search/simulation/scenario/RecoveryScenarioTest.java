@@ -455,6 +455,30 @@ final class RecoveryScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a voter whose damaged checkpoint no peer can replace counts towards the majority",
+      withExceptions = AssertionFailedError.class)
+  void planListsAShardWithADamagedVoterAndOneThatMissedAnImport() {
+    startCluster(3);
+    SimulatedNode damaged = cluster.findController().orElseThrow();
+    SimulatedNode outdated = getOtherNodes(damaged).getFirst();
+    outdated.crash();
+    movePartition(damaged, PARTITION);
+    simulator.runFor(Duration.ofSeconds(1));
+    simulator.waitFor(damaged.findReplica(target).getGroup().writeCheckpoint());
+    simulator.runFor(Duration.ofSeconds(2));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    DiskImage.capture(
+            damaged.getDataDirectory().resolve("member/groups/shard-" + target, "checkpoints"))
+        .damageFiles("")
+        .restore();
+    List.of(damaged, outdated).forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(15));
+
+    assertThat(new NodeClient(cluster, outdated).planRecovery().groups().size()).isEqualTo(1);
+  }
+
+  @Test
   void expelledNodesKeepTheirData() {
     recoverBesideAServingMajority();
 
