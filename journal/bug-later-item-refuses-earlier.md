@@ -8,7 +8,7 @@ The first item got 400. OpenSearch accepts both.
 **Cause.** The second item's field reached the shard before the first item, which needed no field.
 
 **Fix.** Under that mode, a change of the mapping ends before the fields that would refuse an earlier unfinished item. They
-follow once it has ended. An item that waits for a later chunk, because the bulk has its id under another name, is not protected.
+follow once it has ended. Updates and postponed items needed [another fix](bug-later-field-refuses-earlier-update.md).
 
 **Cost.** Such a bulk takes more than one change, and under that mode each change parses the earlier items once more.
 

@@ -58,8 +58,8 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
     private final Set<String> sharedIds = new HashSet<>();
     private final Set<String> unknownNames = new HashSet<>();
 
-    /** The indices to which a postponed update adds fields, unless it gets 404 or 409. */
-    private final Set<String> indicesAwaitingProbes = new HashSet<>();
+    /** The indices with a postponed write, which the fields of later writes must not overtake. */
+    private final Set<String> postponedIndices = new HashSet<>();
 
     Selection(ClusterMap map, WriteValidator validator) {
       this.map = map;
@@ -96,15 +96,12 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
               || (isShared
                   && first.postponementCount < MAX_POSTPONEMENT_COUNT
                   && !(hasIndexName(first) && hasIndexName(write)))
-              || (indicesAwaitingProbes.contains(resolveIndexName(write))
-                  && needsSchemaChange(write));
+              || (postponedIndices.contains(resolveIndexName(write)) && needsSchemaChange(write));
       if (write.isPostponed) {
         if (id != null) {
           postponedIds.add(id);
         }
-        if (write.isUnprobedUpdate() && needsSchemaChange(write)) {
-          indicesAwaitingProbes.add(resolveIndexName(write));
-        }
+        postponedIndices.add(resolveIndexName(write));
         return;
       }
       if (isShared) {

@@ -23,19 +23,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mapping the whole mapping, with those fields
  * @param extendingWrites the writes that are the first to have one of them
- * @param unprobedUpdate the update whose outcome must be known before the inference continues, if
- *     any
+ * @param unprobedUpdate the update whose probe the inference waits for, if any
+ * @param awaitedUpdate the update whose outcome the inference waits for, if any
  */
 record MappingExtension(
-    Mapping mapping, List<PendingWrite> extendingWrites, @Nullable PendingWrite unprobedUpdate) {
+    Mapping mapping,
+    List<PendingWrite> extendingWrites,
+    @Nullable PendingWrite unprobedUpdate,
+    @Nullable PendingWrite awaitedUpdate) {
   /**
    * Infers the fields of the unvalidated {@code writes} in request order, and records the refusal
    * of those that are invalid under {@code base}. Stops after {@code maxWriteCount} extending
    * writes, or before an update that may yet get 404 or 409.
+   *
+   * @param ordersAfterUpdates whether to stop also before a write that follows an unfinished
+   *     update, whose stored document may have a value in the write's new fields. If false, a
+   *     document is assumed to exist after an unconditional write.
    */
   static MappingExtension infer(
-      Mapping base, IndexSettings settings, List<PendingWrite> writes, int maxWriteCount) {
-
+      Mapping base,
+      IndexSettings settings,
+      List<PendingWrite> writes,
+      int maxWriteCount,
+      boolean ordersAfterUpdates) {
     InferenceContext inference =
         new InferenceContext(settings.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
     writes.stream()
@@ -45,6 +55,7 @@ record MappingExtension(
     List<PendingWrite> extendingWrites = new ArrayList<>();
     Set<@Nullable String> existingIds = new HashSet<>();
     boolean skipsPostponedWrites = false;
+    PendingWrite firstUpdate = null;
     for (PendingWrite write : writes) {
       if (skipsPostponedWrites && write.isPostponed) {
         continue;
@@ -63,19 +74,21 @@ record MappingExtension(
         continue;
       }
       String id = write.request.id();
+      boolean isUnconditional = write.request.condition().equals(WriteCondition.NONE);
       boolean mayFail =
           write.isUnprobedUpdate()
-              && !(existingIds.contains(id)
-                  && write.request.condition().equals(WriteCondition.NONE));
+              && (ordersAfterUpdates || !isUnconditional || !existingIds.contains(id));
       if (!extended.equals(mapping)) {
-
         if (mayFail && write.isPostponed) {
           // A later chunk probes it, and infers the fields of the writes that wait behind it.
           skipsPostponedWrites = true;
           continue;
         }
+        if (firstUpdate != null && write.requiredMapping == null) {
+          return new MappingExtension(mapping, extendingWrites, null, firstUpdate);
+        }
         if (mayFail) {
-          return new MappingExtension(mapping, extendingWrites, write);
+          return new MappingExtension(mapping, extendingWrites, write, null);
         }
         if (extendingWrites.size() == maxWriteCount) {
           break;
@@ -83,13 +96,20 @@ record MappingExtension(
         extendingWrites.add(write);
         mapping = extended;
       }
+      // Waiting for a postponed update would deadlock, since it starts when this chunk has ended.
+      if (ordersAfterUpdates
+          && firstUpdate == null
+          && write.isUnfinishedUpdate()
+          && !(write.isPostponed && extendingWrites.isEmpty())) {
+        firstUpdate = write;
+      }
       if (write.request.action() instanceof WriteAction.Delete) {
         existingIds.remove(id);
-      } else if (!mayFail) {
+      } else if (!mayFail && isUnconditional) {
         existingIds.add(id);
       }
     }
-    return new MappingExtension(mapping, extendingWrites, null);
+    return new MappingExtension(mapping, extendingWrites, null, null);
   }
 
   /**

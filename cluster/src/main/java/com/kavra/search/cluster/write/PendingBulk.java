@@ -33,12 +33,18 @@ final class PendingBulk {
   record Context(
       ChunkSelector chunkSelector, Consumer<WriteGroup> groupConsumer, SerialExecutor executor) {}
 
+  /** Bounds the mapping changes that a request takes for the order of its updates and fields. */
+  private static final int MAX_PARTIAL_CHANGE_COUNT = 16;
+
   private final List<PendingWrite> writes;
   private final long deadlineNanos;
   private final Context context;
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
   private int firstUnfinishedPosition;
   private int unfinishedCount;
+  private int partialChangeCount;
+  private long orderingDeadlineNanos;
+  private @Nullable CompletableFuture<Void> progress;
   private boolean hasUnknownOutcome;
   private @Nullable CompletableFuture<ClusterMap> mapConfirmation;
 
@@ -68,6 +74,32 @@ final class PendingBulk {
     return mapConfirmation;
   }
 
+  /**
+   * Records a mapping change that left the fields of later writes to another. Such changes may take
+   * a quarter of the time that remained at the first.
+   */
+  void recordPartialChange() {
+    long nowNanos = context.executor().getMonotonicNanos();
+    if (partialChangeCount++ == 0) {
+      orderingDeadlineNanos = nowNanos + computeRemainingTime(nowNanos).toNanos() / 4;
+    } else if (nowNanos - orderingDeadlineNanos >= 0) {
+      partialChangeCount = MAX_PARTIAL_CHANGE_COUNT;
+    }
+  }
+
+  /** Returns whether new fields still wait for the outcomes of all earlier updates. */
+  boolean ordersFieldsAfterUpdates() {
+    return partialChangeCount < MAX_PARTIAL_CHANGE_COUNT;
+  }
+
+  /** Completes when {@link #markFinished} next reports a write. */
+  CompletableFuture<Void> awaitProgress() {
+    if (progress == null || progress.isDone()) {
+      progress = new CompletableFuture<>();
+    }
+    return progress;
+  }
+
   /** Hands over the next writes that validation has not failed, or completes the result. */
   void startNextChunk() {
     List<PendingWrite> remaining = getRemainingWrites();
@@ -88,6 +120,9 @@ final class PendingBulk {
   /** Records that {@code count} more writes of the current chunk have their outcome. */
   void markFinished(int count) {
     unfinishedCount -= count;
+    if (count > 0 && progress != null) {
+      progress.complete(null);
+    }
     if (count == 0 || unfinishedCount > 0) {
       return;
     }
@@ -123,14 +158,23 @@ final class PendingBulk {
    */
   CompletableFuture<Void> executeNested(List<PendingWrite> nestedWrites) {
     PendingBulk nested = new PendingBulk(nestedWrites, deadlineNanos, context);
+    nested.copyPartialChanges(this);
     nested.startNextChunk();
     return nested.result.thenRun(
         () -> {
+          copyPartialChanges(nested);
           if (nested.hasUnknownOutcome) {
             markOutcomeUnknown();
             throw createOrderError();
           }
         });
+  }
+
+  private void copyPartialChanges(PendingBulk source) {
+    if (source.partialChangeCount > partialChangeCount) {
+      partialChangeCount = source.partialChangeCount;
+      orderingDeadlineNanos = source.orderingDeadlineNanos;
+    }
   }
 
   /** Returns the writes from the first one that has no outcome. */

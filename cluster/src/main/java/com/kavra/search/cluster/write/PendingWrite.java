@@ -119,6 +119,10 @@ final class PendingWrite {
         && update.upsert() == null;
   }
 
+  boolean isUnfinishedUpdate() {
+    return outcome == null && refusal == null && request.action() instanceof WriteAction.Update;
+  }
+
   /** Forgets the route, because the name may now denote another index. */
   void resetRoute() {
     generation = 0;

@@ -218,14 +218,12 @@ final class SchemaResolver {
                               .findIndices(write.request.index())
                               .equals(List.of(index)))
               .toList();
-      List<PendingWrite> writes =
+      validator.validateAll(
           indexWrites.stream()
               .filter(write -> members.contains(write) || write.needsSchemaChange())
-              .toList();
-      validator.validateAll(writes, map);
-      MappingExtension extension =
-          MappingExtension.infer(
-              index.schema().mapping(), index.settings(), writes, maxWritesPerChange);
+              .toList(),
+          map);
+      MappingExtension extension = inferFields(index, indexWrites, maxWritesPerChange);
       PendingWrite invalidated = extension.findInvalidatedWrite(indexWrites);
       if (invalidated != null) {
         // The fields of later writes wait until that one has ended.
@@ -235,24 +233,26 @@ final class SchemaResolver {
                     Set.copyOf(indexWrites.subList(0, indexWrites.indexOf(invalidated) + 1)))
                 .size();
         if (earlierCount == 0) {
-          return members.contains(invalidated)
-              ? UpdateProbes.probeUpdates(bulk, waiting)
-              : awaitRetryDelay();
+          return awaitEarlierWrite(invalidated);
         }
-        extension =
-            MappingExtension.infer(
-                index.schema().mapping(), index.settings(), writes, earlierCount);
+        extension = inferFields(index, indexWrites, earlierCount);
       }
       List<PendingWrite> extendingWrites = extension.extendingWrites();
       if (extendingWrites.isEmpty()) {
         if (waiting.stream().anyMatch(write -> write.refusal != null)) {
           return completedFuture(null);
         }
+        if (extension.awaitedUpdate() != null) {
+          return awaitEarlierWrite(extension.awaitedUpdate());
+        }
         // An update under another name is probed by its own group.
         PendingWrite update = extension.unprobedUpdate();
         return update != null && members.contains(update)
             ? UpdateProbes.probeUpdates(bulk, waiting)
             : awaitRetryDelay();
+      }
+      if (extension.awaitedUpdate() != null || extension.unprobedUpdate() != null) {
+        bulk.recordPartialChange();
       }
       maxWritesPerChange = IntMath.saturatedMultiply(maxWritesPerChange, 2);
       return awaitChange(
@@ -263,6 +263,24 @@ final class SchemaResolver {
               extendingWrites.getFirst().setFailure(rejection);
             }
           });
+    }
+
+    /** Executes {@code earlierWrite} if this group holds it back, or else waits for progress. */
+    private CompletableFuture<Void> awaitEarlierWrite(PendingWrite earlierWrite) {
+      return waiting.contains(earlierWrite)
+          ? bulk.executeNested(
+              waiting.stream().takeWhile(write -> write.validated != null).toList())
+          : awaitRetryDelay().acceptEither(bulk.awaitProgress(), _ -> {});
+    }
+
+    private MappingExtension inferFields(
+        IndexMetadata index, List<PendingWrite> writes, int maxWriteCount) {
+      return MappingExtension.infer(
+          index.schema().mapping(),
+          index.settings(),
+          writes,
+          maxWriteCount,
+          bulk.ordersFieldsAfterUpdates());
     }
 
     /**

@@ -1,0 +1,142 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.NodeClient.createDeleteRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.createUpdateRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.getStatuses;
+import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The items of a bulk request add their fields as if they were sent singly. */
+final class BulkFieldOrderScenarioTest {
+  private static final String INDEX = "products";
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 4, SimulationSettings.DEFAULT);
+  private final Simulator simulator = cluster.getSimulator();
+  private final NodeClient client;
+
+  BulkFieldOrderScenarioTest() {
+    cluster.waitUntilSettled();
+    client = NodeClient.connectOutsideMetadataGroup(cluster);
+    client.createIndex(INDEX, "{'partitions_per_generation': 1}", Listing.MAPPING, "live");
+    client.executeBulk(createIndexRequest(INDEX, "stored", "{'value':1}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void updateAfterAConflictingIndexActionAddsNoField(int earlierUpdateCount) {
+    WriteRequest[] requests =
+        prependUpdates(
+            earlierUpdateCount,
+            new WriteRequest(
+                INDEX,
+                "a",
+                createIndexRequest(INDEX, "a", "{'price':1,'value':1}").action(),
+                new WriteCondition.IfSeqNo(99, WriteCondition.PRIMARY_TERM)),
+            createUpdate("a", "{'code':1,'value':2}"),
+            createIndexRequest(INDEX, "b", "{'code':'abc','value':3}"));
+
+    assertThat(client.executeBulk(requests)).endsWith(409, 404, 200);
+  }
+
+  @Test
+  void updateAfterADeleteUnderAnotherNameAddsNoField() {
+    assertThat(
+            client.executeBulk(
+                createUpdate("missing", "{'size':1,'value':1}"),
+                createIndexRequest(INDEX, "a", "{'price':1,'value':1}"),
+                createDeleteRequest("live", "a"),
+                createUpdate("a", "{'code':1,'value':2}"),
+                createIndexRequest(INDEX, "b", "{'code':'abc','value':3}")))
+        .containsExactly(404, 200, 200, 404, 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'value':2}", "{'stock':3,'value':2}"})
+  void fieldWaitsForAnEarlierUpdate(String source) {
+    Hold batches =
+        cluster
+            .getNetwork()
+            .holdMessages(message -> message.body() instanceof ShardMessages.WriteBatchRequest);
+    CompletableFuture<List<WriteOutcome>> bulk =
+        client.startBulk(
+            createIndexRequest(INDEX, "a", source),
+            createUpdate("a", "{'value':4}"),
+            createIndexRequest(INDEX, "b", "{'size':42,'value':3}"));
+    simulator.runFor(Duration.ofMillis(500));
+
+    assertThat(client.getIndex(INDEX).schema().mapping().findField("size")).isNull();
+    batches.release();
+    assertThat(getStatuses(simulator.waitFor(bulk))).containsExactly(200, 200, 200);
+  }
+
+  @Test
+  void fieldDoesNotRefuseAnEarlierPostponedItem() {
+    mapOnlyIntegers();
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("live", "a", "{'value':1}"),
+                createIndexRequest(INDEX, "a", "{'size':'M','value':2}"),
+                createIndexRequest(INDEX, "b", "{'size':42,'value':3}")))
+        .containsOnly(200);
+  }
+
+  @Test
+  void updatesWithDistinctFieldsTakeABoundedNumberOfChanges() {
+    long epoch = client.getIndex(INDEX).schema().epoch();
+
+    assertThat(client.executeBulk(prependUpdates(100))).containsOnly(200);
+    assertThat(client.getIndex(INDEX).schema().epoch() - epoch).isLessThanOrEqualTo(17);
+  }
+
+  @Test
+  @ExpectedToFail("an item that needs no field overtakes the field of an item with another id")
+  void fieldRefusesAnUnmappedValueOfALaterItem() {
+    mapOnlyIntegers();
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest(INDEX, "a", "{'size':42,'value':1}"),
+                createIndexRequest(INDEX, "b", "{'size':'M','value':2}")))
+        .containsExactly(200, 400);
+  }
+
+  private void mapOnlyIntegers() {
+    String mapping =
+        "{'dynamic': 'false_allow_templates', 'dynamic_templates': [{'integers': {'match_mapping_type': 'long', 'mapping': {'type': 'long'}}}]}";
+    simulator.waitFor(client.getAdmin().putMapping(INDEX, parseJson(mapping)));
+  }
+
+  /** Returns {@code updateCount} updates with one new field each, followed by {@code requests}. */
+  private static WriteRequest[] prependUpdates(int updateCount, WriteRequest... requests) {
+    return Stream.concat(
+            IntStream.range(0, updateCount)
+                .mapToObj(i -> createUpdate("stored", "{'field" + i + "':1,'value':1}")),
+            Stream.of(requests))
+        .toArray(WriteRequest[]::new);
+  }
+
+  private static WriteRequest createUpdate(String id, String patch) {
+    return createUpdateRequest(INDEX, id, patch, WriteCondition.NONE);
+  }
+}
