@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Updates that add fields, which need both the write coordinator and the real engine. */
@@ -83,5 +84,35 @@ final class DynamicUpdateIT {
                 .filter(index -> index.get("name").asString().equals("sofas"))
                 .map(index -> index.get("schema_epoch").asInt()))
         .containsExactly(3);
+  }
+
+  @Test
+  void laterFieldDoesNotRefuseTheStoredValueOfAnUpdate() {
+    assertThat(updateBeforeAConflictingField("coats", 0)).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("after 16 mapping changes, the remaining fields of a bulk are added together")
+  void laterFieldDoesNotRefuseAnUpdateAfterManyMappingChanges() {
+    assertThat(updateBeforeAConflictingField("hats", 20)).isEqualTo(200);
+  }
+
+  /** Returns the status of an update whose stored size is invalid for the next item's field. */
+  private static int updateBeforeAConflictingField(String index, int earlierUpdateCount) {
+    client
+        .put(
+            "/" + index,
+            """
+        {"mappings": {"dynamic": "false_allow_templates", "dynamic_templates": [
+          {"integers": {"match_mapping_type": "long", "mapping": {"type": "long"}}}]}}""")
+        .requireSuccess();
+    client.put("/" + index + "/_doc/1", "{\"size\": \"M\"}").requireSuccess();
+    StringBuilder bulk = new StringBuilder();
+    for (int i = 0; i <= earlierUpdateCount; i++) {
+      bulk.append("{\"update\": {\"_id\": \"1\"}}\n{\"doc\": {\"stock%d\": 1}}\n".formatted(i));
+    }
+    bulk.append("{\"index\": {\"_id\": \"2\"}}\n{\"size\": 42}\n");
+    JsonNode result = client.post("/" + index + "/_bulk", bulk.toString()).requireSuccess();
+    return result.get("items").get(earlierUpdateCount).get("update").get("status").asInt();
   }
 }
