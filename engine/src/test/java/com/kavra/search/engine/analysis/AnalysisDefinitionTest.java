@@ -57,6 +57,21 @@ final class AnalysisDefinitionTest {
     assertThat(analyzeText(removeVersion(settings), text)).isEqualTo(expectedStoredTerms);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"whitespace,-|a b c,d", ",|a-b c d"})
+  void separatorListMayBeOneString(String separators, String expectedTerms) {
+    AnalysisSettings settings =
+        parseSettings(
+                """
+  {"tokenizer": {"parts": {"type": "char_group", "tokenize_on_chars": "%s"}}, "analyzer": {"default": {"tokenizer": "parts"}}}"""
+                    .formatted(separators))
+            .getAnalysis();
+
+    assertThat(analyzeText(settings, "a-b c,d")).isEqualTo(expectedTerms);
+  }
+
   @Test
   void storedOverrideRuleKeepsItsTerms() {
     AnalysisSettings settings =

@@ -50,7 +50,9 @@ final class AnalysisRequests {
     boolean isRuleList =
         RULE_PARAMETERS.contains(parameter)
             && Splitter.on(',').splitToStream(text).allMatch(rule -> rule.contains("=>"));
-    return AnalysisSettings.hasKey(key) && (isRuleList || LIST_PARAMETERS.contains(parameter))
+    boolean isSeparatorList = parameter.equals("tokenize_on_chars") && !text.equals(",");
+    return AnalysisSettings.hasKey(key)
+            && (isRuleList || isSeparatorList || LIST_PARAMETERS.contains(parameter))
         ? Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text)
         : List.of(text);
   }
