@@ -1,27 +1,26 @@
-# A recovery ignores a shard with one lost, one damaged and one lagging voter
+# A recovery ignored a shard with one lost, one damaged and one lagging voter
 
 Found by an independent tester (a model).
 
 ## Symptom
 
-The intact voter had missed a move into the shard. The shard stays unavailable, and `kavra recover` reports that every group has a
-majority.
+The intact voter had missed a move into the shard. The shard stayed unavailable, and `kavra recover` reported that every group had
+a majority.
 
 ## Cause
 
-The plan counts a voter with a damaged checkpoint, which normally gets a new one from a peer. The lagging peer cannot supply one
-that includes the import.
+The plan counted a voter with a damaged checkpoint, which normally gets a new one from a peer. The lagging peer could not supply
+one that included the import.
 
 ## Fix
 
-Open. Not counting such a voter would also drop one whose repair is only slow, and its newer log with it. The survey would have to
-report that each peer has refused. Stopping the damaged node before the recovery should make the plan list the shard; that was not
-run.
+The plan omits such a voter once its peers have refused five attempts in a row at the same applied indexes. A peer that is still
+replaying its log resets that count.
 
 ## Cost
 
-None.
+The plan lists the shard only after those attempts, which take about 15 s.
 
 ## Test
 
-`RecoveryScenarioTest.planListsAShardWithADamagedVoterAndOneThatMissedAnImport` is expected to fail.
+`RecoveryScenarioTest.shardContinuesFromAVoterThatCannotRepairTheDamagedOne`.

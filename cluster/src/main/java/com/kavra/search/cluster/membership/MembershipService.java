@@ -121,9 +121,11 @@ public final class MembershipService {
     return stopping;
   }
 
-  /** Returns the groups whose replica on this node must be deleted and copied again. */
-  public List<GroupId> getUnusableReplicas() {
-    return reconciler.getUnusableReplicas();
+  /**
+   * Returns the groups whose replica must be copied again, or has only lagging peers to repair it.
+   */
+  public List<GroupId> getIrreparableReplicas() {
+    return reconciler.getIrreparableReplicas();
   }
 
   /** Returns the groups whose replica is closed until a peer supplies a checkpoint. */

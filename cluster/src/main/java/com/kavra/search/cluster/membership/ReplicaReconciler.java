@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,9 @@ final class ReplicaReconciler {
   /** A log that could not be read this many times in a row counts as damaged. */
   private static final int MAX_READ_FAILURE_COUNT = 5;
 
+  /** After this many equal refusals in a row, the peers are not replaying their logs. */
+  private static final int MAX_REFUSAL_COUNT = 5;
+
   private final NodeEnvironment environment;
   private final DataDirectory directory;
   private final LocalClusterMap localMap;
@@ -71,6 +76,8 @@ final class ReplicaReconciler {
     boolean isClosedUntilRemoval;
     boolean hasDamagedCheckpoint;
     int readFailureCount;
+    @Nullable String lastRefusal;
+    int refusalCount;
     CompletableFuture<Void> transition = completedFuture(null);
     long notBeforeNanos;
 
@@ -109,6 +116,14 @@ final class ReplicaReconciler {
 
   List<GroupId> getUnusableReplicas() {
     return List.copyOf(Maps.filterValues(replicas, replica -> replica.needsReplacement).keySet());
+  }
+
+  List<GroupId> getIrreparableReplicas() {
+    return List.copyOf(
+        Maps.filterValues(
+                replicas,
+                replica -> replica.needsReplacement || replica.refusalCount >= MAX_REFUSAL_COUNT)
+            .keySet());
   }
 
   List<GroupId> getDamagedCheckpoints() {
@@ -232,6 +247,7 @@ final class ReplicaReconciler {
               replica.needsReplacement = false;
               replica.hasDamagedCheckpoint = false;
               replica.readFailureCount = 0;
+              replica.refusalCount = 0;
               store.addCreatedGroup(groupId);
             },
             environment.executor());
@@ -283,6 +299,15 @@ final class ReplicaReconciler {
             || causes.stream().anyMatch(CorruptLogException.class::isInstance);
     replica.hasDamagedCheckpoint =
         causes.stream().anyMatch(CorruptCheckpointException.class::isInstance);
+    String refusal =
+        replica.hasDamagedCheckpoint
+                && failure instanceof KavraException error
+                && error.getType() == ErrorType.VERSION_CONFLICT
+            ? error.getMessage()
+            : null;
+    replica.refusalCount =
+        refusal != null && refusal.equals(replica.lastRefusal) ? replica.refusalCount + 1 : 1;
+    replica.lastRefusal = refusal;
     Duration delay = lacksSpace ? REMOVAL_TIMEOUT : RETRY_DELAY;
     replica.notBeforeNanos = getNanos() + delay.toNanos();
     LOGGER.error("The replica of {} failed; retrying in {} s", groupId, delay.toSeconds(), failure);

@@ -49,7 +49,8 @@ final class RecoveryMessages {
   /**
    * One node's state.
    *
-   * @param unusableReplicas the groups whose log is damaged on the node
+   * @param unusableReplicas the groups whose log is damaged on the node, or whose checkpoint no
+   *     peer can replace
    * @param damagedCheckpoints the groups whose checkpoint is damaged there
    * @param ledGroups the groups of several voters that it leads
    * @param caughtUpGroups the groups whose replica there has caught up since it was opened

@@ -79,7 +79,7 @@ public record RecoveryParticipant(
             completedFuture(
                 new Survey(
                     localMap.getMap().getVersion(),
-                    membership.getUnusableReplicas(),
+                    membership.getIrreparableReplicas(),
                     membership.getDamagedCheckpoints(),
                     listLedGroups(),
                     listGroups(
@@ -295,7 +295,7 @@ public record RecoveryParticipant(
   /** A restarted node finds damage only after the expulsion, when the plan is already confirmed. */
   private boolean isBeyondRepair(GroupId groupId) {
     GroupMembership group = RecoveryPlan.findMembership(localMap.getMap(), groupId);
-    return membership.getUnusableReplicas().contains(groupId)
+    return membership.getIrreparableReplicas().contains(groupId)
         || (membership.getDamagedCheckpoints().contains(groupId)
             && group != null
             && group.getHosts().stream()

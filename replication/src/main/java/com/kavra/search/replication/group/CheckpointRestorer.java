@@ -6,6 +6,8 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,9 @@ final class CheckpointRestorer {
   private final GroupMessages.CheckpointRequest request;
   private final CheckpointDownloader downloader;
 
+  /** The answers of the peers that have not applied the minimum index. */
+  private final SortedSet<String> refusals = new TreeSet<>();
+
   /** {@code request} describes the checkpoints from which the local log can continue. */
   CheckpointRestorer(
       GroupContext context, StateMachine<?> stateMachine, GroupMessages.CheckpointRequest request) {
@@ -33,8 +38,16 @@ final class CheckpointRestorer {
     this.downloader = new CheckpointDownloader(context);
   }
 
-  /** Tries {@code peers} in order, and returns the group state of the first intact checkpoint. */
+  /**
+   * Tries {@code peers} in order, and returns the group state of the first intact checkpoint. Fails
+   * with a 409 if a peer is too far behind, and otherwise with a 503.
+   */
   CompletableFuture<byte[]> restoreFromPeers(List<NodeId> peers) {
+    if (peers.isEmpty() && !refusals.isEmpty()) {
+      throw ErrorType.VERSION_CONFLICT.createException(
+          "the checkpoint of %s is damaged, and no peer supplied an intact one: %s",
+          context.groupId(), refusals);
+    }
     if (peers.isEmpty()) {
       throw ErrorType.UNAVAILABLE.createException(
           "the checkpoint of %s is damaged, and no peer supplied an intact one", context.groupId());
@@ -56,6 +69,10 @@ final class CheckpointRestorer {
               LOGGER.info(
                   "Cannot restore {} from node {}: {}", context.groupId(), peer, cause.toString());
               downloader.reportFailure(peer, cause);
+              if (cause instanceof KavraException error
+                  && error.getType() == ErrorType.VERSION_CONFLICT) {
+                refusals.add("node " + peer + ": " + error.getMessage());
+              }
               return restoreFromPeers(peers.subList(1, peers.size()));
             },
             context.executor());

@@ -155,7 +155,7 @@ final class CheckpointWriter {
   CompletableFuture<CheckpointOffer> leaseCheckpoint(NodeId peer, long minimumIndex) {
     long appliedIndex = appliedState.get().getIndex();
     if (appliedIndex < minimumIndex) {
-      throw ErrorType.UNAVAILABLE.createException(
+      throw ErrorType.VERSION_CONFLICT.createException(
           "the replica of %s is at index %d, before %d",
           context.groupId(), appliedIndex, minimumIndex);
     }

@@ -455,10 +455,7 @@ final class RecoveryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a voter whose damaged checkpoint no peer can replace counts towards the majority",
-      withExceptions = AssertionFailedError.class)
-  void planListsAShardWithADamagedVoterAndOneThatMissedAnImport() {
+  void shardContinuesFromAVoterThatCannotRepairTheDamagedOne() {
     startCluster(3);
     SimulatedNode damaged = cluster.findController().orElseThrow();
     SimulatedNode outdated = getOtherNodes(damaged).getFirst();
@@ -473,9 +470,13 @@ final class RecoveryScenarioTest {
         .damageFiles("")
         .restore();
     List.of(damaged, outdated).forEach(SimulatedNode::ensureRunning);
-    simulator.runFor(Duration.ofSeconds(15));
+    // Five refused repairs, 3 s apart, after the peer has opened its replica.
+    simulator.runFor(Duration.ofSeconds(20));
 
-    assertThat(new NodeClient(cluster, outdated).planRecovery().groups().size()).isEqualTo(1);
+    assertThat(new NodeClient(cluster, outdated).planRecovery().groups()).hasSize(1);
+    runRecovery(outdated);
+    writeIds(outdated, listIds(0), INDEX_ACTION);
+    assertThat(countDocuments(damaged)).isEqualTo(DOCUMENT_COUNT);
   }
 
   @Test
