@@ -181,7 +181,7 @@ public final class NaiveAggregations {
                 order.thenComparingDouble(
                     key ->
                         sign
-                            * computeMetric(
+                            * computeOrderValue(
                                 (Aggregation.Metric) aggregation.subAggregations().get(index),
                                 type,
                                 groups.get(key)));
@@ -203,6 +203,17 @@ public final class NaiveAggregations {
                     describeAll(aggregation.subAggregations(), groups.get(key))))
         .toList()
         .toString();
+  }
+
+  /** As in OpenSearch, the minimum of no values is the highest, and their maximum the lowest. */
+  private double computeOrderValue(
+      Aggregation.Metric metric, Aggregation.MetricType type, List<NaiveDocument> documents) {
+    double value = computeMetric(metric, type, documents);
+    return switch (type) {
+      case MIN -> Double.isNaN(value) ? Double.POSITIVE_INFINITY : value;
+      case MAX -> Double.isNaN(value) ? Double.NEGATIVE_INFINITY : value;
+      default -> value;
+    };
   }
 
   private double computeMetric(
