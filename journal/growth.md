@@ -74,4 +74,4 @@ first search timed out through five coordinators in turn, each time with one sub
 The comparison therefore never ran.
 
 The build lacked 60c21152, which removes a deadlock in class initialization that blocks all search workers of a new process. That fits, but is not proven:
-there is no thread dump, and the run was not repeated.
+there is no thread dump. A [smaller repetition](bug-replicas-hang-in-growth.md) did not hang.
