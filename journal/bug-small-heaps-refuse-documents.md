@@ -15,9 +15,9 @@ includes requests. With that and six copies, eight clients wrote documents of 14
 in four runs. Two other loads did end a node, so the twelve copies are back:
 
 - Eight clients with a text value of 14.5 MB.
-- An independent tester (a model) paused a follower during 12 writes of 14 MB to six indices. It exited while it caught up.
+- An independent tester (a model) paused a follower during 12 writes of 14 MB to six indices. In one of three runs it exited while it caught up.
 
-A follower would need one limit on the large entries that it accepts for all of its logs.
+A follower now takes no entry of over 2 MiB while the logs of its node hold H/8 (`LogStore.hasMemoryFor`). Six copies were not tried again with that.
 
 Two more changes stay. A chunk is frozen at once after a document of its own size, which otherwise kept the next one out for 10 s.
 Jackson takes up to 8 bytes a character for a string that is not ASCII, and `DecodedText` counts that against a document's third
@@ -25,4 +25,5 @@ of the heap. From 384 MB that limit has no effect.
 
 ## Test
 
-`ReplicaHeapsTest.emptyVotersWithSmallHeapsTakeTheLargestDocument` is expected to fail. `DecodedTextTest` checks the limit on strings.
+`ReplicaHeapsTest.emptyVotersWithSmallHeapsTakeTheLargestDocument` is expected to fail. `DecodedTextTest` checks the limit on strings, and
+`LogStoreTest.largeEntryWaitsWhileOtherLogsFillTheMemoryOfTheNode` that of followers.

@@ -81,3 +81,11 @@ Two further loads ended nodes after ten seeds had passed:
 | Eight clients with documents of 14 MB, on three nodes of 256 MB | Each node admitted its own requests, and then had to apply those of the others. | A leader reserves the copies of a large batch, and coordinators stop at H/6. That was not enough, so each voter must have room for two such batches. On 256 MB a replicated document then has [under 10 MB](bug-small-heaps-refuse-documents.md). |
 
 A pool of 107 MB was too large there: the nodes exited with 211 to 224 MB of live objects.
+
+Of seeds 21 to 40 with 100 bulks, none ended a node or lost a document, but two failed the last step, in which a whole bulk must
+be accepted after deletes:
+
+| Seed | What refuses the writes |
+|---|---|
+| 36 | The write buffer. Consecutive bulks to 15 shards are each accepted in part, while flushes continue. |
+| 40 | The column limit. In 37 indices with over 800 fields, most sampled allocations were the `FieldTotals` of partitions, which deletes of documents do not free. |

@@ -90,8 +90,8 @@ public interface ShardEngine extends AutoCloseable {
     return false;
   }
 
-  /** Returns the size of the write buffers of all of the node's engines. */
-  default long getNodeBufferBytes() {
+  /** Returns the size of the write buffers and columns of all of the node's engines. */
+  default long getNodeUnflushedBytes() {
     return 0;
   }
 

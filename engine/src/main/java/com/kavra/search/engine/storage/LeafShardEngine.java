@@ -248,8 +248,8 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
-  public long getNodeBufferBytes() {
-    return context.memory().getBufferBytes();
+  public long getNodeUnflushedBytes() {
+    return context.memory().getUnflushedBytes();
   }
 
   @Override

@@ -33,7 +33,10 @@ final class CheckpointWriter {
   private static final long LEASE_NANOS = Duration.ofSeconds(20).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** An idle replica writes a checkpoint earlier, which shortens restarts and frees the log. */
+  /**
+   * A replica that is idle or short of disk space writes a checkpoint earlier, which shortens
+   * restarts and frees the log.
+   */
   private static final long IDLE_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** How long a due checkpoint waits for a moment at which it costs less. */
@@ -122,7 +125,8 @@ final class CheckpointWriter {
       }
     }
     boolean isIdle = nowNanos - lastApplyNanos > IDLE_DELAY_NANOS;
-    if ((isIdle && bytesSinceCheckpoint > settings.checkpointLogBytes() / IDLE_THRESHOLD_DIVISOR)
+    if (((isIdle || log.isCheckpointSpaceScarce())
+            && bytesSinceCheckpoint > settings.checkpointLogBytes() / IDLE_THRESHOLD_DIVISOR)
         || (lastOperation.isDone() && stateMachine.isCheckpointWasteful())) {
       startBackgroundCheckpoint();
     }
@@ -234,6 +238,7 @@ final class CheckpointWriter {
     long startNanos = deferralStartNanos.orElse(nowNanos);
     boolean isDeferred =
         stateMachine.isCheckpointCostly()
+            && !log.isCheckpointSpaceScarce()
             && nowNanos - startNanos < MAX_DEFERRAL_NANOS
             && bytesSinceCheckpoint - settings.checkpointLogBytes()
                 < settings.checkpointLogBytes() / 2;
@@ -306,8 +311,10 @@ final class CheckpointWriter {
     }
     long firstRetainedIndex = durableCheckpoint.getIndex() + 1;
     boolean hasFullRetention = retentionMarks.size() == MARKS_PER_RETENTION;
-    firstRetainedIndex =
-        Math.min(firstRetainedIndex, hasFullRetention ? retentionMarks.element() : 1);
+    if (!log.isCheckpointSpaceScarce()) {
+      firstRetainedIndex =
+          Math.min(firstRetainedIndex, hasFullRetention ? retentionMarks.element() : 1);
+    }
     for (Lease lease : leases.values()) {
       firstRetainedIndex = Math.min(firstRetainedIndex, lease.neededIndex);
     }

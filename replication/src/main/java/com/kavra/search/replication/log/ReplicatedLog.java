@@ -120,6 +120,11 @@ public interface ReplicatedLog {
    */
   boolean hasDiskReserve();
 
+  /** Returns whether the next checkpoints will soon no longer fit this member's disk. */
+  default boolean isCheckpointSpaceScarce() {
+    return false;
+  }
+
   /**
    * Counts {@code byteCount}, which state machines have yet to write, against the free disk space.
    */

@@ -125,7 +125,7 @@ final class Follower implements Role {
       sendResponse(previousIndex, retryIndex);
       return;
     }
-    List<LogEntry> entries = store.isBacklogged() ? List.of() : append.entries();
+    List<LogEntry> entries = store.hasMemoryFor(append.entries()) ? append.entries() : List.of();
     List<LogEntry> newEntries = skipMatchingEntries(entries);
     boolean isLearner = append.header().receiverKind() == MemberKind.LEARNER;
     if (!newEntries.isEmpty()) {

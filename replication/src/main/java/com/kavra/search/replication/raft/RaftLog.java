@@ -170,6 +170,13 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isCheckpointSpaceScarce() {
+    synchronized (store) {
+      return store.isCheckpointSpaceScarce();
+    }
+  }
+
+  @Override
   public void setUnflushedBytes(long byteCount) {
     store.setUnflushedBytes(byteCount);
   }

@@ -25,6 +25,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public boolean isCheckpointSpaceScarce() {
+    return log.isCheckpointSpaceScarce();
+  }
+
+  @Override
   public void append(long term, byte[] payload) {
     log.append(term, payload);
   }

@@ -74,6 +74,31 @@ final class DiskSpaceScenarioTest {
   }
 
   @Test
+  void deletesAreCheckpointedEarlyWithoutTheReserve() {
+    cluster.getNodes().forEach(node -> node.getMachine().fillDisk(3800));
+    scenario.runSeconds(15);
+    Path initialCheckpoint = findNewestCheckpoint();
+
+    for (int number = 0; number < 3; number++) {
+      simulator.waitFor(scenario.workload.deleteDocument(scenario.getLeader(), "id-" + number));
+    }
+    scenario.runSeconds(3);
+
+    assertThat(findNewestCheckpoint()).isNotEqualTo(initialCheckpoint);
+  }
+
+  private Path findNewestCheckpoint() {
+    var files =
+        scenario
+            .getLeader()
+            .findReplica(scenario.getShard().id())
+            .getStateMachine()
+            .pinCheckpoint();
+    files.releaseAction().run();
+    return files.directory();
+  }
+
+  @Test
   void replicaIsDeletedFromADiskWithoutAFreeByte() {
     SimulatedNode follower = scenario.getVoters().getFirst();
     Path replicaDirectory = scenario.getReplicaDirectory(follower);

@@ -399,7 +399,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
 
   @Override
   public long getUnflushedBytes() {
-    return getEngine().getNodeBufferBytes();
+    return getEngine().getNodeUnflushedBytes();
   }
 
   @Override

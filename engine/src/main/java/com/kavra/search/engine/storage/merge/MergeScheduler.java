@@ -430,7 +430,10 @@ public final class MergeScheduler {
     installListener.run();
   }
 
+  /** Leaves out the space for the next checkpoints, which are what frees a merge's inputs. */
   private void measureFreeDisk() {
-    freeDiskBytes = context.workingDirectory().readFreeBytes();
+    freeDiskBytes =
+        Math.max(
+            0, context.workingDirectory().readFreeBytes() - context.memory().getUnflushedBytes());
   }
 }

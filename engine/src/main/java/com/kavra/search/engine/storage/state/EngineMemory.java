@@ -116,9 +116,15 @@ public final class EngineMemory {
     return backlogBytes.get();
   }
 
-  /** Returns the heap of all buffer chunks, which is more than their files will take. */
-  public long getBufferBytes() {
-    return Math.max(0, backlogBytes.get() - undoBytes.get()) + growingBytes.get();
+  /**
+   * Returns the heap of all buffer chunks and columns, which is more than the next checkpoints will
+   * write.
+   */
+  public long getUnflushedBytes() {
+    return Math.max(0, backlogBytes.get() - undoBytes.get())
+        + growingBytes.get()
+        + getColumnBytes()
+        - bufferedColumnBytes.get();
   }
 
   /**

@@ -46,6 +46,11 @@ public final class LogMemory {
     nonEmptyCacheCount.addAndGet(Long.signum(newBytes) - Long.signum(oldBytes));
   }
 
+  /** Returns whether the durable and the other entries together are past their limits. */
+  boolean isFull() {
+    return usedBytes.get() > 2 * cacheLimitBytes;
+  }
+
   /** Returns the size above which a log evicts durable entries. */
   long getCacheShareBytes() {
     return computeShareBytes(cacheLimitBytes);

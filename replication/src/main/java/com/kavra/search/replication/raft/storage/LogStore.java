@@ -32,6 +32,7 @@ public final class LogStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
   private static final long MAX_UNSYNCED_BYTES = 64L << 20;
   private static final long MAX_DEFERRED_BYTES = 1L << 20;
+  private static final long MAX_ORDINARY_ENTRY_BYTES = 2L << 20;
 
   /** Told about the disk's progress, with the lock held. */
   public interface Listener {
@@ -191,6 +192,17 @@ public final class LogStore {
         && durableIndex < outline.getLastIndex();
   }
 
+  /**
+   * Returns whether a follower may append {@code entries} now. A log without a backlog always takes
+   * ordinary ones, but many logs could each take a large one at once.
+   */
+  public boolean hasMemoryFor(List<LogEntry> entries) {
+    return !isBacklogged()
+        && (!memory.isFull()
+            || entries.stream()
+                .allMatch(entry -> entry.getSizeBytes() <= MAX_ORDINARY_ENTRY_BYTES));
+  }
+
   /** Returns a number that identifies the batch that is being written, or -1 if there is none. */
   public long getRunningBatchNumber() {
     return isWriting ? finishedBatchCount : -1;
@@ -216,6 +228,11 @@ public final class LogStore {
   public boolean isDiskAlmostFull() {
     return freeDiskBytes < settings.minFreeDiskBytes()
         || freeDiskBytes - unflushedBytes < settings.minFreeDiskBytes() / 2;
+  }
+
+  /** Returns whether flushes and checkpoints would leave under a quarter of the reserve. */
+  public boolean isCheckpointSpaceScarce() {
+    return freeDiskBytes - unflushedBytes < settings.minFreeDiskBytes() / 4;
   }
 
   /** Sets what the node's state machines have yet to write to this disk. Needs no lock. */

@@ -36,6 +36,7 @@ final class LogStoreTest implements LogStore.Listener {
           .getPath("/log");
   private final Queue<Runnable> diskTasks = new ArrayDeque<>();
   private final List<Throwable> failures = new ArrayList<>();
+  private final LogMemory memory = new LogMemory(1 << 20);
   private LogStore store;
 
   @Override
@@ -173,17 +174,23 @@ final class LogStoreTest implements LogStore.Listener {
     assertThat(store.hasSpaceFor(PAYLOAD_BYTES)).isTrue();
   }
 
+  @Test
+  void largeEntryWaitsWhileOtherLogsFillTheMemoryOfTheNode() {
+    LogEntry largeEntry = new LogEntry.Data(1, 1, new byte[3 << 20]);
+    EntryCache otherLog = new EntryCache(0, memory, 1);
+    otherLog.addEntry(largeEntry);
+    assertThat(store.hasMemoryFor(List.of(largeEntry))).isFalse();
+    assertThat(store.hasMemoryFor(List.of(createEntry(1, 1)))).isTrue();
+
+    otherLog.evict(1);
+    assertThat(store.hasMemoryFor(List.of(largeEntry))).isTrue();
+  }
+
   private void reopen(LogCheckpoint checkpoint) throws IOException {
     diskTasks.clear();
     store =
         LogStore.open(
-            directory,
-            VOTERS,
-            checkpoint,
-            /* minimumIndex= */ 0,
-            SETTINGS,
-            new LogMemory(1 << 20),
-            diskTasks::add);
+            directory, VOTERS, checkpoint, /* minimumIndex= */ 0, SETTINGS, memory, diskTasks::add);
     store.setListener(this);
   }
 
