@@ -14,3 +14,15 @@ That commit has most fixes of the write path, the memory limits and the schedule
 
 The medians are 5% more CPU and a 6% slower load, both within the range of the earlier release's own runs. The host was contended during
 the third pair. Every answer check passed. Each run of 0.2.0 logged a 429 for a simple search before the measured period, and no later run did.
+
+The same command, after further fixes of memory limits, admission and I/O threads:
+
+| Measure | 1bc35a2a | 8464d589 |
+|---|---|---|
+| CPU for a search and its updates, µs | 678, 625, 628 | 658, 646, 621 |
+| Search p99, ms | 13.2, 7.0, 7.0 | 10.0, 6.7, 11.1 |
+| Write p99, ms | 27.4, 15.7, 16.6 | 21.9, 15.2, 24.2 |
+| Bulk load, listings a second | 54,886; 58,316; 63,193 | 63,544; 59,922; 54,032 |
+| Time that the virtual cores waited for the host, s | 143, 16, 27 | 47, 15, 49 |
+
+Median CPU is 3% higher. The median p99s are higher too, but follow the host's contention. Every run was sustained, with no wrong answer.

@@ -20,6 +20,12 @@ import java.util.function.LongFunction;
  * calling thread, so an entry crosses no thread but the disk's. Nothing blocks under the lock.
  */
 final class RaftLog implements ReplicatedLog {
+  /**
+   * Exceeds the elections that a survivor can have missed. A replica that a recovery omits may
+   * rejoin with its log, whose entries must not have the terms of new ones.
+   */
+  private static final long FORCED_TERM_INCREMENT = 1 << 24;
+
   private final RaftMember member;
   private final long lastIndexAtOpen;
   private final LogStore store;
@@ -135,7 +141,7 @@ final class RaftLog implements ReplicatedLog {
   public long forceSoleVoter(LongFunction<List<byte[]>> createPayloads) {
     synchronized (store) {
       NodeId localNode = member.getContext().getLocalNode();
-      long term = member.getTerm() + 1;
+      long term = member.getTerm() + FORCED_TERM_INCREMENT;
       long index = store.getOutline().getLastIndex() + 1;
       List<LogEntry> entries = new ArrayList<>();
       entries.add(new LogEntry.Configuration(term, index, List.of(localNode)));

@@ -437,16 +437,7 @@ final class RecoveryScenarioTest {
   void threeRunningVotersWithADamagedImportKeepTheWritesAfterIt() {
     startCluster(3);
     SimulatedNode node = cluster.findController().orElseThrow();
-    movePartition(node, PARTITION);
-    writeIds(node, listIds(0), INDEX_ACTION);
-    cluster.getNodes().forEach(SimulatedNode::crash);
-    for (SimulatedNode host : cluster.getNodes()) {
-      DiskImage.capture(host.getDataDirectory().resolve("member/groups/shard-" + target, "imports"))
-          .damageFiles("")
-          .restore();
-      host.ensureRunning();
-    }
-    simulator.runFor(Duration.ofSeconds(15));
+    restartWithDamagedImports(node);
 
     runRecovery(node);
 
@@ -474,9 +465,35 @@ final class RecoveryScenarioTest {
     simulator.runFor(Duration.ofSeconds(20));
 
     assertThat(new NodeClient(cluster, outdated).planRecovery().groups()).hasSize(1);
+    long knownTerm = outdated.findReplica(target).getGroup().getStatus().term();
     runRecovery(outdated);
     writeIds(outdated, listIds(0), INDEX_ACTION);
     assertThat(countDocuments(damaged)).isEqualTo(DOCUMENT_COUNT);
+    // The omitted voter's log may have the terms of any elections that the survivor missed.
+    assertThat(outdated.findReplica(target).getGroup().getLastLogPosition().term())
+        .isGreaterThan(knownTerm + 1_000_000);
+  }
+
+  @Test
+  @ExpectedToFail("the plan omits a suspended shard whose voters all answer")
+  void interruptedRecoveryOfDamagedImportsCanBeRepeated() {
+    startCluster(3);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    restartWithDamagedImports(node);
+    var surveys =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.CommandRequest request
+                        && request.command() instanceof ShardCommand.DescribeShard);
+    startRecovery(node);
+    simulator.waitUntil(() -> surveys.getHeldCount() > 0);
+    node.restart();
+    surveys.stopHolding();
+    simulator.runFor(Duration.ofSeconds(15));
+
+    assertThat(new NodeClient(cluster, node).planRecovery().groups()).hasSize(1);
   }
 
   @Test
@@ -550,6 +567,19 @@ final class RecoveryScenarioTest {
             .filter(id -> !id.equals(source))
             .findFirst()
             .orElseThrow();
+  }
+
+  private void restartWithDamagedImports(SimulatedNode node) {
+    movePartition(node, PARTITION);
+    writeIds(node, listIds(0), INDEX_ACTION);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    for (SimulatedNode host : cluster.getNodes()) {
+      DiskImage.capture(host.getDataDirectory().resolve("member/groups/shard-" + target, "imports"))
+          .damageFiles("")
+          .restore();
+      host.ensureRunning();
+    }
+    simulator.runFor(Duration.ofSeconds(15));
   }
 
   private void runRecovery(SimulatedNode node) {
