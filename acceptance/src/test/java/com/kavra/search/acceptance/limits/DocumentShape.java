@@ -21,11 +21,15 @@ enum DocumentShape {
   private static final int SPARSE_FIELD_COUNT = 400;
   private static final int ANALYZER_COUNT = 20;
 
+  /** The limit of a term in bytes. {@link #LONG_TOKEN} has one byte for each character. */
+  private static final int MAX_TOKEN_LENGTH = 32_766;
+
   /** Returns the definition of an index that takes every shape. */
   static String createIndexDefinition(int shardCount, int replicaCount) {
     return
 """
-{"settings":{"number_of_shards":%d,"number_of_replicas":%d,"analysis":{"analyzer":{%s}}},
+{"settings":{"number_of_shards":%d,"number_of_replicas":%d,"analysis":{
+  "filter":{"longest_term":{"type":"truncate","length":%d}},"analyzer":{%s}}},
  "mappings":{"dynamic":false,"properties":{%s,%s,%s,
   "revision":{"type":"long"},"label":{"type":"keyword"},
   "title":{"type":"text"},"description":{"type":"text"},"embedding":{"type":"float"},
@@ -35,9 +39,10 @@ enum DocumentShape {
         .formatted(
             shardCount,
             replicaCount,
+            MAX_TOKEN_LENGTH,
             joinItems(
                 ANALYZER_COUNT,
-                "\"whole%d\":{\"tokenizer\":\"keyword\",\"filter\":[\"truncate\"]}"::formatted),
+                "\"whole%d\":{\"tokenizer\":\"keyword\",\"filter\":[\"longest_term\"]}"::formatted),
             joinItems(
                 ANALYZER_COUNT,
                 "\"token%1$d\":{\"type\":\"text\",\"analyzer\":\"whole%1$d\"}"::formatted),
