@@ -139,10 +139,10 @@ class ExpandingRequestsIT {
                   5000, "{'update': {'_id': '" + batch + "-#'}}", "{'doc': {'rank': 1}}"));
     }
     client.post("/_kavra/indexing/resume", "").requireSuccess();
-    // The buffer limit is for the node, so this backlog would refuse the writes of the next test.
-    cluster.waitUntilFlushed();
 
     assertThat(countMatches("{'term': {'rank': 1}}")).isEqualTo(appliedCount);
+    // The buffer limit is for the node, so this backlog would refuse the writes of the next test.
+    cluster.waitUntilFlushed();
   }
 
   @Test
