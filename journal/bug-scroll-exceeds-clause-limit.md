@@ -2,12 +2,14 @@
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** A scroll over two indices with 1,023 clauses failed on its second page.
+**How it showed.** A scroll over two indices with 1,023 clauses failed on its second page. `collapse` with `inner_hits` also got 400 for a query at the limits.
 
 **Cause.** A scroll wraps the query in a `bool` with an `ids` query, and both counted against the limits.
 
-**Fix.** `QueryParser` exempts that wrapper from the limits of clauses and depth.
+**Fix.** A search that a node derives from a client's has a marker, which clients cannot send. It allows 16 more clauses and 2 more levels.
 
-**Cost.** A client's own query of that shape gets the same allowance.
+**Rejected.** Exempting the shape of the scroll's wrapper did not cover `collapse`.
 
-**Test.** `SearchSequenceTest.scrollAcceptsAQueryAtTheLimitsOfClausesAndDepth`.
+**Cost.** The first page of a scroll is compiled on each node.
+
+**Test.** `SearchSequenceTest.scrollAcceptsAQueryAtTheLimitsOfClausesAndDepth`; `ReferenceResponsesIT`: "collapse at the query limits".

@@ -643,3 +643,39 @@ analyzed prefix without tokens:
     - path: _search?filter_path=hits.hits._id
       body: {query: {query_string: {query: 'red AND &*', fields: [title], analyze_wildcard: true}}, sort: [_id]}
       expected: {hits: {hits: [{_id: '1'}]}}
+
+collapse at the query limits:
+  indices:
+    - definition: {mappings: {dynamic_templates: [{texts: {match: 'f*', mapping: {type: text}}}], properties: {seller: {type: keyword}}}}
+      documents: [{seller: a, f0: w0, f1: w0, f2: w0, f3: w0, f4: w0, f5: w0, f6: w0, f7: w0, f8: w0, f9: w0, f10: w0, f11: w0, f12: w0, f13: w0, f14: w0, f15: w0, f16: w0, f17: w0, f18: w0, f19: w0, f20: w0, f21: w0, f22: w0, f23: w0, f24: w0, f25: w0, f26: w0, f27: w0, f28: w0, f29: w0, f30: w0, f31: w0}, {f0: w1}]
+  requests:
+    - path: _search?filter_path=**._id
+      body: {query: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {term: {seller: a}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}, collapse: {field: seller, inner_hits: {name: all}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1', inner_hits: {all: {hits: {hits: [{_id: '1'}]}}}}]}}
+    - path: _search?filter_path=**._id
+      body: {post_filter: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {bool: {must: {term: {seller: a}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}}, collapse: {field: seller, inner_hits: {name: all}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1', inner_hits: {all: {hits: {hits: [{_id: '1'}]}}}}]}}
+    - path: _search?filter_path=**._id
+      body: {query: {multi_match: {query: w0 w1 w2 w3 w4 w5 w6 w7 w8 w9 w10 w11 w12 w13 w14 w15 w16 w17 w18 w19 w20 w21 w22 w23 w24 w25 w26 w27 w28 w29 w30 w31, fields: ['f*']}}, collapse: {field: seller, inner_hits: {name: all}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1', inner_hits: {all: {hits: {hits: [{_id: '1'}]}}}}, {_id: '2', inner_hits: {all: {hits: {hits: [{_id: '2'}]}}}}]}}
+
+phrase slop beside a prefix:
+  indices:
+    - definition: {mappings: {properties: {title: {type: text}}}}
+      documents: [{title: red big oak}, {title: oak red}]
+  requests:
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: '"red oak"', fields: [title], type: bool_prefix, phrase_slop: 1, default_operator: and}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {query_string: {query: red oa, fields: [title], type: bool_prefix, phrase_slop: 1, default_operator: and}}, sort: [_id]}
+      expected: {hits: {hits: [{_id: '1'}, {_id: '2'}]}}
+
+empty missing boolean:
+  indices:
+    - definition: {mappings: {properties: {used: {type: boolean}}}}
+      documents: [{used: true}, {}]
+  requests:
+    - path: _search?filter_path=aggregations
+      body: {aggs: {a: {terms: {field: used, missing: ''}}}}
+      expected: {status: 400}

@@ -87,7 +87,8 @@ public final class CompactSearch {
         /* rescore= */ null,
         /* explain= */ false,
         /* innerHits= */ List.of(),
-        HitFields.DEFAULT);
+        HitFields.DEFAULT,
+        /* isDerived= */ false);
   }
 
   private static void writeSortKey(BinaryWriter writer, SortKey key) {

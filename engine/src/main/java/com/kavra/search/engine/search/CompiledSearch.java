@@ -51,7 +51,7 @@ public final class CompiledSearch {
     this.request = request;
     this.indexId = indexId;
     this.weights = weights;
-    QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis);
+    QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis, request.isDerived());
     sort = SortPlan.compile(request, compiler);
     query =
         compiledQuery != null

@@ -21,13 +21,14 @@ public final class QueryParser {
   /** The deepest nesting of compound queries. */
   public static final int MAX_DEPTH = 30;
 
-  /** One in {@code query} and one in {@code post_filter}. */
-  private static final int MAX_EXEMPT_ID_RESTRICTIONS = 2;
+  /** The most clauses that a derived search adds to those of the client's search. */
+  public static final int MAX_DERIVED_CLAUSE_COUNT = 16;
+
+  private static final int MAX_DERIVED_DEPTH = 2;
 
   private final JsonCursor cursor;
   private int clauseCount;
   private int depth;
-  private int idRestrictionCount;
 
   /** Those of the queries that were read, and that no enclosing {@code nested} query has taken. */
   private List<InnerHitsClause> innerHits = List.of();
@@ -43,7 +44,7 @@ public final class QueryParser {
     if (type == null) {
       throw createError("query malformed, empty clause found");
     }
-    countClause(type);
+    countClause();
     SearchQuery query = readBody(type);
     String extraField = cursor.nextField();
     if (extraField != null) {
@@ -60,21 +61,18 @@ public final class QueryParser {
     return clauses;
   }
 
-  /**
-   * An outermost {@code bool} and an {@code ids} query in it are not counted, because a scroll
-   * wraps a query that may be at the limits in those two.
-   */
-  private void countClause(String type) {
-    clauseCount++;
-    if (depth == 2 && type.equals("ids") && idRestrictionCount < MAX_EXEMPT_ID_RESTRICTIONS) {
-      idRestrictionCount++;
-    }
-    int exemptCount = 2 * idRestrictionCount + (depth == 1 && type.equals("bool") ? 1 : 0);
-    if (clauseCount - exemptCount > MAX_CLAUSE_COUNT) {
+  /** Exempts the clauses that a derived search wraps around its original queries. */
+  public void allowDerivedClauses() {
+    clauseCount -= MAX_DERIVED_CLAUSE_COUNT;
+    depth -= MAX_DERIVED_DEPTH;
+  }
+
+  private void countClause() {
+    if (++clauseCount > MAX_CLAUSE_COUNT) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "a request may have at most %d query clauses", MAX_CLAUSE_COUNT);
     }
-    if (depth - Math.min(1, idRestrictionCount) > MAX_DEPTH) {
+    if (depth > MAX_DEPTH) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "queries may be nested at most %d levels deep", MAX_DEPTH);
     }

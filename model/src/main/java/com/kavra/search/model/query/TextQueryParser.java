@@ -129,7 +129,7 @@ final class TextQueryParser {
     boolean isMostFields =
         multiMatchType == MultiMatchType.MOST_FIELDS
             || multiMatchType == MultiMatchType.BOOL_PREFIX;
-    if (slop != 0 && multiMatchType == MultiMatchType.BOOL_PREFIX) {
+    if (slop != 0 && type.equals("multi_match") && multiMatchType == MultiMatchType.BOOL_PREFIX) {
       throw createError("[slop] not allowed for type [bool_prefix]");
     }
     if (fuzziness != null

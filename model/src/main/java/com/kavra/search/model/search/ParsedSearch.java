@@ -1,7 +1,9 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.codec.Json;
 import java.util.List;
 import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A search together with its JSON form, which sub-requests carry to other nodes. {@link
@@ -20,6 +22,13 @@ public record ParsedSearch(
     List<Suggestion> suggestions) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
-    return SearchRequestParser.parseSearch(json);
+    return SearchRequestParser.parseSearch(json, /* acceptsDerived= */ false);
+  }
+
+  /** Parses a search that wraps the queries of a client's search, which may be at the limits. */
+  public static ParsedSearch parseDerived(ObjectNode body) {
+    ObjectNode marked = Json.MAPPER.createObjectNode().put(SearchRequestParser.DERIVED_KEY, true);
+    return SearchRequestParser.parseSearch(
+        Json.MAPPER.writeValueAsBytes(marked.setAll(body)), /* acceptsDerived= */ true);
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param explain whether hits carry {@code _explanation}
  * @param timeout replaces the default deadline; the search fails when it passes
  * @param innerHits those of the nested queries in {@code query} and {@code postFilter}
+ * @param isDerived whether a node built it from a client's search, so that it may have more clauses
  */
 public record SearchRequest(
     SearchQuery query,
@@ -45,7 +46,8 @@ public record SearchRequest(
     @Nullable Rescore rescore,
     boolean explain,
     List<InnerHitsRequest> innerHits,
-    HitFields fields) {
+    HitFields fields,
+    boolean isDerived) {
   /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
   public static final int MAX_RESULT_WINDOW = 250_000;
 
@@ -90,6 +92,7 @@ public record SearchRequest(
         null,
         false,
         List.of(),
-        HitFields.DEFAULT);
+        HitFields.DEFAULT,
+        false);
   }
 }

@@ -24,6 +24,9 @@ public final class SearchRequestParser {
   /** The largest body of one search, in bytes. */
   public static final int MAX_BODY_BYTES = 4 << 20;
 
+  /** The first key of a derived search. Clients cannot send it. */
+  static final String DERIVED_KEY = "_derived";
+
   private static final int DEFAULT_INNER_SIZE = 3;
   private static final int MAX_INNER_WINDOW = 100;
   private static final Set<String> HIT_OPTIONS =
@@ -65,6 +68,7 @@ public final class SearchRequestParser {
   private @Nullable Collapse collapse;
   private List<Rescore.Stage> rescoreStages = List.of();
   private boolean explain;
+  private boolean isDerived;
   private final List<InnerHitsClause> innerHits = new ArrayList<>();
 
   private SearchRequestParser(JsonCursor cursor, QueryParser queryParser) {
@@ -74,16 +78,16 @@ public final class SearchRequestParser {
 
   /** Parses a JSON object, and throws a 4xx {@code KavraException} if it is not a valid search. */
   public static SearchRequest parse(byte[] json) {
-    return parseSearch(json).request();
+    return parseSearch(json, /* acceptsDerived= */ true).request();
   }
 
-  static ParsedSearch parseSearch(byte[] json) {
+  static ParsedSearch parseSearch(byte[] json, boolean acceptsDerived) {
     checkBodySize(json.length);
     return JsonCursor.parse(
         json,
         cursor -> {
           SearchRequestParser parser = new SearchRequestParser(cursor, new QueryParser(cursor));
-          SearchRequest request = parser.readRequest();
+          SearchRequest request = parser.readRequest(acceptsDerived);
           request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
           return new ParsedSearch(
               request, json, parser.aggregationMetadata, parser.isProfiled, parser.suggestions);
@@ -118,9 +122,16 @@ public final class SearchRequestParser {
     }
   }
 
-  private SearchRequest readRequest() {
+  private SearchRequest readRequest(boolean acceptsDerived) {
+    String key = cursor.firstField();
+    if (acceptsDerived && DERIVED_KEY.equals(key)) {
+      cursor.readConstant("true");
+      isDerived = true;
+      queryParser.allowDerivedClauses();
+      key = cursor.nextField();
+    }
     boolean hasQuery = false;
-    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+    for (; key != null; key = cursor.nextField()) {
       hasQuery |= key.equals("query");
       readField(key);
     }
@@ -158,7 +169,8 @@ public final class SearchRequestParser {
         rescore,
         explain,
         InnerHitsRequest.parseAll(innerHits),
-        fields);
+        fields,
+        isDerived);
   }
 
   private void readField(String key) {

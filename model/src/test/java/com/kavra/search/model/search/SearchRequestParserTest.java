@@ -157,6 +157,13 @@ class SearchRequestParserTest {
     assertRejected(" ".repeat(SearchRequestParser.MAX_BODY_BYTES) + "{}", "at most 4194304 bytes");
   }
 
+  @Test
+  void clientCannotMarkItsSearchAsDerived() {
+    assertThatExceptionOfType(KavraException.class)
+        .isThrownBy(() -> ParsedSearch.parse(encode("{'_derived': true}")))
+        .withMessageContaining("does not support [_derived]");
+  }
+
   /** Any other exception would reach the client as a 500. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.aggregation;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Doubles;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
@@ -120,6 +122,8 @@ public record FieldValues(
   long encodeValue(Scalar value) {
 
     try {
+      // Only in a document does an empty string mean false.
+      checkArgument(!value.asText().isEmpty(), "it is empty");
       return field.encodeValue(value.asText());
     } catch (IllegalArgumentException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(

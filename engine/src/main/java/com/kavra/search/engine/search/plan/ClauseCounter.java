@@ -10,23 +10,31 @@ final class ClauseCounter {
   private static final int MAX_CLAUSE_COUNT = 1024;
 
   private final @Nullable ClauseCounter parent;
+  private final int exemptCount;
   private int clauseCount;
   private int repeatedClauseCount;
 
   ClauseCounter() {
+    this(0);
+  }
+
+  /** Creates a counter that allows {@code exemptCount} clauses beyond the limit. */
+  ClauseCounter(int exemptCount) {
     parent = null;
+    this.exemptCount = exemptCount;
   }
 
   /** Creates the counter of a query whose clauses {@code parent} has counted already. */
   ClauseCounter(ClauseCounter parent) {
     this.parent = parent;
+    exemptCount = parent.exemptCount;
   }
 
   /** Counts {@code count} more terms or ranges, and throws a 400 past the limit. */
   void addClauses(int count) {
     CurrentTask.pollPreemption();
     clauseCount += count;
-    checkCount(clauseCount);
+    checkCount(clauseCount - exemptCount);
     if (parent != null) {
       parent.repeatedClauseCount += count;
     }

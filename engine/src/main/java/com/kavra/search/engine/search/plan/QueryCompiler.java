@@ -10,6 +10,7 @@ import com.kavra.search.model.query.DecayFunction;
 import com.kavra.search.model.query.FeatureFunction;
 import com.kavra.search.model.query.MinimumShouldMatch;
 import com.kavra.search.model.query.NestedScoreMode;
+import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.query.ValueFunction;
@@ -30,8 +31,13 @@ public final class QueryCompiler {
   /** The nested level of the documents that the compiled queries match. */
   private final String level;
 
-  public QueryCompiler(IndexSchema schema, WeightTable weights, long nowMillis) {
-    this(schema, weights, nowMillis, new ClauseCounter(), NestedLevels.ROOT);
+  public QueryCompiler(IndexSchema schema, WeightTable weights, long nowMillis, boolean isDerived) {
+    this(
+        schema,
+        weights,
+        nowMillis,
+        new ClauseCounter(isDerived ? QueryParser.MAX_DERIVED_CLAUSE_COUNT : 0),
+        NestedLevels.ROOT);
   }
 
   private QueryCompiler(

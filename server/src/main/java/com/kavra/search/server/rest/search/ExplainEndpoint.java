@@ -34,7 +34,7 @@ record ExplainEndpoint(SearchCoordinator coordinator) {
                     SearchBodies.parseCount(request.getRequiredBody(), request).json())
                 .get("query"));
     body.withArray("/query/bool/filter/ids/values").add(request.getPathVariable("id"));
-    ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body));
+    ParsedSearch search = ParsedSearch.parseDerived(body);
     return request
         .cancelOnDisconnect(
             coordinator.search(

@@ -80,7 +80,7 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
         .put("size", page.hits().size())
         .set("include", keys);
     body.withObject("/aggs/missing").set("aggs", topHits).set("filter", lacksKey);
-    return ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body));
+    return ParsedSearch.parseDerived(body);
   }
 
   private SearchResponse addInnerHits(SearchResponse groups) {

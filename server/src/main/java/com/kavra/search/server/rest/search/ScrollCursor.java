@@ -120,7 +120,7 @@ record ScrollCursor(
   ObjectNode createBodyForKeys(List<HitKey> keys, int indexCount) {
     ObjectNode restricted = createNextBody().put("size", keys.size() * indexCount);
     JsonNode query = restricted.remove("query");
-    // First, so that QueryParser exempts the wrapper from its limits before it reads the query.
+
     ArrayNode ids = restricted.withArray("/query/bool/filter/ids/values");
     keys.forEach(key -> ids.add(key.id));
     Optional.ofNullable(query)

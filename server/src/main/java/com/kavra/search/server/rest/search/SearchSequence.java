@@ -6,7 +6,6 @@ import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RestRequest;
 import java.util.List;
@@ -70,7 +69,7 @@ final class SearchSequence {
   }
 
   CompletableFuture<SearchResponse> runSearch(ObjectNode body) {
-    return runSearch(() -> ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body)));
+    return runSearch(() -> ParsedSearch.parseDerived(body));
   }
 
   /** Returns a sequence over {@code selectedIndices}. */
