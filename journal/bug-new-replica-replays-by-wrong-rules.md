@@ -16,4 +16,4 @@ new replica: a copy that omits empty directories would block every replica.
 
 **Cost.** Such a replica copies a checkpoint in addition to a short log.
 
-**Test.** `WriteApplierTest.newReplicaCopiesACheckpointInsteadOfReplayingVersion1`.
+**Test.** `ReplayLimitTest.newReplicaCopiesACheckpointUnlessNoPeerHasOne`.

@@ -11,4 +11,4 @@ release had this bug.
 
 **Cost.** None.
 
-**Test.** `WriteApplierTest.newReplicaCopiesACheckpointInsteadOfReplayingVersion1`.
+**Test.** `ReplayLimitTest.newReplicaCopiesACheckpointUnlessNoPeerHasOne`.

@@ -7,8 +7,8 @@
 **Cause.** The [fix of the replay](bug-upgrade-replays-refused-update.md) gave the old entries the outcomes of 0.1.0, but the later ones had followed those of 0.2.0.
 
 **Fix.** Before it applies its first entry, a replica reads ahead to the first committed command of a later version. If that is 2, it replays the entries of version 1 as 0.2.0 did.
-A replica that was down during the whole life of 0.2.0 may not have that command yet, so CHANGELOG.md asks for a clean stop of 0.2.0 with green health.
+A replica that was down while 0.2.0 ran [copies a checkpoint](bug-lagging-replica-replays-by-wrong-rules.md).
 
 **Cost.** A log of 0.1.0 is read twice.
 
-**Test.** `WriteApplierTest.entryOfVersion1KeepsTheOutcomeThatTheNextWriteFollowed`.
+**Test.** `ReplayLimitTest.replicaThatFollowedRelease2RepeatsItsReplay`.

@@ -24,11 +24,14 @@ public interface StateMachine<R> {
   R apply(long index, byte[] command);
 
   /**
-   * Shows the commands that are committed when the first is applied. They are read on demand.
+   * Shows the committed commands before the first of them is applied. They are read on demand.
    *
-   * @param ownCommands those of them that the log had when it opened
+   * @return false if later commands are needed; the group then repeats the call, and applies none
+   *     until it has shown all that were committed when this replica opened
    */
-  default void prepareReplay(Iterator<byte[]> commands, Iterator<byte[]> ownCommands) {}
+  default boolean prepareReplay(Iterator<byte[]> commands) {
+    return true;
+  }
 
   /**
    * Makes everything applied so far visible to readers. Called when the group starts, after each

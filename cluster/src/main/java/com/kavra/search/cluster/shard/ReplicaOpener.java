@@ -10,6 +10,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupConfig;
+import com.kavra.search.replication.StoredCommands;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.util.List;
@@ -35,7 +36,8 @@ record ReplicaOpener(
 
   /** Completes on the writer thread. */
   CompletableFuture<ShardReplica> openReplica(List<NodeId> foundingVoters, List<NodeId> hosts) {
-    return ShardStateMachine.open(directory, engineFactory, writerExecutor, fileExecutor)
+    return ShardStateMachine.open(
+            directory, getStoredCommands(), engineFactory, writerExecutor, fileExecutor)
         .thenApply(machine -> new RecoveredState(machine, machine.getRecoveredGroupState()))
         .exceptionallyCompose(
             failure ->
@@ -45,10 +47,15 @@ record ReplicaOpener(
         .thenCompose(state -> openGroup(state, foundingVoters));
   }
 
+  private StoredCommands getStoredCommands() {
+    return replication.getStoredCommands(directory.getLogDirectory());
+  }
+
   private CompletableFuture<RecoveredState> restoreState(
       CorruptCheckpointException damage, List<NodeId> hosts) {
     LOGGER.warn("The replica of shard {} is damaged: {}", shardId, damage.getMessage());
-    return ShardStateMachine.openForRestore(directory, engineFactory, writerExecutor, fileExecutor)
+    return ShardStateMachine.openForRestore(
+            directory, getStoredCommands(), engineFactory, writerExecutor, fileExecutor)
         .thenCompose(
             machine ->
                 machine.closeOnFailure(

@@ -9,11 +9,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads the committed commands of a log one at a time. Confined to the group's executor. */
 final class CommittedCommands extends AbstractIterator<byte[]> {
   private final ReplicatedLog log;
-  private final long lastIndex;
   private long nextIndex;
 
-  CommittedCommands(ReplicatedLog log, long firstIndex, long lastIndex) {
-    this.lastIndex = lastIndex;
+  CommittedCommands(ReplicatedLog log, long firstIndex) {
     this.log = log;
     this.nextIndex = firstIndex;
   }
@@ -21,7 +19,7 @@ final class CommittedCommands extends AbstractIterator<byte[]> {
   @Override
   protected byte @Nullable [] computeNext() {
     for (List<LogEntry> entries = log.readCommitted(nextIndex++, 1);
-        !entries.isEmpty() && entries.getFirst().index() <= lastIndex;
+        !entries.isEmpty();
         entries = log.readCommitted(nextIndex++, 1)) {
       if (entries.getFirst() instanceof LogEntry.Data data
           && GroupRecord.decode(data.payload()) instanceof GroupRecord.Command(byte[] command)) {

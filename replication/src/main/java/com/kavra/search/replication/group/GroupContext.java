@@ -25,7 +25,11 @@ record GroupContext(
   }
 
   Path getLogDirectory() {
-    return directory.resolve("log");
+    return getLogDirectory(directory);
+  }
+
+  static Path getLogDirectory(Path groupDirectory) {
+    return groupDirectory.resolve("log");
   }
 
   long getMonotonicNanos() {

@@ -395,16 +395,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     long runBytes = 0;
     for (LogEntry entry : log.readCommitted(startIndex + 1, MAX_APPLY_RUN_BYTES)) {
       try {
-        if (entry instanceof LogEntry.Data data) {
-          if (!isReplayPrepared) {
-            isReplayPrepared = true;
-            stateMachine.prepareReplay(
-                new CommittedCommands(log, entry.index(), Long.MAX_VALUE),
-                new CommittedCommands(log, entry.index(), log.getLastIndexAtOpen()));
-          }
-          if (!tryApplyRecord(data)) {
-            break;
-          }
+        if (entry instanceof LogEntry.Data data && !tryApplyRecord(data)) {
+          break;
         }
       } catch (CheckpointRequiredException e) {
         LOGGER.info(
@@ -428,8 +420,18 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private boolean tryApplyRecord(LogEntry.Data entry) {
     VoterState voters = appliedLog.getVoters();
     switch (GroupRecord.decode(entry.payload())) {
-      case GroupRecord.Command(byte[] command) ->
-          leadership.recordResult(entry, stateMachine.apply(entry.index(), command));
+      case GroupRecord.Command(byte[] command) -> {
+        if (!isReplayPrepared) {
+          // Read first, because the commit index can advance during the call.
+          boolean isLogComplete = recoveryCheck.isReadIndexCommitted(appliedLog);
+          if (!stateMachine.prepareReplay(new CommittedCommands(log, entry.index()))
+              && !isLogComplete) {
+            return false;
+          }
+          isReplayPrepared = true;
+        }
+        leadership.recordResult(entry, stateMachine.apply(entry.index(), command));
+      }
       case GroupRecord.Voters record ->
           appliedLog.setVoters(voters.withVoters(record, entry.index()));
       case GroupRecord.Election(long previousNonce, long nonce) -> {

@@ -9,6 +9,7 @@ import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.StoredCommands;
 import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.FileTransfer;
 import com.kavra.search.replication.log.LogEntry;
@@ -17,6 +18,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +141,33 @@ public final class ReplicationService {
                   executor);
           return result;
         });
+  }
+
+  /**
+   * Returns the commands of a group that is not open.
+   *
+   * @param directory as in {@link GroupConfig}
+   */
+  public StoredCommands getStoredCommands(Path directory) {
+    Path logDirectory = GroupContext.getLogDirectory(directory);
+    return consumer -> {
+      if (Files.notExists(logDirectory)) {
+        return;
+      }
+      try {
+        logFactory.forEachEntry(
+            logDirectory,
+            entry -> {
+              if (entry instanceof LogEntry.Data data
+                  && GroupRecord.decode(data.payload())
+                      instanceof GroupRecord.Command(byte[] command)) {
+                consumer.accept(command, entry.index());
+              }
+            });
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
   }
 
   /**

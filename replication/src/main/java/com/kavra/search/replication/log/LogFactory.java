@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Opens the logs of one node. A stored log takes no part in its group until it is opened. */
@@ -36,12 +38,25 @@ public interface LogFactory {
    */
   LogPosition readBasePosition(Path directory) throws IOException;
 
+  /** Passes the stored entries, committed or not, to {@code consumer} in order. Blocks. */
+  void forEachEntry(Path directory, Consumer<LogEntry> consumer) throws IOException;
+
   /**
    * Returns the position of the last stored entry that {@code filter} accepts, which may be
    * uncommitted.
    */
-  Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
-      throws IOException;
+  default Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
+      throws IOException {
+    AtomicReference<LogPosition> position = new AtomicReference<>();
+    forEachEntry(
+        directory,
+        entry -> {
+          if (filter.test(entry)) {
+            position.set(new LogPosition(entry.term(), entry.index()));
+          }
+        });
+    return Optional.ofNullable(position.get());
+  }
 
   /** Returns how many open logs the memory of this node holds. */
   default int getMaxLogCount() {

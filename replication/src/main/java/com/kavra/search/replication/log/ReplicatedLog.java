@@ -67,14 +67,6 @@ public interface ReplicatedLog {
   LogPosition getLastPosition();
 
   /**
-   * Returns the index of the last stored entry when the log opened, or a higher one if that is
-   * unknown.
-   */
-  default long getLastIndexAtOpen() {
-    return Long.MAX_VALUE;
-  }
-
-  /**
    * Returns the last index that is committed and durable on this member. May be called on any
    * thread.
    */

@@ -27,13 +27,11 @@ final class RaftLog implements ReplicatedLog {
   private static final long FORCED_TERM_INCREMENT = 1 << 24;
 
   private final RaftMember member;
-  private final long lastIndexAtOpen;
   private final LogStore store;
 
   RaftLog(RaftMember member) {
     this.member = member;
     this.store = member.getStore();
-    this.lastIndexAtOpen = store.getOutline().getLastIndex();
   }
 
   /** Returns a future that completes when the log stops. */
@@ -123,11 +121,6 @@ final class RaftLog implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> transferLeadership(NodeId target) {
     return callLeader(leader -> leader.transferLeadership(target));
-  }
-
-  @Override
-  public long getLastIndexAtOpen() {
-    return lastIndexAtOpen;
   }
 
   @Override

@@ -24,12 +24,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /** Opens the {@link RaftLog}s of one node, and routes their messages. Thread-safe. */
 public final class RaftLogFactory implements LogFactory {
@@ -114,9 +113,8 @@ public final class RaftLogFactory implements LogFactory {
   }
 
   @Override
-  public Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
-      throws IOException {
-    return LogStore.findLastPosition(directory, filter);
+  public void forEachEntry(Path directory, Consumer<LogEntry> consumer) throws IOException {
+    LogStore.forEachEntry(directory, consumer);
   }
 
   @Override

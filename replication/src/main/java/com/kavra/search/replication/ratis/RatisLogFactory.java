@@ -23,11 +23,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -115,17 +114,10 @@ public final class RatisLogFactory implements LogFactory {
   }
 
   @Override
-  public Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
-      throws IOException {
-    LogPosition position = null;
+  public void forEachEntry(Path directory, Consumer<LogEntry> consumer) throws IOException {
     for (RatisSegment segment : RatisSegment.listSegments(directory)) {
-      for (LogEntry entry : segment.readEntries()) {
-        if (filter.test(entry)) {
-          position = new LogPosition(entry.term(), entry.index());
-        }
-      }
+      segment.readEntries().forEach(consumer);
     }
-    return Optional.ofNullable(position);
   }
 
   /** A quarter of the direct memory is left to the transport, HTTP and file reads. */

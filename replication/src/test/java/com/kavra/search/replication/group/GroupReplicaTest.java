@@ -68,6 +68,21 @@ final class GroupReplicaTest {
   }
 
   @Test
+  void postponesTheReplayUntilTheReadIndexIsCommitted() {
+    simulator.waitFor(leader.append(7));
+    follower.process.crash();
+    Hold requests = group.network.holdMessages(it -> it.typeName().equals("raft.read_index"));
+    follower.start();
+    follower.stateMachine.needsLaterCommands = true;
+    simulator.runFor(Duration.ofSeconds(2));
+    assertThat(follower.stateMachine.getPublishedValues()).isEmpty();
+
+    requests.release();
+    simulator.runFor(Duration.ofSeconds(3));
+    assertThat(follower.stateMachine.getPublishedValues()).containsExactly(7L);
+  }
+
+  @Test
   void refusesACommandThatIsTooLarge() {
     assertRefused(
         leader.getGroup().append(new byte[ReplicatedGroup.MAX_COMMAND_BYTES + 1]), Reason.INVALID);

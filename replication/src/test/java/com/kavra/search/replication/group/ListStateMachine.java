@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,6 +36,7 @@ public final class ListStateMachine implements StateMachine<Integer> {
   long backlogBytes;
   boolean isBacklogStalled;
   boolean isBacklogOverrun;
+  boolean needsLaterCommands;
 
   public ListStateMachine(Path directory, Executor fileExecutor) {
     this.directory = directory;
@@ -81,6 +83,11 @@ public final class ListStateMachine implements StateMachine<Integer> {
   @Override
   public boolean needsFiles(byte[] command) {
     return commandsNeedFiles;
+  }
+
+  @Override
+  public boolean prepareReplay(Iterator<byte[]> commands) {
+    return !needsLaterCommands;
   }
 
   @Override

@@ -11,9 +11,8 @@ import com.kavra.search.replication.log.ReplicatedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /** Opens the logs of {@code node}, and reports them and their configurations to the observers. */
 record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedCluster cluster)
@@ -51,8 +50,7 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
   }
 
   @Override
-  public Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
-      throws IOException {
-    return factory.findLastPosition(directory, filter);
+  public void forEachEntry(Path directory, Consumer<LogEntry> consumer) throws IOException {
+    factory.forEachEntry(directory, consumer);
   }
 }

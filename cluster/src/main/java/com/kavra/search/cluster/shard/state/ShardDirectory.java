@@ -18,14 +18,14 @@ import org.slf4j.LoggerFactory;
  * engine/N/         the running engine's files, discarded at each start
  * imports/EXPORT/   partitions that are arriving, until a checkpoint covers them
  * exports/EXPORT/   partitions that are leaving, discarded at each start
- * no-version-1-log  marks a replica that must not replay entries of release 0.1.0
+ * replay-limit-N    the {@link ReplayLimit}
  * </pre>
  *
  * A directory whose name ends in {@code .partial} is still being written. The methods that touch
  * the disk block, and throw {@link UncheckedIOException}.
  */
 public record ShardDirectory(Path root) {
-  private static final String NO_VERSION_1_LOG_MARKER = "no-version-1-log";
+
   private static final String PARTIAL_SUFFIX = ".partial";
 
   public Path getLogDirectory() {
@@ -48,20 +48,6 @@ public record ShardDirectory(Path root) {
     return root.resolve("imports");
   }
 
-  /** Returns whether this replica is new, or was down while release 0.2.0 ran. */
-  boolean hasNoVersion1Log() {
-    return Files.exists(root.resolve(NO_VERSION_1_LOG_MARKER));
-  }
-
-  void markNoVersion1Log() {
-    try {
-      Files.write(root.resolve(NO_VERSION_1_LOG_MARKER), new byte[0]);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    syncDirectory(root);
-  }
-
   /** Creates the directories durably, and removes what does not survive a restart. */
   void prepareForOpen() {
     DurableFiles.deleteRecursivelyUnchecked(getEnginesDirectory());
@@ -74,9 +60,6 @@ public record ShardDirectory(Path root) {
               getImportsDirectory(),
               getExportsDirectory())) {
         Files.createDirectories(directory);
-      }
-      if (Files.notExists(getLogDirectory())) {
-        markNoVersion1Log();
       }
       DurableFiles.syncDirectory(root);
     } catch (IOException e) {

@@ -20,6 +20,7 @@ import com.kavra.search.replication.CheckpointRequiredException;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.StateMachine;
+import com.kavra.search.replication.StoredCommands;
 import com.kavra.search.replication.files.FileSet;
 import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.io.IOException;
@@ -61,7 +62,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private int lastEngineNumber;
   private boolean isControlStateChanged;
   private boolean wasReplayedByRelease2;
-  private boolean hasNoVersion1Log;
+  private volatile ReplayLimit replayLimit;
   private CompletableFuture<?> pendingCheckpoint = completedFuture(true);
 
   /** Observes a replica on its writer thread. */
@@ -83,6 +84,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
 
   private ShardStateMachine(
       ShardDirectory directory,
+      StoredCommands storedCommands,
       EngineFactory engineFactory,
       Executor writerExecutor,
       Executor fileExecutor,
@@ -92,7 +94,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     this.writerExecutor = writerExecutor;
     this.fileExecutor = fileExecutor;
     directory.prepareForOpen();
-    hasNoVersion1Log = directory.hasNoVersion1Log();
+    replayLimit = ReplayLimit.loadOrCreate(directory, storedCommands);
     checkpoints =
         new CheckpointStore(directory.getCheckpointsDirectory(), writerExecutor, fileExecutor);
     Path checkpoint = recoversCheckpoint ? checkpoints.findNewestDirectory() : null;
@@ -117,11 +119,17 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
    */
   public static CompletableFuture<ShardStateMachine> open(
       ShardDirectory directory,
+      StoredCommands storedCommands,
       EngineFactory engineFactory,
       Executor writerExecutor,
       Executor fileExecutor) {
     return createInBackground(
-            directory, engineFactory, writerExecutor, fileExecutor, /* recoversCheckpoint= */ true)
+            directory,
+            storedCommands,
+            engineFactory,
+            writerExecutor,
+            fileExecutor,
+            /* recoversCheckpoint= */ true)
         .thenComposeAsync(
             machine -> machine.closeOnFailure(machine.reloadImports()).thenApply(_ -> machine),
             writerExecutor);
@@ -130,15 +138,22 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   /** Starts empty, so that {@link #installCheckpoint} can replace a damaged checkpoint. */
   public static CompletableFuture<ShardStateMachine> openForRestore(
       ShardDirectory directory,
+      StoredCommands storedCommands,
       EngineFactory engineFactory,
       Executor writerExecutor,
       Executor fileExecutor) {
     return createInBackground(
-        directory, engineFactory, writerExecutor, fileExecutor, /* recoversCheckpoint= */ false);
+        directory,
+        storedCommands,
+        engineFactory,
+        writerExecutor,
+        fileExecutor,
+        /* recoversCheckpoint= */ false);
   }
 
   private static CompletableFuture<ShardStateMachine> createInBackground(
       ShardDirectory directory,
+      StoredCommands storedCommands,
       EngineFactory engineFactory,
       Executor writerExecutor,
       Executor fileExecutor,
@@ -146,7 +161,12 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return CompletableFuture.supplyAsync(
         () ->
             new ShardStateMachine(
-                directory, engineFactory, writerExecutor, fileExecutor, recoversCheckpoint),
+                directory,
+                storedCommands,
+                engineFactory,
+                writerExecutor,
+                fileExecutor,
+                recoversCheckpoint),
         fileExecutor);
   }
 
@@ -202,32 +222,32 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return current;
   }
 
-  /** If release 0.2.0 has appended entries, they followed its replay of those of version 1. */
+  /**
+   * If this replica has committed entries of release 0.2.0, they followed its replay of those of
+   * version 1.
+   */
   @Override
-  public void prepareReplay(Iterator<byte[]> commands, Iterator<byte[]> ownCommands) {
-    wasReplayedByRelease2 = continuesWithVersion2(commands);
-    if (wasReplayedByRelease2 && !hasNoVersion1Log && !continuesWithVersion2(ownCommands)) {
-      // This replica was down while 0.2.0 ran. After a restart, its log would no longer show that.
-      directory.markNoVersion1Log();
-      hasNoVersion1Log = true;
+  public boolean prepareReplay(Iterator<byte[]> commands) {
+    if (!replayLimit.hasFollowedRelease2()) {
+      return true;
     }
-  }
-
-  private static boolean continuesWithVersion2(Iterator<byte[]> commands) {
-    return Iterators.find(
+    EntryVersion nextVersion =
+        Iterators.find(
             Iterators.transform(commands, ShardEntry::decodeVersion),
             version -> version != EntryVersion.V1,
-            EntryVersion.V1)
-        == EntryVersion.V2;
+            EntryVersion.V1);
+    wasReplayedByRelease2 = nextVersion == EntryVersion.V2;
+    return nextVersion != EntryVersion.V1;
   }
 
   @Override
   public EntryResult apply(long index, byte[] command) {
     ShardEntry decoded = ShardEntry.decode(command);
-    if (decoded.version() == EntryVersion.V1 && hasNoVersion1Log) {
+    if (!replayLimit.allowsEntry(index, decoded.version())) {
       if (index <= lastIndexOfPeers) {
-        // The log does not say by which release's rules the other replicas applied this entry.
-        throw new CheckpointRequiredException("a new replica does not replay entries of version 1");
+        throw new CheckpointRequiredException(
+            "the entry has version %d, and this replica did not receive it from that release"
+                .formatted(decoded.version().getNumber()));
       }
       hasAppliedWithoutFiles = true;
     }
@@ -436,7 +456,11 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
         .addCheckpoint(
             path ->
                 CompletableFuture.runAsync(
-                    () -> ShardDirectory.renameDurably(download, path), fileExecutor))
+                    () -> {
+                      replayLimit = replayLimit.storeForPeerCheckpoint(directory);
+                      ShardDirectory.renameDurably(download, path);
+                    },
+                    fileExecutor))
         .whenCompleteAsync(
             (_, failure) -> {
               Content obsolete = failure == null ? content : newContent;

@@ -34,6 +34,7 @@ import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.replication.StoredCommands;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,17 +73,8 @@ final class TestShard implements AutoCloseable {
   private long nextSequenceNumber;
 
   TestShard(Path parentDirectory, int number) {
-    this(parentDirectory, number, /* hasLogDirectory= */ true);
-  }
-
-  TestShard(Path parentDirectory, int number, boolean hasLogDirectory) {
     id = new ShardId(number);
     directory = new ShardDirectory(parentDirectory.resolve("shard-" + number));
-    try {
-      Files.createDirectories(hasLogDirectory ? directory.getLogDirectory() : directory.root());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
     machine = openStateMachine();
     applyCommand(new ShardCommand.ChangeSchema(SCHEMA));
     sessionId =
@@ -192,20 +184,24 @@ final class TestShard implements AutoCloseable {
     awaitResult(machine.installCheckpoint(download));
   }
 
-  /** Recovers from the last checkpoint and replays the rest of the log. */
-  void restart() {
-    restart(log.size());
+  /**
+   * Makes the directory that of an earlier release, whose log ends with {@code entries}, and
+   * restarts.
+   */
+  void upgradeWithEntries(ShardEntry... entries) throws IOException {
+    Files.delete(directory.root().resolve("replay-limit-none"));
+    Files.createDirectory(directory.getLogDirectory());
+    for (ShardEntry entry : entries) {
+      log.add(entry.encode());
+    }
+    restart();
   }
 
-  /**
-   * Like {@link #restart()}, with a peer as the source of all but {@code ownEntryCount} entries.
-   */
-  void restart(int ownEntryCount) {
+  /** Recovers from the last checkpoint and replays the rest of the log. */
+  void restart() {
     close();
     machine = openStateMachine();
-    machine.prepareReplay(
-        log.stream().skip(checkpointIndex).iterator(),
-        log.stream().limit(ownEntryCount).skip(checkpointIndex).iterator());
+    machine.prepareReplay(log.stream().skip(checkpointIndex).iterator());
     for (int i = checkpointIndex; i < log.size(); i++) {
       machine.apply(i + 1, log.get(i));
     }
@@ -265,7 +261,13 @@ final class TestShard implements AutoCloseable {
     EngineFactory engineFactory =
         new LeafEngineFactory(
             Runnable::run, tasks::add, tasks::add, EngineSettings.createDefault());
-    return ShardStateMachine.open(directory, engineFactory, tasks::add, tasks::add);
+    StoredCommands commands =
+        consumer -> {
+          for (int i = 0; i < log.size(); i++) {
+            consumer.accept(log.get(i), i + 1);
+          }
+        };
+    return ShardStateMachine.open(directory, commands, engineFactory, tasks::add, tasks::add);
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {

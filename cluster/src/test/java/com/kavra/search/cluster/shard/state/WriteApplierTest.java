@@ -4,9 +4,7 @@ import static com.kavra.search.cluster.shard.state.TestShard.createIndexAction;
 import static com.kavra.search.cluster.shard.state.TestShard.createPriceUpdate;
 import static com.kavra.search.cluster.shard.state.TestShard.createSuccess;
 import static com.kavra.search.cluster.shard.state.TestShard.decodeResult;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
@@ -28,17 +26,13 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
-import com.kavra.search.replication.CheckpointRequiredException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Id location across generations (I9), retirement, and the retry state (I3). */
 final class WriteApplierTest {
@@ -61,7 +55,7 @@ final class WriteApplierTest {
   }
 
   @Test
-  void laterGenerationStartsItsOwnSequenceNumbersAtTheFirstWriteOfVersion3() {
+  void laterGenerationStartsItsOwnSequenceNumbersAtTheFirstWriteOfVersion3() throws IOException {
     rollOverLocally();
     ShardEntry oldEntry =
         new ShardEntry.Writes(
@@ -69,73 +63,12 @@ final class WriteApplierTest {
             false,
             new WriteBudget(1 << 20, 1 << 26, EntryVersion.V2),
             List.of(shard.createBatch(FIRST, "old", createIndexAction(1))));
-    shard.applyEntry(oldEntry);
+    shard.upgradeWithEntries(oldEntry);
     shard.applyWrite(FIRST, "new", createIndexAction(1));
     shard.restart();
 
     assertThat(shard.getDocument(SECOND, "old").sequenceNumber()).isZero();
     assertThat(shard.getDocument(SECOND, "new").sequenceNumber()).isEqualTo(1L << 34);
-  }
-
-  /** Release 0.1.0 refused this document. Release 0.2.0 gave it a number when it replayed it. */
-  @ParameterizedTest
-  @CsvSource({"V2, 1", "V3, 0"})
-  void entryOfVersion1KeepsTheOutcomeThatTheNextWriteFollowed(
-      EntryVersion nextVersion, long expectedSequenceNumber) {
-    shard.writeCheckpoint();
-    WriteAction paddedNumber = new WriteAction.Index("{\"price\":\" 3\"}".getBytes(UTF_8));
-    shard.applyEntry(
-        new ShardEntry.Writes(
-            1,
-            false,
-            WriteBudget.UNLIMITED,
-            List.of(shard.createBatch(FIRST, "old", paddedNumber))));
-    shard.applyEntry(
-        new ShardEntry.Writes(
-            1,
-            false,
-            new WriteBudget(1 << 20, 1 << 26, nextVersion),
-            List.of(shard.createBatch(FIRST, "new", createIndexAction(1)))));
-
-    shard.restart();
-
-    assertThat(shard.getDocument(FIRST, "new").sequenceNumber()).isEqualTo(expectedSequenceNumber);
-  }
-
-  @Test
-  void newReplicaCopiesACheckpointInsteadOfReplayingVersion1(@TempDir Path parentDirectory)
-      throws IOException {
-    try (TestShard joiner = new TestShard(parentDirectory, 2, /* hasLogDirectory= */ false)) {
-      Files.createDirectory(parentDirectory.resolve("shard-2/log"));
-      joiner.restart();
-      ShardEntry entry =
-          new ShardEntry.Writes(
-              1,
-              false,
-              WriteBudget.UNLIMITED,
-              List.of(joiner.createBatch(FIRST, "old", createIndexAction(1))));
-
-      assertThatThrownBy(() -> joiner.applyEntry(entry))
-          .isInstanceOf(CheckpointRequiredException.class);
-      joiner.getStateMachine().setLastIndexOfPeers(0);
-      joiner.applyEntry(entry);
-      assertThat(joiner.getStateMachine().hasAppliedWithoutFiles()).isTrue();
-    }
-  }
-
-  @Test
-  void replicaThatSkippedRelease2CopiesACheckpoint() {
-    shard.writeCheckpoint();
-    for (WriteBudget budget :
-        List.of(WriteBudget.UNLIMITED, new WriteBudget(1 << 20, 1 << 26, EntryVersion.V2))) {
-      shard.applyEntry(
-          new ShardEntry.Writes(
-              1, false, budget, List.of(shard.createBatch(FIRST, "lamp", createIndexAction(1)))));
-    }
-
-    assertThatThrownBy(() -> shard.restart(/* ownEntryCount= */ 0))
-        .isInstanceOf(CheckpointRequiredException.class);
-    assertThatThrownBy(shard::restart).isInstanceOf(CheckpointRequiredException.class);
   }
 
   @Test

@@ -12,11 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,22 +144,14 @@ public final class LogStore {
   }
 
   /** Returns the last entry that {@code filter} accepts, of a log that is not open. Blocks. */
-  public static Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
-      throws IOException {
-    List<LogPosition> positions = new ArrayList<>();
+  public static void forEachEntry(Path directory, Consumer<LogEntry> consumer) throws IOException {
     for (Path file : DurableFiles.listDirectory(directory)) {
       if (file.toString().endsWith(Segment.FILE_SUFFIX)) {
         try (Segment segment = Segment.open(file)) {
-          segment.recoverRecords(
-              entry -> {
-                if (filter.test(entry)) {
-                  positions.add(new LogPosition(entry.term(), entry.index()));
-                }
-              });
+          segment.recoverRecords(consumer);
         }
       }
     }
-    return positions.reversed().stream().findFirst();
   }
 
   /** Called once, before any change. */

@@ -1,0 +1,93 @@
+package com.kavra.search.cluster.shard.state;
+
+import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.model.EntryVersion;
+import com.kavra.search.replication.StoredCommands;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The entries of earlier releases that one replica may apply. For the others it needs a peer's
+ * checkpoint.
+ *
+ * <p>Release 0.2.0 replayed entries of version 1 by its own rules, from its checkpoint on, and the
+ * log does not say where that was. So an entry of version 2 is valid only on the state of a replica
+ * that followed 0.2.0. The evidence is the log as an earlier release left it. It is read before the
+ * log first opens, and the result is stored as the name of an empty file.
+ *
+ * @param allowsVersion1 whether entries of version 1 may be applied
+ * @param lastVersion2Index the index of the last entry of version 2 that may be applied, or 0
+ */
+record ReplayLimit(boolean allowsVersion1, long lastVersion2Index) {
+  private static final ReplayLimit NO_ENTRIES = new ReplayLimit(false, 0);
+  private static final String NO_ENTRIES_MARKER = "replay-limit-none";
+  private static final String MARKER_PREFIX = "replay-limit-";
+
+  /** Returns the stored limit, or derives it from {@code commands} and stores it. Blocks. */
+  static ReplayLimit loadOrCreate(ShardDirectory directory, StoredCommands commands) {
+    List<String> names = ShardDirectory.listNames(directory.root());
+    if (names.contains(NO_ENTRIES_MARKER)) {
+      return NO_ENTRIES;
+    }
+    if (Files.notExists(directory.getLogDirectory())) {
+      createMarker(directory.root(), NO_ENTRIES_MARKER);
+      return NO_ENTRIES;
+    }
+    for (String name : names) {
+      if (name.matches(MARKER_PREFIX + "\\d+")) {
+        return new ReplayLimit(true, Long.parseLong(name.substring(MARKER_PREFIX.length())));
+      }
+    }
+    long lastVersion2Index = computeLastVersion2Index(commands);
+    createMarker(directory.root(), MARKER_PREFIX + lastVersion2Index);
+    return new ReplayLimit(true, lastVersion2Index);
+  }
+
+  boolean allowsEntry(long index, EntryVersion version) {
+    return switch (version) {
+      case V1 -> allowsVersion1;
+      case V2 -> index <= lastVersion2Index;
+      case V3 -> true;
+    };
+  }
+
+  boolean hasFollowedRelease2() {
+    return lastVersion2Index > 0;
+  }
+
+  /**
+   * Stores and returns the limit on top of a peer's checkpoint, about which the local log is no
+   * evidence. Blocks.
+   */
+  ReplayLimit storeForPeerCheckpoint(ShardDirectory directory) {
+    if (equals(NO_ENTRIES) || lastVersion2Index == Long.MAX_VALUE) {
+      return this;
+    }
+    createMarker(directory.root(), NO_ENTRIES_MARKER);
+    return NO_ENTRIES;
+  }
+
+  /** A log that starts after the entries of version 1 may receive further entries of version 2. */
+  private static long computeLastVersion2Index(StoredCommands commands) {
+    Map<EntryVersion, Long> lastIndexes = new EnumMap<>(EntryVersion.class);
+    commands.forEachCommand(
+        (command, index) -> lastIndexes.put(ShardEntry.decodeVersion(command), index));
+    return lastIndexes.containsKey(EntryVersion.V2) && !lastIndexes.containsKey(EntryVersion.V1)
+        ? Long.MAX_VALUE
+        : lastIndexes.getOrDefault(EntryVersion.V2, 0L);
+  }
+
+  private static void createMarker(Path directory, String name) {
+    try {
+      Files.write(directory.resolve(name), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ShardDirectory.syncDirectory(directory);
+  }
+}
