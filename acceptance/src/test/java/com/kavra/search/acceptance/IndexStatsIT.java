@@ -14,8 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The document counts of {@code _stats} and {@code _cat/indices} are exact, or marked as
- * incomplete.
+ * The document counts of {@code _stats}, {@code _cat/indices} and {@code /_kavra/cluster} are
+ * exact, or marked as incomplete.
  */
 final class IndexStatsIT {
   @Test
@@ -44,6 +44,7 @@ final class IndexStatsIT {
             .isEqualTo(200);
       }
       assertThat(client.get("/_cat/indices?h=docs.count").body().strip()).isEqualTo("200");
+      checkClusterCountsDuringMoves(cluster, random);
 
       client.put("/spread", "{\"settings\": {\"number_of_replicas\": 0}}").requireSuccess();
       cluster.getNode(2).kill();
@@ -55,6 +56,26 @@ final class IndexStatsIT {
               .get("_shards");
       assertThat(shards).hasToString("{\"total\":3,\"successful\":2,\"failed\":1}");
       assertThat(client.get("/_cat/indices/spread?h=docs.count").body()).isBlank();
+      assertThat(client.get("/_kavra/cluster").requireSuccess().findValuesAsString("exact_count"))
+          .contains("false");
+    }
+  }
+
+  private static void checkClusterCountsDuringMoves(TestCluster cluster, Random random) {
+    for (int round = 0; round < 150; round++) {
+      if (round % 5 == 0) {
+        cluster.tryStartRandomMove("listings", random);
+      }
+      JsonNode index =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .pollDelay(Duration.ZERO)
+              .until(
+                  () ->
+                      cluster.getClient(0).get("/_kavra/cluster").requireSuccess().at("/indices/0"),
+                  status -> status.path("exact_count").asBoolean(true));
+      assertThat(index.get("document_count").asInt()).isEqualTo(200);
+      assertThat(index.at("/generations/0/document_count").asInt()).isEqualTo(200);
     }
   }
 }

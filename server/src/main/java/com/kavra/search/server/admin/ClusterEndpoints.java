@@ -7,18 +7,21 @@ import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.cluster.DocumentCounter;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Handles the requests that show the cluster, move partitions, roll over indices and drain nodes.
@@ -27,24 +30,27 @@ public final class ClusterEndpoints {
   private static final String MOVE_CONTEXT = "move";
   private static final Map<String, Boolean> ACKNOWLEDGED = Map.of("acknowledged", true);
 
+  /** Short, because operators read the cluster's state while searches fail. */
+  private static final Duration COUNT_TIMEOUT = Duration.ofMillis(500);
+
   private final ClusterMapSource mapSource;
   private final ClusterAdmin admin;
+  private final DocumentCounter counter;
 
   private record MoveRequest(PartitionId partition, ShardId target) {}
 
-  private ClusterEndpoints(ClusterMapSource mapSource, ClusterAdmin admin) {
+  private ClusterEndpoints(
+      ClusterMapSource mapSource, ClusterAdmin admin, DocumentCounter counter) {
     this.mapSource = mapSource;
     this.admin = admin;
+    this.counter = counter;
   }
 
-  public static void register(Router router, ClusterMapSource mapSource, ClusterAdmin admin) {
-    ClusterEndpoints endpoints = new ClusterEndpoints(mapSource, admin);
-    router.register(
-        Route.of(Role.SEARCH, "GET", "/_kavra/cluster"),
-        _ -> endpoints.renderStatus(ClusterRenderer::renderCluster));
-    router.register(
-        Route.of(Role.SEARCH, "GET", "/_kavra/moves"),
-        _ -> endpoints.renderStatus(ClusterRenderer::renderMoves));
+  public static void register(
+      Router router, ClusterMapSource mapSource, ClusterAdmin admin, DocumentCounter counter) {
+    ClusterEndpoints endpoints = new ClusterEndpoints(mapSource, admin, counter);
+    router.register(Route.of(Role.SEARCH, "GET", "/_kavra/cluster"), endpoints::describeCluster);
+    router.register(Route.of(Role.SEARCH, "GET", "/_kavra/moves"), _ -> endpoints.describeMoves());
     router.register(
         Route.of(Role.ADMIN, "POST", "/_kavra/{index}/move").withBody(), endpoints::startMove);
     router.register(Route.of(Role.ADMIN, "DELETE", "/_kavra/moves/{id}"), endpoints::abortMove);
@@ -58,14 +64,35 @@ public final class ClusterEndpoints {
         request -> changeNodes(request, admin::cancelDrain));
   }
 
-  private CompletableFuture<RestResponse> renderStatus(
-      Function<ClusterRenderer, ObjectNode> render) {
+  private CompletableFuture<RestResponse> describeCluster(RestRequest request) {
+    return request
+        .applyInPart(
+            admin.fetchStatus(),
+            status -> {
+              ClusterMap map = mapSource.getMap();
+              ClusterRenderer renderer = new ClusterRenderer(map, status, Instant.now());
+              return counter
+                  .countDocuments(
+                      request,
+                      status,
+                      map.getIndices().stream().filter(IndexMetadata::open).toList(),
+                      COUNT_TIMEOUT)
+                  .thenApply(
+                      counts ->
+                          RestResponse.ofJson(
+                                  200, json -> json.writeTree(renderer.renderCluster(counts)))
+                              .asSlow());
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<RestResponse> describeMoves() {
     return admin
         .fetchStatus()
         .thenApply(
             status ->
                 RestResponse.ofValue(
-                    render.apply(new ClusterRenderer(mapSource.getMap(), status, Instant.now()))));
+                    new ClusterRenderer(mapSource.getMap(), status, Instant.now()).renderMoves()));
   }
 
   private CompletableFuture<RestResponse> startMove(RestRequest request) {

@@ -24,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,7 +46,8 @@ final class ClusterRenderer {
     status.shards().forEach(shard -> shardStatuses.put(shard.id(), shard));
   }
 
-  ObjectNode renderCluster() {
+  /** An index that is not in {@code exactCounts} shows the sum of its shards' reports. */
+  ObjectNode renderCluster(Map<IndexId, Long> exactCounts) {
     ObjectNode json =
         JsonNodeFactory.instance
             .objectNode()
@@ -64,7 +66,7 @@ final class ClusterRenderer {
     ArrayNode indices = json.putArray("indices");
     map.getIndices().stream()
         .filter(IndexMetadata::open)
-        .forEach(index -> renderIndex(indices.addObject(), index));
+        .forEach(index -> renderIndex(indices.addObject(), index, exactCounts.get(index.id())));
     ArrayNode jobs = json.putArray("snapshot_jobs");
     for (SnapshotJob job : map.getSnapshotJobs()) {
       jobs.addObject()
@@ -124,7 +126,7 @@ final class ClusterRenderer {
     putSizes(json, shards);
   }
 
-  private void renderIndex(ObjectNode json, IndexMetadata index) {
+  private void renderIndex(ObjectNode json, IndexMetadata index, @Nullable Long exactCount) {
     List<ShardInfo> shards = map.getShards(index.id());
     json.put("name", index.name())
         .put("uuid", index.id().toString())
@@ -132,10 +134,17 @@ final class ClusterRenderer {
         .put("schema_epoch", index.schema().epoch());
     index.aliases().forEach(json.putArray("aliases")::add);
     putSizes(json, shards);
+    json.put("exact_count", exactCount != null);
     ArrayNode generations = json.putArray("generations");
     map.getRouting(index.id())
         .getAllGenerations()
         .forEach(generation -> renderGeneration(generations.addObject(), index.id(), generation));
+    if (exactCount != null) {
+      json.put("document_count", exactCount);
+      if (generations.size() == 1) {
+        ((ObjectNode) generations.get(0)).put("document_count", exactCount);
+      }
+    }
     ArrayNode shardArray = json.putArray("shards");
     shards.forEach(shard -> renderShard(shardArray.addObject(), shard));
   }

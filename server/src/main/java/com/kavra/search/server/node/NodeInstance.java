@@ -23,6 +23,7 @@ import com.kavra.search.server.metrics.Readiness;
 import com.kavra.search.server.metrics.StatisticsCollector;
 import com.kavra.search.server.metrics.WriteMetrics;
 import com.kavra.search.server.rest.RestApi;
+import com.kavra.search.server.rest.cluster.DocumentCounter;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
@@ -192,7 +193,8 @@ final class NodeInstance implements Closeable {
             node.getWriteCoordinator()::checkAdmission,
             node.getMapSource()::getMap),
         node.getSearchService());
-    ClusterEndpoints.register(router, node.getMapSource(), node.getAdmin());
+    ClusterEndpoints.register(
+        router, node.getMapSource(), node.getAdmin(), new DocumentCounter(node.getSearchService()));
     new RepositoryEndpoints(node.getMapSource(), node.getRepositoryAdmin()).register(router);
     new SnapshotEndpoints(node.getMapSource(), node.getSnapshotAdmin()).register(router);
     new RecoveryEndpoints(node.getRecoveryAdmin()).register(router);
