@@ -3,6 +3,8 @@ package com.kavra.search.server.rest.common;
 import com.google.common.base.Splitter;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.IndexTarget;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
@@ -11,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +28,8 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) implem
 
   /** Matches nothing, because no index or alias starts with an underscore. */
   public static final String NO_INDICES = "_*";
+
+  private static final int MAX_RETRY_COUNT = 8;
 
   /** Reads the path variable {@code index}, all indices by default, and {@link #PARAMETERS}. */
   public static IndexSelector of(RestRequest request) {
@@ -60,13 +65,28 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) implem
   }
 
   /**
-   * Returns an expression for a callee that resolves names itself and fails on unknown ones. Only a
-   * name that is about to be left out needs the controller, so searches continue without it (I1).
+   * Calls {@code change}, which resolves an expression itself and fails on an unknown name. With
+   * {@code ignoreUnavailable}, calls it again without a name that was deleted meanwhile.
    */
-  public CompletableFuture<String> fetchExpression(ClusterMapSource mapSource) {
-    return ignoreUnavailable
-        ? fetchMapWithNames(mapSource).thenApply(this::narrowExpression)
-        : CompletableFuture.completedFuture(expression);
+  public CompletableFuture<Void> applyChange(
+      ClusterMapSource mapSource, Function<String, CompletableFuture<Void>> change) {
+    if (!ignoreUnavailable) {
+      return change.apply(expression);
+    }
+    CompletableFuture<Void> result =
+        fetchMapWithNames(mapSource).thenApply(this::narrowExpression).thenCompose(change);
+    for (int i = 0; i < MAX_RETRY_COUNT; i++) {
+      result =
+          result.exceptionallyCompose(
+              failure ->
+                  KavraException.from(failure).getType() == ErrorType.INDEX_NOT_FOUND
+                      ? mapSource
+                          .confirmLatestMap()
+                          .thenApply(this::narrowExpression)
+                          .thenCompose(change)
+                      : CompletableFuture.failedFuture(failure));
+    }
+    return result;
   }
 
   /** Returns this node's map if it has every name, and otherwise the latest map. */

@@ -126,8 +126,8 @@ public final class IndexEndpoints {
 
   private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
     return IndexSelector.of(request)
-        .fetchExpression(mapSource)
-        .thenCompose(
+        .applyChange(
+            mapSource,
             expression ->
                 expression.equals(IndexSelector.NO_INDICES)
                     ? completedFuture(null)
@@ -138,8 +138,7 @@ public final class IndexEndpoints {
   private CompletableFuture<RestResponse> putMapping(RestRequest request) {
     JsonNode mappings = JsonCursor.parse(getDefinitionBody(request), IndexEndpoints::readTree);
     return IndexSelector.of(request)
-        .fetchExpression(mapSource)
-        .thenCompose(expression -> admin.putMapping(expression, mappings))
+        .applyChange(mapSource, expression -> admin.putMapping(expression, mappings))
         .thenApply(_ -> Responses.ACKNOWLEDGED);
   }
 
@@ -150,8 +149,7 @@ public final class IndexEndpoints {
       throw ErrorType.VALIDATION.createException("no settings to update");
     }
     return IndexSelector.of(request)
-        .fetchExpression(mapSource)
-        .thenCompose(expression -> admin.updateSettings(expression, settings))
+        .applyChange(mapSource, expression -> admin.updateSettings(expression, settings))
         .thenApply(_ -> Responses.ACKNOWLEDGED);
   }
 
@@ -159,8 +157,7 @@ public final class IndexEndpoints {
     JsonNode settings = Json.MAPPER.createObjectNode().put(IndexSettings.WRITE_BLOCK_KEY, true);
     IndexSelector selector = IndexSelector.of(request);
     return selector
-        .fetchExpression(mapSource)
-        .thenCompose(expression -> admin.updateSettings(expression, settings))
+        .applyChange(mapSource, expression -> admin.updateSettings(expression, settings))
         .thenApply(
             _ -> {
               ObjectNode body =
