@@ -406,6 +406,23 @@ explain with nested top hits:
       body: {explain: true, query: {match: {title: {query: sofa}}}, aggs: {a: {nested: {path: variants}, aggs: {b: {top_hits: {size: 1, sort: [variants.color]}}}}}}
       expected: {aggregations: {a: {b: {hits: {hits: [{_source: {color: red}}]}}}}}
 
+fragment ends:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text, fields: {pairs: {type: text, analyzer: pairs}}}}}
+        settings: {analysis: {analyzer: {pairs: {tokenizer: standard, filter: [shingle]}}}}
+      documents: [{title: 'Oak bed with vitamin a, c and one more sofa.'}]
+  requests:
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {title: a sofa}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title: {fragment_size: 20}}}}
+      expected: {hits: {hits: [{highlight: {title: ['Oak bed with vitamin [a],', 'c and one more [sofa].']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {match: {title.pairs: with vitamin}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title.pairs: {fragment_size: 10}}}}
+      expected: {hits: {hits: [{highlight: {title.pairs: ['Oak bed [with]', '[vitamin] a,']}}]}}
+    - path: _search?filter_path=**.highlight
+      body: {query: {match_phrase_prefix: {title.pairs: Oak be}}, highlight: {pre_tags: ['['], post_tags: [']'], fields: {title.pairs: {}}}}
+      expected: {hits: {hits: [{highlight: {title.pairs: ['[Oak] [bed] with vitamin a, c and one more sofa.']}}]}}
+
 fragment selection:
   indices:
     - definition:

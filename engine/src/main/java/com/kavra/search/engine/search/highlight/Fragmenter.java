@@ -62,7 +62,7 @@ final class Fragmenter {
       int end = keepsValuesWhole ? value.length() : findEnd(value, first, start);
       int firstIndex = matchIndex;
       do {
-        end = Math.max(end, matches.get(matchIndex++).endOffset());
+        matchIndex++;
       } while (matchIndex < matches.size() && matches.get(matchIndex).startOffset() < end);
       fragments.add(
           new Fragment(
@@ -139,7 +139,8 @@ final class Fragmenter {
     }
     if (end - start > options.fragmentSize()) {
       return Math.min(
-          end, findWordEnd(value, Math.max(start + options.fragmentSize(), match.startOffset())));
+          end,
+          findWordEnd(value, Math.max(start + options.fragmentSize(), match.startOffset() + 1)));
     }
     if (findPreceding(sentences, match.startOffset(), value) < start) {
       // The rest of a sentence that was cut is not joined with the next sentence.
@@ -166,6 +167,8 @@ final class Fragmenter {
       while (index < matches.size() && matches.get(index).startOffset() < end) {
         end = Math.max(end, matches.get(index++).endOffset());
       }
+      // A token of several words, such as a shingle, can pass the end of the fragment.
+      end = Math.min(end, fragment.end());
       if (end > start) {
         text.append(escape(fragment.value().substring(position, start)))
             .append(options.preTag())

@@ -243,10 +243,20 @@ public final class Highlighter {
   private static BitSet findPhraseTokens(List<Token> tokens, PostingsKey.Phrase phrase) {
     if (phrase.isPrefix()) {
       BitSet matches = new BitSet();
-      findTokens(tokens, phrase.getSlotPattern(phrase.slots().size() - 1)).stream()
+      BitSet expansions = findTokens(tokens, phrase.getSlotPattern(phrase.slots().size() - 1));
+      expansions.stream()
           .mapToObj(index -> tokens.get(index).term())
           .distinct()
           .forEach(term -> matches.or(findPhraseTokens(tokens, phrase.expandPrefix(term))));
+      // Only the first expansion at a position is marked, so that a shingle adds no further word.
+      expansions.and(matches);
+      expansions.stream()
+          .filter(
+              index ->
+                  index > 0
+                      && expansions.get(index - 1)
+                      && tokens.get(index - 1).position() == tokens.get(index).position())
+          .forEach(matches::clear);
       return matches;
     }
     BitSet sloppyMatches = phrase.slop() > 0 ? findTokensWithinSlop(tokens, phrase) : new BitSet();
