@@ -73,6 +73,9 @@ final class ImportMappingTest extends ImportTestCase {
           a.csv   | id,v/1,2026-01-02/2,2019/3,20260304          | text
           a.csv   | id,v/1,2026-01-02/2,2026-03/3,TBD            | text
           a.jsonl | {"id":1,"v":["2026-01-02","20260304"]}       | text
+          a.jsonl | {"id":1,"v":["2026-01-02",20260304]}         | text
+          a.jsonl | {"id":1,"v":["2026-01-02",1772582400.5]}     | text
+          a.jsonl | {"id":1,"v":["2026-01-02",20260304120000]}   | text
           a.jsonl | {"id":1,"v":38}/{"id":2,"v":"XL"}            | text
           a.jsonl | {"id":1,"v":true}/{"id":2,"v":"on request"}  | text
           """)
@@ -136,6 +139,16 @@ final class ImportMappingTest extends ImportTestCase {
     server.setMapping("{}");
 
     assertThat(runImport(writeFile("a.csv", "id,v\n1,2026-01-02\n2,2019\n3,1899-05\n"))).isZero();
+    assertThat(server.getMappingUpdates()).noneMatch(update -> update.contains("text"));
+  }
+
+  @Test
+  void epochMillisecondsOrZeroKeepAFieldOfDates() throws IOException {
+    server.setMapping("{}");
+    Path file = writeFile("a.jsonl", "{\"id\":1,\"v\":[\"2026-01-02\",1772582400000,0,2019]}");
+
+    assertThat(runImport(file)).isZero();
+
     assertThat(server.getMappingUpdates()).noneMatch(update -> update.contains("text"));
   }
 

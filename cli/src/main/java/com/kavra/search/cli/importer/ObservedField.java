@@ -112,6 +112,11 @@ final class ObservedField {
       return scalar.inferField(options).equals(field)
           || (field.options().getFormat() == null && scalar.isYearOrMonth());
     }
+    if (field.type() == FieldType.DATE && scalar.token().isNumeric()) {
+      // As milliseconds, 20260304 and epoch seconds are in 1970, and 20260304120000 is in 2612.
+      double number = Double.parseDouble(scalar.text());
+      return number < 1e4 || (number >= 1e10 && number < 1e13) || number >= 1e14;
+    }
     return !isNumber(field)
         || scalar.token().isNumeric()
         || DecimalSeparator.POINT.parseNumber(scalar.text()) != null;
