@@ -11,4 +11,6 @@ whose `AnalysisSettings.rulesVersion` is 3: the postings of an older index were 
 
 **Cost.** An index of an earlier release keeps its behaviour until it is reindexed.
 
+**Elsewhere.** Scalar lists of 11 parameters were compared with OpenSearch 3.5, and two faults were fixed. `"synonyms": "a => b, c => d"` got 400. `GET _settings` showed `["1,5"]` as a scalar, so a copy of the index had two words (`SettingsRendererTest`). `"synonyms": "a, b"` stays one rule: OpenSearch splits it into two without effect, which is this bug.
+
 **Test.** `AnalysisDefinitionTest`.

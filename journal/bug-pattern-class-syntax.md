@@ -10,4 +10,6 @@
 
 **Cost.** A literal `[` in a class must be escaped.
 
+**Elsewhere.** Of 33 patterns compared with OpenSearch 3.5, `(?U)` and `\0101` had an unrelated meaning, and now get 400 too. `[[:alpha:]]`, `\v`, `\s`, `(?i)ü`, `$` and `.` keep their meaning in RE2, which release 0.2.0 documented. Refusing them would refuse ordinary patterns, RE2 cannot express Java's `$`, and Java's matcher can overflow the stack of a replica.
+
 **Test.** `AnalysisDefinitionTest.classOperatorOfJavaIsRefusedOnlyInARequest`.

@@ -35,6 +35,7 @@ final class AnalysisDefinitionTest {
           "stop","stopwords":["a,b"]                           | a,b a          | a
           "keep","keep_words":"red,blue"                       | red sofa       | red
           "common_grams","common_words":"_english_"            | the sofa       | the the_sofa sofa
+          "synonym","synonyms":"couch => sofa, tv => screen"   | couch tv       | sofa screen
           "synonym","synonyms":"couch, divan => sofa"          | couch          | sofa
           """)
   void everyWordOfAListCounts(String filter, String text, String expectedTerms) {
@@ -131,7 +132,29 @@ final class AnalysisDefinitionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"[\\[\\]&]", "&&", "\\[a&&[b]", "[[:digit:]]", "\\Q[[\\E"})
+  @ValueSource(strings = {"(?U)\\W+", "(?iU:\\w)", "\\0101", "[\\0040,]"})
+  void flagOrOctalEscapeOfJavaIsRefusedOnlyInARequest(String pattern) {
+    assertRefusedOnlyInARequest(
+        Map.of(
+            "index.analysis.analyzer.default.type",
+            List.of("pattern"),
+            "index.analysis.analyzer.default.pattern",
+            List.of(pattern)),
+        "another meaning");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[\\[\\]&]",
+        "&&",
+        "\\[a&&[b]",
+        "[[:digit:]]",
+        "\\(?U:",
+        "\\\\0101",
+        "\\040",
+        "\\Q[[\\E"
+      })
   void literalBracketsAndAmpersandsAreAccepted(String pattern) {
     String analysis =
         "{\"analyzer\":{\"default\":{\"type\":\"pattern\",\"pattern\":%s}}}"

@@ -25,14 +25,26 @@ public final class RegularExpressions {
   private static final Pattern POSIX_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
   private static final Pattern CHARACTER_CLASS = Pattern.compile("\\[(\\^?]?[^]]*)");
 
+  private static final Pattern UNICODE_FLAG = Pattern.compile("\\(\\?[ims]*U");
+  private static final Pattern LONG_OCTAL_ESCAPE = Pattern.compile("\\\\0[0-3][0-7]{2}");
+
   private RegularExpressions() {}
 
+  /** Throws a 400 for syntax of Java that RE2 accepts with an unrelated meaning. */
+  public static void checkJavaSyntax(String expression) {
+    String prefix = Ascii.truncate(expression, MAX_LENGTH, "");
+    String operators = ESCAPE.matcher(prefix).replaceAll("x");
+    checkCharacterClasses(expression, POSIX_CLASS.matcher(operators).replaceAll("x"));
+    if (UNICODE_FLAG.matcher(operators).find()
+        || LONG_OCTAL_ESCAPE.matcher(prefix.replace("\\\\", "x")).find()) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the flag (?U) and an escape such as \\0101 have another meaning in RE2 than in Java, got [%.100s]; use a class such as \\p{L}, a lazy quantifier such as +?, or \\x41",
+          expression);
+    }
+  }
+
   /** Throws a 400 for Java's union or intersection of classes, which RE2 reads as characters. */
-  public static void checkCharacterClasses(String expression) {
-    String operators =
-        POSIX_CLASS
-            .matcher(ESCAPE.matcher(Ascii.truncate(expression, MAX_LENGTH, "")).replaceAll("x"))
-            .replaceAll("x");
+  private static void checkCharacterClasses(String expression, String operators) {
     for (Matcher matcher = CHARACTER_CLASS.matcher(operators); matcher.find(); ) {
       if (matcher.group(1).contains("[") || matcher.group(1).contains("&&")) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(

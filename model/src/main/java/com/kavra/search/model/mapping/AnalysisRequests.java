@@ -40,21 +40,40 @@ final class AnalysisRequests {
           "word_list");
 
   /** The lists of rules, in which a comma separates only if each part is a whole rule. */
-  private static final Set<String> RULE_PARAMETERS = Set.of("mappings", "rules", "type_table");
+  private static final Set<String> RULE_PARAMETERS =
+      Set.of("mappings", "rules", "synonyms", "type_table");
 
   private AnalysisRequests() {}
 
   /** Returns the values of the setting {@code key}, which was given as the scalar {@code text}. */
   static List<String> splitScalar(String key, String text) {
-    String parameter = key.substring(key.lastIndexOf('.') + 1);
+    String parameter = getParameterName(key);
     boolean isRuleList =
         RULE_PARAMETERS.contains(parameter)
-            && Splitter.on(',').splitToStream(text).allMatch(rule -> rule.contains("=>"));
+            && Splitter.on(',').splitToStream(text).allMatch(AnalysisRequests::hasOnlyArrowRules);
     boolean isSeparatorList = parameter.equals("tokenize_on_chars") && !text.equals(",");
     return AnalysisSettings.hasKey(key)
             && (isRuleList || isSeparatorList || LIST_PARAMETERS.contains(parameter))
         ? Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text)
         : List.of(text);
+  }
+
+  /** Returns whether the setting {@code key} is a list, whatever its length. */
+  static boolean isListKey(String key) {
+    String parameter = getParameterName(key);
+    return AnalysisSettings.hasKey(key)
+        && (LIST_PARAMETERS.contains(parameter)
+            || RULE_PARAMETERS.contains(parameter)
+            || parameter.equals("tokenize_on_chars")
+            || parameter.equals("patterns"));
+  }
+
+  private static String getParameterName(String key) {
+    return key.substring(key.lastIndexOf('.') + 1);
+  }
+
+  private static boolean hasOnlyArrowRules(String text) {
+    return Splitter.on('\n').splitToStream(text.strip()).allMatch(line -> line.contains("=>"));
   }
 
   /** Throws a 400 if a definition exceeds a limit, or would not mean what it does in Java. */
@@ -93,7 +112,7 @@ final class AnalysisRequests {
     }
     Stream.of("pattern", "patterns", "keywords_pattern")
         .flatMap(parameter -> definition.getValues(parameter).stream())
-        .forEach(RegularExpressions::checkCharacterClasses);
+        .forEach(RegularExpressions::checkJavaSyntax);
   }
 
   private static long countPairs(String rule, boolean expands) {

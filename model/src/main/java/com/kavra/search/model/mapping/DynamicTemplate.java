@@ -81,8 +81,8 @@ public final class DynamicTemplate {
   }
 
   /** Throws a 400 for a pattern that only a stored template may have. */
-  void checkCharacterClasses() {
-    regularExpressions.forEach(RegularExpressions::checkCharacterClasses);
+  void checkJavaSyntax() {
+    regularExpressions.forEach(RegularExpressions::checkJavaSyntax);
   }
 
   boolean matches(String path, @Nullable FieldType type) {

@@ -61,6 +61,11 @@ public record IndexSettings(
     return parsed;
   }
 
+  /** Returns whether the setting {@code key} is a list, even if it has one value. */
+  public static boolean isListKey(String key) {
+    return AnalysisRequests.isListKey(key);
+  }
+
   /** Returns these settings changed by {@code update}. */
   public IndexSettings merge(IndexSettings update) {
     SortedMap<String, List<String>> merged = new TreeMap<>(values);

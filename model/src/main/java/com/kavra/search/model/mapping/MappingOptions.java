@@ -59,7 +59,7 @@ public final class MappingOptions {
         });
     MappingOptions options = new MappingOptions(parameters);
     options.listSampleFields();
-    options.templates.forEach(DynamicTemplate::checkCharacterClasses);
+    options.templates.forEach(DynamicTemplate::checkJavaSyntax);
     return options;
   }
 

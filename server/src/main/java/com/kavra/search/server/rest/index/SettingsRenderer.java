@@ -4,10 +4,11 @@ import com.google.common.base.Splitter;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSetting;
+import com.kavra.search.model.mapping.IndexSettings;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -21,9 +22,8 @@ final class SettingsRenderer {
           IndexSetting.NUMBER_OF_REPLICAS,
           IndexSetting.PARTITIONS_PER_GENERATION);
 
-  /** Analysis options that clients expect as an array even with one element. */
-  private static final Set<String> LIST_OPTIONS =
-      Set.of("filter", "char_filter", "synonyms", "mappings");
+  /** The name of a predefined word list, such as {@code _english_}. */
+  private static final Pattern LIST_NAME = Pattern.compile("_[a-z]+_");
 
   private static final int MAX_DEPTH = 20;
 
@@ -53,7 +53,9 @@ final class SettingsRenderer {
       parent = parent.withObjectProperty(names.get(depth++));
     }
     String name = String.join(".", names.subList(depth, names.size()));
-    if (value.size() == 1 && !LIST_OPTIONS.contains(names.getLast())) {
+    if (value.size() == 1
+        && (!IndexSettings.isListKey(key)
+            || (key.endsWith(".stopwords") && LIST_NAME.matcher(value.getFirst()).matches()))) {
       parent.put(name, value.getFirst());
     } else {
       value.forEach(parent.putArray(name)::add);
