@@ -55,7 +55,8 @@ final class LoadedIndex implements AutoCloseable {
     definition
         .withObject("/settings")
         .put("number_of_shards", shardCount)
-        .put("partitions_per_generation", SLOT_COUNT);
+        // The planner spreads several partitions over more shards than an index asks for.
+        .put("partitions_per_generation", shardCount == 1 ? 1 : SLOT_COUNT);
     return new LoadedIndex(client, definition, scenario.writes());
   }
 

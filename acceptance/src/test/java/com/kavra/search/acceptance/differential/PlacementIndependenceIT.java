@@ -5,11 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
+import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,8 @@ class PlacementIndependenceIT {
     try (TestCluster cluster = TestCluster.start(directory, 4);
         LoadedIndex single = LoadedIndex.loadIntoKavra(cluster.getClient(0), scenario, 1);
         LoadedIndex sharded = LoadedIndex.loadIntoKavra(cluster.getClient(1), scenario, 4)) {
+      assertThat(countSearchedShards(single)).isOne();
+      assertThat(countSearchedShards(sharded)).isGreaterThanOrEqualTo(4);
       List<JsonNode> expected = listResponses(single, scenario);
       assertThat(expected.stream().filter(response -> response.has("status")).count())
           .as("refused reads")
@@ -70,10 +74,30 @@ class PlacementIndependenceIT {
                 .flatMap(
                     i ->
                         ResponseComparator.findDifference(actual.get(i), expected.get(i))
+                            .or(() -> findScoreDifference(actual.get(i), expected.get(i)))
                             .map(difference -> difference + " for " + scenario.reads().get(i))
                             .stream()))
         .as("differences %s, with seed %d", phase, SEED)
         .isEmpty();
+  }
+
+  /** Unlike {@link ResponseComparator}, permits no rounding error. */
+  private static Optional<ResponseComparator.Difference> findScoreDifference(
+      JsonNode actual, JsonNode expected) {
+    List<JsonNode> actualScores = actual.findValues("_score");
+    List<JsonNode> expectedScores = expected.findValues("_score");
+    return actualScores.equals(expectedScores)
+        ? Optional.empty()
+        : Optional.of(
+            new ResponseComparator.Difference(
+                "_score", actualScores + ", expected " + expectedScores));
+  }
+
+  private static int countSearchedShards(LoadedIndex index) {
+    return index
+        .sendRawRead(Json.MAPPER.readTree("{\"path\": \"_search\", \"body\": {}}"))
+        .at("/_shards/total")
+        .asInt();
   }
 
   private static List<JsonNode> listResponses(LoadedIndex index, Scenario scenario) {

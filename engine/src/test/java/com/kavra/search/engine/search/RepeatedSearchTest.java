@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,7 +34,12 @@ final class RepeatedSearchTest {
   private static final int REPEAT_COUNT = 5;
 
   private static final String SETTINGS =
-      "{\"similarity\":{\"steep\":{\"type\":\"BM25\",\"k1\":30,\"b\":0.1}}}";
+      """
+      {"similarity": {"steep": {"type": "BM25", "k1": 30, "b": 0.1}},
+       "analysis": {"filter": {"rules": {"type": "synonym_graph", "synonyms": ["%s"]}},
+                    "analyzer": {"synonyms": {"tokenizer": "standard", "filter": ["rules"]}}}}""";
+
+  private static final Pattern ALTERNATIVES = Pattern.compile("<(.*?)\\|(.*?)>");
 
   private static final String PROPERTIES =
       """
@@ -44,7 +51,10 @@ final class RepeatedSearchTest {
        "offers": {"type": "nested", "properties": {
          "note": {"type": "text"}, "count": {"type": "integer"}}}%s}""";
 
-  /** What {@link RandomRequests} lacks. Each $ is a word. */
+  /**
+   * What {@link RandomRequests} lacks. Each $ is a word, and bbb is the most frequent one. {@code
+   * <a|b>} gives two queries with the same words, which must not share a cached value.
+   */
   private static final String QUERY_TEMPLATES =
       """
       {"multi_match": {"query": "$", "fields": ["title^3", "body"]}}
@@ -63,6 +73,19 @@ final class RepeatedSearchTest {
       {"nested": {"path": "offers", "query": {"range": {"offers.count": {"lt": 2}}}}}
       {"match": {"title": "$ $"}}, "collapse": {"field": "brand"}
       {"match": {"label": "$"}}
+      {"match": {"title": {"query": "$ $", "boost": <0|7>}}}
+      {"multi_match": {"query": "$", "fields": ["title^<9|0.1>", "body"]}}
+      {"multi_match": {"query": "$ b", "fields": ["title", "body"], "type": "<phrase_prefix|bool_prefix>"}}
+      {"match_phrase": {"body": {"query": "$ bbb", "slop": <1|3>}}}
+      {"<match_phrase|match_phrase_prefix>": {"body": {"query": "bbb $", "analyzer": "synonyms"}}}
+      {"match": {"title": {"query": "$ bbb", "analyzer": "<synonyms|standard>"}}}
+      {"fuzzy": {"title": {"value": "bgc", "fuzziness": 1, "prefix_length": <0|2>}}}
+      {"regexp": {"brand": {"value": "B.*", "case_insensitive": <true|false>}}}
+      {"<prefix|wildcard>": {"title": "b*"}}
+      {"bool": {"should": [{"match_none": {}}, {"ids": {"values": ["1"]}}, {"exists": {"field": "label"}}]}}
+      {"function_score": {"query": {"match": {"title": "$"}}, "gauss": {"stock": {"origin": 3, "scale": 5}}}}
+      {"constant_score": {"filter": {"terms": {"tags": ["$", "$"]}}}}, "sort": {"offers.count": {"nested": {"path": "offers"}}}
+      {"match_all": {}}, "aggs": {"a": {"nested": {"path": "offers"}, "aggs": {"b": {"terms": {"field": "offers.count"}}}}}
       """;
 
   private enum Change {
@@ -87,11 +110,12 @@ final class RepeatedSearchTest {
     values = new RandomDocuments(random);
     try (SearchFixture fixture =
         new SearchFixture(directory, "{}", "{}", CHUNK_DOCUMENT_COUNT, /* mergeFactor= */ 8)) {
-      fixture.setSchema(PROPERTIES.formatted("BM25", ""), SETTINGS);
+      fixture.setSchema(PROPERTIES.formatted("BM25", ""), SETTINGS.formatted("bbb, bcc bdd"));
       applyChange(fixture, Change.ADD_SEGMENT);
       applyChange(fixture, Change.ADD_SEGMENT_WITHOUT_TITLES);
       applyChange(fixture, Change.ADD_DOCUMENTS);
       List<ObjectNode> requests = generateRequests();
+      assertEveryQueryTypeOccurs(requests);
       List<Change> changes = new ArrayList<>(List.of(Change.values()));
       Collections.shuffle(changes, random);
       changes.addAll(0, List.of(Change.ADD_DOCUMENTS, Change.ADD_DOCUMENTS));
@@ -101,6 +125,19 @@ final class RepeatedSearchTest {
       }
       assertThat(fixture.getCache().getStatistics().rankingHitCount()).isGreaterThan(1000);
     }
+  }
+
+  private static void assertEveryQueryTypeOccurs(List<ObjectNode> requests) {
+    String queries =
+        requests.stream()
+            .map(
+                request ->
+                    SearchRequestParser.parse(Json.MAPPER.writeValueAsBytes(request)).query())
+            .toList()
+            .toString();
+    assertThat(SearchQuery.class.getPermittedSubclasses())
+        .allMatch(
+            type -> Pattern.compile("\\b" + type.getSimpleName() + "\\[").matcher(queries).find());
   }
 
   private static void checkRequest(SearchFixture fixture, ObjectNode request, Change lastChange) {
@@ -135,9 +172,12 @@ final class RepeatedSearchTest {
     for (String template : QUERY_TEMPLATES.repeat(2).lines().toList()) {
       String query =
           Pattern.compile("\\$").matcher(template).replaceAll(_ -> values.generateWord());
-      // The second request reads what the first has cached.
-      bodies.add("{\"size\": 3, \"track_total_hits\": false, \"query\": %s}".formatted(query));
-      bodies.add("{\"size\": 40, \"query\": %s}".formatted(query));
+      for (String variant :
+          Stream.of("$1", "$2").map(ALTERNATIVES.matcher(query)::replaceAll).distinct().toList()) {
+        // The second request reads what the first has cached.
+        bodies.add("{\"size\": 3, \"track_total_hits\": false, \"query\": %s}".formatted(variant));
+        bodies.add("{\"size\": 40, \"query\": %s}".formatted(variant));
+      }
     }
     return bodies.stream().map(body -> (ObjectNode) Json.MAPPER.readTree(body)).toList();
   }
@@ -155,7 +195,8 @@ final class RepeatedSearchTest {
       case DELETE -> random.ints(400, 0, documentCount).forEach(fixture::deleteDocument);
       case CHANGE_MAPPING -> {
         fixture.setSchema(
-            PROPERTIES.formatted("steep", ", \"label\": {\"type\": \"text\"}"), SETTINGS);
+            PROPERTIES.formatted("steep", ", \"label\": {\"type\": \"text\"}"),
+            SETTINGS.formatted("bbb, bcc, bdd bcc"));
         random
             .ints(100, 0, documentCount)
             .forEach(
