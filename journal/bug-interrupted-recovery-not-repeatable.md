@@ -5,8 +5,13 @@
 **How it showed.** Every copy of a shard had a damaged import, and the node that ran `kavra recover` was killed. A second run found nothing to
 recover, and searches got 503. With one copy, health was green.
 
-**Cause.** The suspended survivor no longer waits for a checkpoint, and a majority answers, so `RecoveryPlan` omits the shard.
+**Cause.** The plan listed only groups without a majority. It therefore omitted a suspended shard whose voters all answer. By reading, it also
+omitted the repair of the map after the metadata group's recovery, and the checks after an abandoned shard is reopened.
 
-**State.** Open, not tried. The survey could report suspended replicas, which it must distinguish from those of an index that is being deleted.
+**Fix.** The map has a mark from the first step of a recovery to the last (`StartRecovery`, `FinishRecovery`), and a marked map always has a plan.
+The plan also lists a shard whose leader is suspended, or whose log has a forced change of voters that the map lacks.
 
-**Test.** `RecoveryScenarioTest.interruptedRecoveryOfDamagedImportsCanBeRepeated` is expected to fail.
+**Cost.** Two new kinds of map change in format 3, and one more change of the map for each recovery.
+
+**Test.** `RecoveryScenarioTest.interruptedRecoveryOfDamagedImportsCanBeRepeated`. `InterruptedRecoveryTest` interrupts each `RecoveryCase` at every
+fourth message, and in its long test at every message.

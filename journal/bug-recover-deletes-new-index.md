@@ -16,7 +16,7 @@ time.
 
 Before it publishes a new index, the controller makes each reachable host fetch and store the map with the pending change. A
 recovery completes that change. A host that does not answer within 2 s is skipped, so that one hung disk blocks no creation. If
-only such hosts survive, the index is one of the changes that no remaining node received, which the plan announces.
+only such hosts survive, [the shards decide](bug-recover-drops-index-with-writes.md).
 
 ## Cost
 

@@ -33,7 +33,7 @@ final class RecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     RestClient client = connection.createClient();
     JsonNode plan = client.get(PATH).requireSuccess();
-    if (plan.get("groups").isEmpty()) {
+    if (!plan.has("confirmation_code")) {
       System.out.println("Every group has a majority. There is nothing to recover.");
       return ExitCode.OK;
     }
@@ -54,7 +54,10 @@ final class RecoverCommand implements Callable<Integer> {
   }
 
   private static void printPlan(JsonNode plan) {
-    System.out.println("These groups have no majority:");
+    System.out.println(
+        plan.get("groups").isEmpty()
+            ? "Every group has a majority, but an earlier recovery is unfinished."
+            : "These groups have no majority:");
     for (JsonNode group : plan.get("groups")) {
       System.out.printf(
           "  %s: voters %s, survivors %s%n    %s%n",

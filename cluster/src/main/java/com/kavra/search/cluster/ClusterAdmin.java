@@ -80,6 +80,12 @@ public interface ClusterAdmin {
   CompletableFuture<Void> recordRecovery(
       List<NodeId> expelledNodes, @Nullable RecoveredGroup group);
 
+  /** Records that a recovery has no step left. */
+  CompletableFuture<Void> finishRecovery();
+
+  /** Opens the indices of a restore, or else fails it, in a recovery. */
+  CompletableFuture<Void> endRestore(String jobId, boolean opensIndices);
+
   /** Corrects the map from the shards of an index, in a recovery. */
   CompletableFuture<Void> repairIndex(IndexRepair repair);
 

@@ -37,9 +37,14 @@ public record IndexRepair(
     }
     List<MapChange> allChanges = new ArrayList<>(changes);
     boolean isSchemaNewer = schema.epoch() > map.getNewestDefinition(indexId).schema().epoch();
+    boolean isChangePending = map.findSchemaChange(indexId).isPresent();
+    if (isSchemaNewer && isChangePending && !changes.isEmpty()) {
+      // The pending change may wait for these changes. The next repair adopts the schema.
+      return changes;
+    }
     // A reopened shard gets the changes that it has missed.
     if (isSchemaNewer || changes.stream().anyMatch(MapChange.ReopenShard.class::isInstance)) {
-      if (map.findSchemaChange(indexId).isPresent()) {
+      if (isChangePending) {
         throw ErrorType.UNAVAILABLE.createException(
             "a change of index [%s] is still pending", index.name());
       }

@@ -108,6 +108,15 @@ public interface ReplicatedGroup<R> {
   /** Returns whether this replica cannot apply its next entry without a peer's checkpoint. */
   boolean needsCheckpoint();
 
+  /**
+   * Returns whether this replica is a founder or has caught up as a joiner, also before a restart.
+   * Needs the built-in log.
+   */
+  boolean isAdmitted();
+
+  /** Returns the number of the last voter change that the state machine has published. */
+  long getVoterChangeNumber();
+
   /** Returns the index of the last entry that the state machine has published. */
   long getAppliedIndex();
 

@@ -200,10 +200,16 @@ final class Controller {
               id,
               map ->
                   Stream.concat(
-                          Stream.of(new MapChange.ExpelNodes(recovery.expelledNodes())),
+                          Stream.<MapChange>of(
+                              new MapChange.StartRecovery(map.getNextOperationId()),
+                              new MapChange.ExpelNodes(recovery.expelledNodes())),
                           Stream.ofNullable(recovery.group())
                               .flatMap(group -> group.planChanges(map).stream()))
                       .toList());
+      case ControllerRequest.FinishRecovery _ ->
+          commitAndReply(id, _ -> List.of(new MapChange.FinishRecovery()));
+      case ControllerRequest.EndRestore end ->
+          replyAfterPush(snapshots.endRestore(end.jobId(), end.opensIndices()));
       case ControllerRequest.GetStatus _ ->
           statusCollection
               .requestRun()
@@ -284,10 +290,16 @@ final class Controller {
     if (!stopped) {
       ClusterMap map = context.getMap();
       context.commitIfNeeded("record observations", nodeRegistry::planObservations);
-      schemas.reconcile(map);
+      // Until the map records its own recovery, these two could drop an index that has opened.
+      boolean isRecoveryRecorded =
+          context.metadataGroup().getVoterChangeNumber()
+              < map.getMetadataGroup().computeForcedChangeNumber();
+      if (isRecoveryRecorded) {
+        schemas.reconcile(map);
+        snapshots.reconcile(map);
+      }
       generations.reconcile(map);
       moves.reconcile(map);
-      snapshots.reconcile(map);
       voterChanges.reconcile(map);
       new LeaderHandover(context).checkLinksOfController(map);
     }

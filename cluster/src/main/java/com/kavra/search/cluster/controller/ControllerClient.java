@@ -190,6 +190,16 @@ public final class ControllerClient implements ClusterAdmin {
   }
 
   @Override
+  public CompletableFuture<Void> finishRecovery() {
+    return sendRequest(new ControllerRequest.FinishRecovery()).thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> endRestore(String jobId, boolean opensIndices) {
+    return sendRequest(new ControllerRequest.EndRestore(jobId, opensIndices)).thenAccept(_ -> {});
+  }
+
+  @Override
   public CompletableFuture<Void> repairIndex(IndexRepair repair) {
     return sendRequest(new ControllerRequest.RepairIndex(repair)).thenAccept(_ -> {});
   }

@@ -65,6 +65,10 @@ sealed interface ControllerRequest {
 
   record StartSnapshotJob(SnapshotJob job) implements ControllerRequest {}
 
+  record FinishRecovery() implements Retryable {}
+
+  record EndRestore(String jobId, boolean opensIndices) implements ControllerRequest {}
+
   record RepairIndex(IndexRepair repair) implements ControllerRequest {}
 
   record RecordRecovery(List<NodeId> expelledNodes, @Nullable RecoveredGroup group)

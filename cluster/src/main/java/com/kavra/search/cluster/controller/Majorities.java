@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -27,9 +28,20 @@ final class Majorities {
   }
 
   /**
+   * Returns whether an unopened index is left to a recovery, whose map may lack only its opening.
+   */
+  static boolean isAwaitingRecovery(ClusterMap map, IndexId indexId) {
+    return map.hasUnfinishedRecovery()
+        && map.getShards(indexId).stream().anyMatch(shard -> isPermanentlyLost(map, shard));
+  }
+
+  /**
    * Describes a shard of the unopened {@code index} that is no longer worth waiting for, if any.
    */
   static Optional<String> describeLostMajority(ClusterMap map, IndexMetadata index) {
+    if (isAwaitingRecovery(map, index.id())) {
+      return Optional.empty();
+    }
     for (ShardInfo shard : map.getShards(index.id())) {
       List<NodeId> lostVoters =
           shard.getVoters().stream().filter(voter -> isLost(map, voter)).toList();

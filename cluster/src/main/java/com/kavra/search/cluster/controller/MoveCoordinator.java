@@ -34,6 +34,9 @@ final class MoveCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(MoveCoordinator.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** Keeps the planner from repeating at once a move whose source lacks the partition. */
+  private static final Duration REFUSAL_DELAY = Duration.ofSeconds(1);
+
   private final ControllerContext context;
   private final Map<Long, MoveStatus> statuses = new HashMap<>();
 
@@ -111,9 +114,16 @@ final class MoveCoordinator {
               move.source(),
               move.target(),
               status.phase());
-          return context
-              .committer()
-              .commitChanges(current -> planOutcome(current, move, status.phase()))
+          CompletableFuture<Void> delay =
+              status.phase() == MovePhase.ABORTED && !move.abortRequested()
+                  ? context.awaitDelay(REFUSAL_DELAY)
+                  : completedFuture(null);
+          return delay
+              .thenCompose(
+                  _ ->
+                      context
+                          .committer()
+                          .commitChanges(current -> planOutcome(current, move, status.phase())))
               .thenAccept(_ -> {});
         },
         context.getExecutor());

@@ -162,8 +162,8 @@ final class SchemaCoordinator {
   }
 
   /**
-   * A recovery may continue from the stored map of any host, and drops an index that this map shows
-   * as unfinished. A host that does not answer delays the index by at most the timeout.
+   * A recovery may continue from the stored map of any host, and may drop an index that this map
+   * shows as unfinished. A host that does not answer delays the index by at most the timeout.
    */
   private CompletableFuture<Void> storeMapOnHosts(ClusterMap map, IndexId indexId) {
     List<NodeInfo> hosts =

@@ -73,6 +73,20 @@ final class SnapshotCoordinator {
     }
   }
 
+  /** Carries out a recovery's decision about a restore, unless that has ended. */
+  CompletableFuture<ClusterMap> endRestore(String jobId, boolean opensIndices) {
+    SnapshotJob job = context.getMap().findSnapshotJob(jobId);
+    if (job == null || !job.isActive()) {
+      return completedFuture(context.getMap());
+    }
+    return opensIndices
+        ? openRestoredIndices(job).thenCompose(_ -> recordOutcome(job, null))
+        : recordOutcome(
+            job,
+            ErrorType.SNAPSHOT_FAILED.createException(
+                "a shard lost its majority before the restore was complete"));
+  }
+
   /** Runs beside later jobs, so that a repository that cannot be cleaned delays none of them. */
   private CompletableFuture<Void> deleteFailedFiles(SnapshotJob job) {
     return context
@@ -119,9 +133,16 @@ final class SnapshotCoordinator {
         .thenComposeAsync(_ -> openRestoredIndices(job), context.getExecutor())
         .handleAsync(
             (_, failure) ->
-                recordOutcome(job, failure == null ? null : KavraException.from(failure)),
+                failure != null && isAwaitingRecovery(job)
+                    ? CompletableFuture.<ClusterMap>failedFuture(failure)
+                    : recordOutcome(job, failure == null ? null : KavraException.from(failure)),
             context.getExecutor())
         .thenCompose(commit -> commit);
+  }
+
+  private boolean isAwaitingRecovery(SnapshotJob job) {
+    return job.getRestoredIndexIds().stream()
+        .anyMatch(indexId -> Majorities.isAwaitingRecovery(context.getMap(), indexId));
   }
 
   /** A 503 leaves the job in the map, to be run again. */

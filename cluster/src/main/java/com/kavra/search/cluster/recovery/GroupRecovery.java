@@ -48,12 +48,10 @@ record GroupRecovery(
     }
   }
 
-  /** Returns the replica with the newest log, or nothing if the map lists none any more. */
+  /** Returns the replica with the newest log, or nothing if no complete copy is left. */
   CompletableFuture<Optional<Survivor>> selectSurvivor(LostGroup group) {
     return Futures.collectAll(
-            group.candidates().stream()
-                .map(nodeId -> retryWhileUnavailable(() -> fetchPosition(nodeId, group.getId())))
-                .toList())
+            group.candidates().stream().map(nodeId -> awaitPosition(nodeId, group)).toList())
         .thenApply(
             answers -> {
               List<ReplicaPosition> positions =
@@ -138,6 +136,20 @@ record GroupRecovery(
 
   <Q, R> CompletableFuture<R> sendRequest(NodeId nodeId, MessageType<Q, R> type, Q request) {
     return environment.askNode(mapSource.getMap(), nodeId, type, request, STEP_TIMEOUT);
+  }
+
+  /**
+   * Without a known survivor, a shard continues only from a joiner that caught up before a restart.
+   */
+  private CompletableFuture<Optional<ReplicaPosition>> awaitPosition(
+      NodeId nodeId, LostGroup group) {
+    CompletableFuture<Optional<ReplicaPosition>> answer =
+        retryWhileUnavailable(() -> fetchPosition(nodeId, group.getId()));
+    return group.shard() == null || !group.survivors().isEmpty()
+        ? answer
+        : answer.handle(
+            (position, failure) ->
+                failure == null ? position.filter(ReplicaPosition::isAdmitted) : Optional.empty());
   }
 
   private <T> void runAttempt(

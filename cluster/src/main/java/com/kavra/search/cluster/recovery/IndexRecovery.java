@@ -21,6 +21,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,8 @@ final class IndexRecovery {
   private final IndexId indexId;
   private final SortedMap<ShardId, LostGroup> lostGroups = new TreeMap<>();
   private final SortedMap<ShardId, Survivor> survivors = new TreeMap<>();
+  private Set<ShardId> incompleteOwners = Set.of();
+  private List<MoveInfo> importsToAbort = List.of();
 
   IndexRecovery(
       GroupRecovery groups,
@@ -67,16 +70,37 @@ final class IndexRecovery {
     return !lostGroups.isEmpty();
   }
 
-  CompletableFuture<Void> recoverIndex() {
-    return awaitAll(lostGroups.keySet().stream().map(this::suspendShard))
-        .thenCompose(_ -> groups.retryWhileUnavailable(this::skipNumbersOfFencedSources))
+  /** Runs the first step. */
+  CompletableFuture<Void> suspendShards() {
+    return awaitAll(lostGroups.keySet().stream().map(this::suspendShard));
+  }
+
+  /** Call it after {@link #suspendShards}. */
+  CompletableFuture<IndexSurvey> surveyIndex() {
+    return groups.retryWhileUnavailable(() -> surveyShards(groups.mapSource().getMap()));
+  }
+
+  /** Runs the steps after {@link #suspendShards}, and returns whether a shard is left suspended. */
+  CompletableFuture<Boolean> recoverIndex() {
+    return groups
+        .retryWhileUnavailable(this::skipNumbersOfFencedSources)
         .thenCompose(_ -> groups.retryWhileUnavailable(this::repairIndex))
-        .thenCompose(_ -> awaitAll(survivors.keySet().stream().map(this::resumeShard)));
+        .thenCompose(_ -> awaitAll(survivors.keySet().stream().map(this::resumeShard)))
+        .thenCompose(_ -> groups.retryWhileUnavailable(this::suspendIncompleteOwners))
+        .thenApply(_ -> !incompleteOwners.isEmpty());
+  }
+
+  /** The next plan lists these shards as lost, and so gives them the partitions of the map. */
+  private CompletableFuture<Void> suspendIncompleteOwners() {
+    return awaitAll(
+        groups.mapSource().getMap().getShards(indexId).stream()
+            .filter(shard -> incompleteOwners.contains(shard.id()))
+            .map(shardClient::markIndexDeleted));
   }
 
   private CompletableFuture<?> suspendShard(ShardId shardId) {
     LostGroup group = requireNonNull(lostGroups.get(shardId));
-    if (group.survivors().isEmpty() || !groups.plan().canForceVoters()) {
+    if (group.candidates().isEmpty() || !groups.plan().canForceVoters()) {
       return completedFuture(false);
     }
     return groups
@@ -131,6 +155,7 @@ final class IndexRecovery {
   private CompletableFuture<Void> applySurvey(IndexSurvey survey) {
     List<MoveInfo> moves = survey.listMovesToReclaim();
     List<IndexSurvey.Copy> secondOwners = survey.listSecondOwners();
+
     if (!moves.isEmpty() || !secondOwners.isEmpty()) {
       return awaitAll(
               Stream.concat(
@@ -140,10 +165,15 @@ final class IndexRecovery {
     }
 
     IndexRepair repair = MapRepair.planRepair(survey);
-    return repair.changes().isEmpty()
-            && repair.schema().epoch() == survey.map().getNewestDefinition(indexId).schema().epoch()
-        ? removeDuplicates(survey)
-        : groups.admin().repairIndex(repair).thenCompose(_ -> repairIndex());
+    if (!repair.changes().isEmpty()
+        || repair.schema().epoch() != survey.map().getNewestDefinition(indexId).schema().epoch()) {
+      return groups.admin().repairIndex(repair).thenCompose(_ -> repairIndex());
+    }
+    if (groups.plan().canForceVoters()) {
+      incompleteOwners = survey.findIncompleteOwners();
+    }
+    importsToAbort = survey.listImportsToAbort();
+    return removeDuplicates(survey);
   }
 
   private CompletableFuture<Void> reclaimMoves(ClusterMap map) {
@@ -221,7 +251,7 @@ final class IndexRecovery {
                   ? completedFuture(null)
                   : groups.continueGroup(
                       requireNonNull(survivors.get(shardId)),
-                      ShardRepair.createCommands(map, shard));
+                      ShardRepair.createCommands(map, shard, importsToAbort));
             });
   }
 

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.recovery;
 
+import com.google.common.collect.ImmutableSet;
 import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
 import com.kavra.search.cluster.recovery.RecoveryMessages.PartitionCopy;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,6 +40,14 @@ record IndexSurvey(
     SortedMap<ShardId, ShardContent> contents,
     Set<ShardId> lostShards,
     Function<ShardInfo, ShardLocation> locateShard) {
+  /** The phases of a partition on the shard to which the map gives it. */
+  private static final ImmutableSet<PartitionPhase> OWNER_PHASES =
+      ImmutableSet.of(
+          PartitionPhase.ACTIVE,
+          PartitionPhase.EXPORTING,
+          PartitionPhase.FENCED,
+          PartitionPhase.RETIRED);
+
   /** One shard's copy of a partition. */
   record Copy(ShardId shardId, boolean isSuspended, PartitionContent content) {
     PartitionState getState() {
@@ -129,6 +139,68 @@ record IndexSurvey(
               }
             });
     return secondOwners;
+  }
+
+  /** Returns the moves that a reopened source would continue into an import without its files. */
+  List<MoveInfo> listImportsToAbort() {
+    return map.getMoves().stream()
+        .filter(move -> hasNoCopy(move.source()) && lostShards.contains(move.target()))
+        .filter(
+            move ->
+                findContent(move.target(), move.partition())
+                    .filter(
+                        content ->
+                            !content.isComplete()
+                                && content.state().isInPhase(PartitionPhase.IMPORTING, move.id()))
+                    .isPresent())
+        .toList();
+  }
+
+  /**
+   * Returns the shards with a majority whose log lacks a partition that the repaired map gives
+   * them, unless a shard without a copy may have it. Such a shard has lost a move in a recovery
+   * during which the source was abandoned.
+   */
+  Set<ShardId> findIncompleteOwners() {
+    if (lostShards.stream().anyMatch(this::hasNoCopy)) {
+      return Set.of();
+    }
+    SortedMap<PartitionId, List<Copy>> copies = groupCopiesByPartition();
+    Set<ShardId> owners = new TreeSet<>();
+    map.getRouting(indexId)
+        .getPartitionsByShard()
+        .forEach(
+            (owner, partitions) -> {
+              for (PartitionId partition : partitions) {
+                if (hasMajority(owner)
+                    && copies.getOrDefault(partition, List.of()).stream()
+                        .noneMatch(
+                            copy ->
+                                isInLaterMove(copy)
+                                    || (copy.shardId().equals(owner)
+                                        && OWNER_PHASES.contains(copy.getPhase())))) {
+                  owners.add(owner);
+                }
+              }
+            });
+    return owners;
+  }
+
+  /** Returns whether each partition of the map has a copy with its files. */
+  boolean hasEveryPartition() {
+    SortedMap<PartitionId, List<Copy>> copies = groupCopiesByPartition();
+    return map.getRouting(indexId).getPartitionsByShard().values().stream()
+        .flatMap(List::stream)
+        .allMatch(
+            partition ->
+                copies.getOrDefault(partition, List.of()).stream()
+                    .anyMatch(
+                        copy -> copy.getPhase().hasDocuments() && copy.content().isComplete()));
+  }
+
+  /** Returns whether a coordinator has begun to write, which shows that the index has opened. */
+  boolean hasWriteSession() {
+    return contents.values().stream().anyMatch(ShardContent::hasWriteSession);
   }
 
   IndexSchema getNewestSchema() {

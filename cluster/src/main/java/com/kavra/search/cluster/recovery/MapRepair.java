@@ -16,6 +16,7 @@ import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +31,8 @@ import java.util.stream.Collectors;
  *
  * <p>A shard that has kept its majority keeps what it owns. Any other partition goes to the
  * suspended shard with the highest {@code _seq_no}, which continues across moves. An abandoned
- * shard that may be reopened yields none to a suspended one, since its log would still own it.
+ * shard that may be reopened yields none to a suspended one, since its log would still own it,
+ * unless the map has lost that move.
  */
 final class MapRepair {
   private final IndexSurvey survey;
@@ -64,6 +66,7 @@ final class MapRepair {
   }
 
   private IndexRepair planChanges() {
+    openFirstGeneration();
     addMissingGenerations();
     copiesByPartition.forEach(this::repairOwner);
     survey.lostShards().stream().filter(survey::hasNoCopy).forEach(this::removeOrAbandonShard);
@@ -72,6 +75,22 @@ final class MapRepair {
         survey.map().getRouting(indexId).getAllGenerations(),
         changes,
         survey.getNewestSchema());
+  }
+
+  /**
+   * The controller cannot open a generation without one of its shards, and would drop the index.
+   */
+  private void openFirstGeneration() {
+    if (map.getRouting(indexId).getGenerations().isEmpty()
+        && survey.hasWriteSession()
+        && survey.lostShards().stream().anyMatch(survey::hasNoCopy)) {
+      putGeneration(getGenerations().getFirst().withState(GenerationState.OPEN));
+      for (ShardInfo shard : map.getShards(indexId)) {
+        if (survey.hasNoCopy(shard.id())) {
+          addChange(new MapChange.PutShard(shard.withState(ShardState.ACTIVE)));
+        }
+      }
+    }
   }
 
   /** Leaves the last one opening, so that the controller completes its rollover. */
@@ -108,8 +127,9 @@ final class MapRepair {
         mappedOwner = move.get().target();
       } else if ((survey.hasNoCopy(move.get().target())
               && IndexSurvey.canReclaim(survey.map(), move.get()))
-          || survey.isSourceOnlyCompleteCopy(move.get())) {
-        // The source has reclaimed the partition before the survey.
+          || survey.isSourceOnlyCompleteCopy(move.get())
+          || wasRefused(move.get(), copies)) {
+        // The source has ended the move before the survey.
         addChange(new MapChange.RemoveMove(move.get().id()));
       } else if (!isSourceStale(move.get(), copies)) {
         return;
@@ -125,6 +145,17 @@ final class MapRepair {
     return copies.stream()
         .anyMatch(
             copy -> copy.shardId().equals(witness) && copy.getState().hasCompletedMove(move.id()));
+  }
+
+  /** Returns whether the source, which is suspended by now, lacked the partition when asked. */
+  private static boolean wasRefused(MoveInfo move, List<Copy> copies) {
+    return copies.stream()
+        .anyMatch(
+            copy ->
+                copy.shardId().equals(move.source())
+                    && copy.isSuspended()
+                    && !copy.getPhase().hasDocuments()
+                    && copy.getState().epoch() == move.id());
   }
 
   /** Returns whether the move was planned from a wrong owner, which will report it as aborted. */
@@ -149,13 +180,22 @@ final class MapRepair {
         .or(
             () ->
                 held.stream()
-                    .filter(copy -> copy.isSuspended() && !reopenableShards.contains(mappedOwner))
+                    .filter(
+                        copy ->
+                            copy.isSuspended()
+                                && (!reopenableShards.contains(mappedOwner)
+                                    || hasCompletedUnknownMove(copy)))
                     .max(
                         Comparator.comparing((Copy copy) -> copy.content().isComplete())
                             .thenComparingLong(copy -> copy.content().nextSequenceNumber())
                             .thenComparing(copy -> copy.shardId().equals(mappedOwner))))
         .map(Copy::shardId)
         .orElseGet(() -> findLastSuccessor(copies, mappedOwner));
+  }
+
+  private boolean hasCompletedUnknownMove(Copy copy) {
+    return copy.content().isComplete()
+        && copy.getState().completedEpochs().stream().anyMatch(map::isUnknownToRecovery);
   }
 
   /** The shards are read one by one, so a move may end between the reads of its two shards. */

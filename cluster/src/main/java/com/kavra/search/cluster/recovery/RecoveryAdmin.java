@@ -68,14 +68,14 @@ public final class RecoveryAdmin {
         .thenComposeAsync(
             surveys -> {
               RecoveryPlan plan = RecoveryPlan.create(mapSource.getMap(), surveys, canForceVoters);
-              if (plan.groups().isEmpty()
-                  || !plan.computeConfirmationCode().equals(confirmationCode)) {
+              if (plan.isEmpty() || !plan.computeConfirmationCode().equals(confirmationCode)) {
                 throw ErrorType.VERSION_CONFLICT.createException(
                     "[%s] is not the confirmation code of the current plan; request the plan again",
                     confirmationCode);
               }
               return runPlan(plan, surveys)
                   .thenCompose(_ -> retryAbandonedShards(plan, surveys.keySet()))
+                  .thenCompose(_ -> admin.finishRecovery())
                   .thenApply(_ -> plan);
             },
             environment.executor())
@@ -143,10 +143,8 @@ public final class RecoveryAdmin {
     return new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys)
         .start()
         .thenCompose(
-            _ ->
-                plan.findMetadataGroup().isPresent()
-                    ? recoverShardsOfNewMap(surveys.keySet())
-                    : completedFuture(null));
+            needsAnotherPlan ->
+                needsAnotherPlan ? recoverShardsOfNewMap(surveys.keySet()) : completedFuture(null));
   }
 
   /** Asks every member, and gives this node the newest map that any of them has. */

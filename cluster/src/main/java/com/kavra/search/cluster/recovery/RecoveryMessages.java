@@ -55,6 +55,8 @@ final class RecoveryMessages {
    * @param ledGroups the groups of several voters that it leads
    * @param caughtUpGroups the groups whose replica there has caught up since it was opened
    * @param blockedGroups the groups whose replica there lacks the files of its next entry
+   * @param suspendedGroups the shards that it leads, and that a recovery or deletion has suspended
+   * @param soleVoterGroups the groups that have one voter according to the replica there
    */
   record Survey(
       long mapVersion,
@@ -62,10 +64,19 @@ final class RecoveryMessages {
       List<GroupId> damagedCheckpoints,
       List<GroupId> ledGroups,
       List<GroupId> caughtUpGroups,
-      List<GroupId> blockedGroups) {}
+      List<GroupId> blockedGroups,
+      List<GroupId> suspendedGroups,
+      List<SoleVoterGroup> soleVoterGroups) {}
+
+  /** {@code changeNumber} is that of the voter change that left one voter. */
+  record SoleVoterGroup(GroupId groupId, long changeNumber) {}
 
   record ReplicaPosition(
-      NodeId nodeId, LogPosition lastEntry, int preparedImportCount, long appliedIndex) {}
+      NodeId nodeId,
+      LogPosition lastEntry,
+      int preparedImportCount,
+      long appliedIndex,
+      boolean isAdmitted) {}
 
   /** {@code peers} are the other replicas that remain. */
   record ForceRequest(

@@ -11,10 +11,12 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ForceRequest;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ReplicaPosition;
+import com.kavra.search.cluster.recovery.RecoveryMessages.SoleVoterGroup;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.shard.state.ShardSnapshot;
 import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
@@ -28,6 +30,7 @@ import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.RequestHandler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +88,9 @@ public record RecoveryParticipant(
                     listGroups(
                         group ->
                             group.getStatus().isRecovered() && group.getStatus().failure() == null),
-                    listGroups(ReplicatedGroup::needsCheckpoint))));
+                    listGroups(ReplicatedGroup::needsCheckpoint),
+                    listSuspendedGroups(),
+                    listSoleVoterGroups())));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(RecoveryMessages.GET_POSITION, (_, groupId) -> readPosition(groupId));
     Map<DuplicateCheck, CompletableFuture<Boolean>> removals = new HashMap<>();
@@ -128,6 +133,35 @@ public record RecoveryParticipant(
         group -> group.getStatus().isLeader() && group.getStatus().voters().size() > 1);
   }
 
+  /** Omits followers, which may be replaying an earlier recovery. */
+  private List<GroupId> listSuspendedGroups() {
+    List<GroupId> groupIds = new ArrayList<>();
+    for (ShardReplica replica : shardService.getReplicas()) {
+      ShardSnapshot snapshot =
+          replica.getGroup().getStatus().isLeader()
+              ? replica.getStateMachine().acquireSnapshot()
+              : null;
+      if (snapshot != null) {
+        if (snapshot.isIndexDeleted()) {
+          groupIds.add(ShardService.toGroupId(replica.getShardId()));
+        }
+        snapshot.release();
+      }
+    }
+    return groupIds;
+  }
+
+  private List<SoleVoterGroup> listSoleVoterGroups() {
+    List<SoleVoterGroup> groups = new ArrayList<>();
+    for (GroupId groupId : listGroups(group -> group.getStatus().voters().size() == 1)) {
+      ReplicatedGroup<?> group = findGroup.apply(groupId);
+      if (group != null) {
+        groups.add(new SoleVoterGroup(groupId, group.getVoterChangeNumber()));
+      }
+    }
+    return groups;
+  }
+
   private List<GroupId> listGroups(Predicate<ReplicatedGroup<?>> filter) {
     return Stream.concat(
             Stream.of(MetadataReplica.GROUP_ID),
@@ -157,7 +191,8 @@ public record RecoveryParticipant(
                 environment.getLocalNodeId(),
                 group.getLastLogPosition(),
                 count,
-                group.getAppliedIndex()));
+                group.getAppliedIndex(),
+                group.isAdmitted()));
   }
 
   /** Answers when the removal ends, or with false after {@link #REMOVAL_POLL_TIMEOUT}. */
@@ -272,6 +307,7 @@ public record RecoveryParticipant(
         List.of(
             map.applyChanges(
                     List.of(
+                        new MapChange.StartRecovery(map.getNextOperationId()),
                         map.planNewLineage(),
                         new MapChange.ExpelNodes(environment.transport().getExpelledNodes()),
                         groupCreation))

@@ -35,7 +35,7 @@ public record RecoveryPlan(
     ClusterMap map, List<NodeId> expelledNodes, List<LostGroup> groups, boolean canForceVoters) {
 
   /**
-   * A group without a majority.
+   * A group without a majority, or one whose recovery is unfinished.
    *
    * @param shard null for the metadata group
    * @param survivors the nodes that answer and have a complete copy, even if the map lists a joiner
@@ -88,6 +88,11 @@ public record RecoveryPlan(
     return groups;
   }
 
+  /** Returns whether there is nothing to recover, and no interrupted recovery to finish. */
+  public boolean isEmpty() {
+    return groups.isEmpty() && !map.hasUnfinishedRecovery();
+  }
+
   Optional<LostGroup> findMetadataGroup() {
     return groups.stream().filter(group -> group.shard() == null).findFirst();
   }
@@ -122,9 +127,13 @@ public record RecoveryPlan(
     Set<NodeId> caughtUpNodes =
         Maps.filterValues(surveys, survey -> survey.caughtUpGroups().contains(groupId)).keySet();
     List<NodeId> listedCopies = candidates.stream().filter(completeCopies::contains).toList();
+    List<NodeId> running =
+        candidates.stream().filter(node -> !damagedNodes.contains(node)).toList();
     if (damagedNodes.containsAll(listedCopies.isEmpty() ? candidates : listedCopies)) {
       List<NodeId> joiners = candidates.stream().filter(caughtUpNodes::contains).toList();
-      return Optional.of(new LostGroup(shard, membership, joiners, joiners));
+      return Optional.of(
+          new LostGroup(
+              shard, membership, joiners, shard != null && joiners.isEmpty() ? running : joiners));
     }
     List<NodeId> survivors =
         candidates.stream()
@@ -132,10 +141,18 @@ public record RecoveryPlan(
             .toList();
     Set<NodeId> blockedNodes =
         Maps.filterValues(surveys, survey -> survey.blockedGroups().contains(groupId)).keySet();
-    if (!survivors.isEmpty() && Sets.union(blockedNodes, damagedNodes).containsAll(survivors)) {
-      // Each replica waits for a checkpoint that no other can supply.
-      List<NodeId> running =
-          candidates.stream().filter(node -> !damagedNodes.contains(node)).toList();
+    // Each replica waits for a checkpoint that no other can supply.
+    boolean isDeadlocked =
+        !survivors.isEmpty() && Sets.union(blockedNodes, damagedNodes).containsAll(survivors);
+    boolean isBeingDeleted = shard != null && ShardRepair.isBeingDeleted(map, shard);
+    if (isDeadlocked
+        || running.stream()
+            .map(surveys::get)
+            .anyMatch(
+                survey ->
+                    survey != null
+                        && (isForced(survey, groupId, membership)
+                            || (!isBeingDeleted && survey.suspendedGroups().contains(groupId))))) {
       return Optional.of(
           new LostGroup(
               shard, membership, running.stream().filter(survivors::contains).toList(), running));
@@ -159,6 +176,15 @@ public record RecoveryPlan(
       return Optional.empty();
     }
     return Optional.of(new LostGroup(shard, membership, survivors, candidates));
+  }
+
+  /** Returns whether a replica was forced in a recovery that the map lacks. */
+  private static boolean isForced(Survey survey, GroupId groupId, GroupMembership membership) {
+    return survey.soleVoterGroups().stream()
+        .anyMatch(
+            group ->
+                group.groupId().equals(groupId)
+                    && group.changeNumber() >= membership.computeForcedChangeNumber());
   }
 
   static @Nullable GroupMembership findMembership(ClusterMap map, GroupId groupId) {

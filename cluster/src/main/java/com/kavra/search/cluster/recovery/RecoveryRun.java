@@ -9,8 +9,10 @@ import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
@@ -21,6 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,15 +67,18 @@ final class RecoveryRun {
 
   /**
    * Runs the first two steps if the plan has the metadata group, and otherwise the first and the
-   * last.
+   * last. Returns whether another plan must follow.
    */
-  CompletableFuture<Void> start() {
+  CompletableFuture<Boolean> start() {
 
     Optional<LostGroup> metadataGroup = plan.findMetadataGroup();
     LOGGER.warn("Expelling the nodes {}", plan.map().getSortedNodeNames(plan.expelledNodes()));
     return sendExpulsion()
         .thenCompose(
-            _ -> metadataGroup.map(this::recoverMetadataGroup).orElseGet(this::recoverShards));
+            _ ->
+                metadataGroup
+                    .map(group -> recoverMetadataGroup(group).thenApply(_ -> true))
+                    .orElseGet(this::recoverShards));
   }
 
   /** Makes every remaining node store the expelled ids, and this node's map. */
@@ -129,26 +137,53 @@ final class RecoveryRun {
         .thenCompose(_ -> admin.recordRecovery(plan.expelledNodes(), null));
   }
 
-  private CompletableFuture<Void> recoverShards() {
+  private CompletableFuture<Boolean> recoverShards() {
     return admin
         .recordRecovery(plan.expelledNodes(), null)
         .thenComposeAsync(_ -> recoverIndices(mapSource.getMap()), groups.environment().executor())
-        .thenCompose(_ -> sendExpulsion())
-        .thenCompose(_ -> cancelDrainsIfNoNodeIsActive());
+        .thenCompose(
+            needsAnotherPlan ->
+                sendExpulsion()
+                    .thenCompose(_ -> cancelDrainsIfNoNodeIsActive())
+                    .thenApply(_ -> needsAnotherPlan));
   }
 
-  /**
-   * A map that was itself recovered may be older than any shard. An index that is being restored is
-   * left to the controller, which fails the restore.
-   */
-  private CompletableFuture<Void> recoverIndices(ClusterMap map) {
+  /** Returns whether {@link IndexRecovery} has left a shard suspended. */
+  private CompletableFuture<Boolean> recoverIndices(ClusterMap map) {
     List<LostGroup> lostGroups = RecoveryPlan.findLostGroups(map, plan.expelledNodes(), surveys);
-    return CompletableFuture.allOf(
+    Function<IndexId, IndexRecovery> createRecovery =
+        indexId -> new IndexRecovery(groups, shardClient, indexId, lostGroups);
+    // A map that was itself recovered may be older than any shard, and an earlier plan may have
+    // reopened a shard.
+    Predicate<IndexRecovery> isAffected =
+        index ->
+            index.hasLostShard()
+                || plan.map().hasUnfinishedRecovery()
+                || ClusterMap.getLineage(map.getVersion()) > 0;
+    Predicate<IndexId> isBeingRestored =
+        indexId ->
+            map.findIndex(indexId) != null && map.isBeingRestored(map.getNewestDefinition(indexId));
+    Stream<CompletableFuture<Boolean>> indices =
         map.getIndices().stream()
-            .filter(index -> !map.isBeingRestored(map.getNewestDefinition(index.id())))
-            .map(index -> new IndexRecovery(groups, shardClient, index.id(), lostGroups))
-            .filter(index -> index.hasLostShard() || ClusterMap.getLineage(map.getVersion()) > 0)
-            .map(IndexRecovery::recoverIndex)
-            .toArray(CompletableFuture<?>[]::new));
+            .map(IndexMetadata::id)
+            .filter(isBeingRestored.negate())
+            .map(createRecovery)
+            .filter(isAffected)
+            .map(index -> index.suspendShards().thenCompose(_ -> index.recoverIndex()));
+    Stream<CompletableFuture<Boolean>> restores =
+        map.getSnapshotJobs().stream()
+            .filter(
+                job ->
+                    job.isActive() && job.getRestoredIndexIds().stream().allMatch(isBeingRestored))
+            .map(
+                job ->
+                    new RestoreRecovery(
+                        groups,
+                        job.id(),
+                        job.getRestoredIndexIds().stream().map(createRecovery).toList()))
+            .filter(restore -> restore.indices().stream().anyMatch(isAffected))
+            .map(RestoreRecovery::recoverIndices);
+    return Futures.collectAll(Stream.concat(indices, restores).toList())
+        .thenApply(results -> results.contains(true));
   }
 }

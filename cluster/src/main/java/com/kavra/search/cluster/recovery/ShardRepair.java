@@ -29,7 +29,8 @@ final class ShardRepair {
    * A move out of the shard is fenced and then aborted, because its target may have taken over. The
    * target's log then decides, as in any abort (I10).
    */
-  static List<ShardCommand> createCommands(ClusterMap map, ShardInfo shard) {
+  static List<ShardCommand> createCommands(
+      ClusterMap map, ShardInfo shard, List<MoveInfo> importsToAbort) {
     List<MoveInfo> moves =
         map.getMoves().stream().filter(move -> move.involvesShard(shard.id())).toList();
     List<ShardCommand> commands = new ArrayList<>();
@@ -45,6 +46,8 @@ final class ShardRepair {
                 getMoveId(move), ShardLocation.of(map.getShard(move.target()))));
         commands.add(new ShardCommand.Fence(getMoveId(move)));
         commands.add(new ShardCommand.RequestAbort(getMoveId(move)));
+      } else if (importsToAbort.stream().anyMatch(other -> other.id() == move.id())) {
+        commands.add(new ShardCommand.Abort(getMoveId(move)));
       }
     }
     // A recovered map may have lost the shard's earlier recoveries, but has a new lineage.
@@ -53,9 +56,7 @@ final class ShardRepair {
             (ClusterMap.getLineage(map.getVersion()) << RECOVERY_COUNT_BITS)
                 + shard.membership().getRecoveryCount()
                 + 1));
-    if (map.findSchemaChange(shard.indexId())
-        .filter(change -> change.deletedIndices().contains(shard.indexId()))
-        .isPresent()) {
+    if (isBeingDeleted(map, shard)) {
       commands.add(new ShardCommand.DeleteIndex());
     }
     return commands;
@@ -85,6 +86,12 @@ final class ShardRepair {
                                         : List.<MapChange>of()))
                 .toList())
         .thenApply(changes -> map.applyChanges(changes.stream().flatMap(List::stream).toList()));
+  }
+
+  static boolean isBeingDeleted(ClusterMap map, ShardInfo shard) {
+    return map.findSchemaChange(shard.indexId())
+        .filter(change -> change.deletedIndices().contains(shard.indexId()))
+        .isPresent();
   }
 
   static MoveId getMoveId(MoveInfo move) {

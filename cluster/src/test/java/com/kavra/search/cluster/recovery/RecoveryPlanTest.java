@@ -45,8 +45,10 @@ final class RecoveryPlanTest {
   private static List<NodeId> findCandidates(int damagedCount) {
     List<NodeId> voters = createIds(1, 2, 3);
     List<GroupId> groups = List.of(MetadataReplica.GROUP_ID);
-    Survey damaged = new Survey(1, List.of(), groups, List.of(), List.of(), List.of());
-    Survey blocked = new Survey(1, List.of(), List.of(), List.of(), List.of(), groups);
+    Survey damaged =
+        new Survey(1, List.of(), groups, List.of(), List.of(), List.of(), List.of(), List.of());
+    Survey blocked =
+        new Survey(1, List.of(), List.of(), List.of(), List.of(), groups, List.of(), List.of());
     return RecoveryPlan.findLostGroups(
             ClusterMap.EMPTY.applyChanges(
                 List.of(new MapChange.PutMetadataGroup(GroupMembership.create(voters)))),
@@ -62,9 +64,11 @@ final class RecoveryPlanTest {
         createIds(1, 4),
         Map.of(
             new NodeId(2),
-            new Survey(1, List.of(), List.of(), ledGroups, List.of(), List.of()),
+            new Survey(
+                1, List.of(), List.of(), ledGroups, List.of(), List.of(), List.of(), List.of()),
             new NodeId(3),
-            new Survey(1, List.of(), List.of(), List.of(), List.of(), List.of())));
+            new Survey(
+                1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of())));
   }
 
   private static List<NodeId> createIds(long... values) {

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class ClusterMap {
   final GroupMembership metadataGroup;
   final List<NodeId> expelledNodes;
   final List<ShardId> abandonedShards;
+  final OptionalLong recoveryOperationId;
   final List<NodeId> departedDrainedNodes;
   final Map<NodeId, NodeInfo> nodes;
   final Map<IndexId, IndexMetadata> indices;
@@ -61,6 +63,7 @@ public final class ClusterMap {
     placements = builder.placements.freeze();
     shards = builder.shards.freeze();
     abandonedShards = builder.abandonedShards.stream().filter(shards::containsKey).toList();
+    recoveryOperationId = builder.recoveryOperationId;
     moves = builder.moves.freeze();
     schemaChanges = builder.schemaChanges.freeze();
     repositories = builder.repositories.freeze();
@@ -179,6 +182,18 @@ public final class ClusterMap {
   /** Returns a shard that must be in this map, as the owner of every partition is. */
   public ShardInfo getShard(ShardId shardId) {
     return getRequired(shards, shardId);
+  }
+
+  /** Returns whether a recovery is running or was interrupted. */
+  public boolean hasUnfinishedRecovery() {
+    return recoveryOperationId.isPresent();
+  }
+
+  /**
+   * Returns whether the map from which an unfinished recovery started lacked {@code operationId}.
+   */
+  public boolean isUnknownToRecovery(long operationId) {
+    return operationId >= recoveryOperationId.orElse(Long.MAX_VALUE);
   }
 
   /** See {@link MapChange.AbandonShard}. */
@@ -371,6 +386,7 @@ public final class ClusterMap {
     }
     getShards().forEach(shard -> changes.add(new MapChange.PutShard(shard)));
     abandonedShards.forEach(shardId -> changes.add(new MapChange.AbandonShard(shardId)));
+    recoveryOperationId.ifPresent(id -> changes.add(new MapChange.StartRecovery(id)));
     getMoves().forEach(move -> changes.add(new MapChange.PutMove(move)));
     getSchemaChanges().forEach(change -> changes.add(new MapChange.PutSchemaChange(change)));
     getRepositories().forEach(repository -> changes.add(new MapChange.PutRepository(repository)));

@@ -7,6 +7,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -18,6 +19,7 @@ final class ClusterMapBuilder {
   GroupMembership metadataGroup = GroupMembership.create(List.of());
   List<NodeId> expelledNodes = List.of();
   List<ShardId> abandonedShards = List.of();
+  OptionalLong recoveryOperationId = OptionalLong.empty();
   List<NodeId> departedDrainedNodes = List.of();
   CopyOnWriteTable<NodeId, NodeInfo> nodes = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexMetadata> indices = new CopyOnWriteTable<>(Map.of());
@@ -39,6 +41,7 @@ final class ClusterMapBuilder {
     metadataGroup = base.metadataGroup;
     expelledNodes = base.expelledNodes;
     abandonedShards = base.abandonedShards;
+    recoveryOperationId = base.recoveryOperationId;
     departedDrainedNodes = base.departedDrainedNodes;
     nodes = new CopyOnWriteTable<>(base.nodes);
     indices = new CopyOnWriteTable<>(base.indices);
@@ -84,6 +87,9 @@ final class ClusterMapBuilder {
       case MapChange.ReopenShard(ShardId shardId) ->
           abandonedShards =
               abandonedShards.stream().filter(other -> !other.equals(shardId)).toList();
+      case MapChange.StartRecovery(long firstOperationId) ->
+          recoveryOperationId = OptionalLong.of(recoveryOperationId.orElse(firstOperationId));
+      case MapChange.FinishRecovery _ -> recoveryOperationId = OptionalLong.empty();
       case MapChange.RemoveShard(ShardId shardId) -> shards.edit().remove(shardId);
       case MapChange.PutMove(MoveInfo move) -> {
         moves.edit().put(move.id(), move);

@@ -118,6 +118,11 @@ public record GroupMembership(
     return changeNumber >>> Integer.SIZE;
   }
 
+  /** Returns the change number of the next recovery. */
+  public long computeForcedChangeNumber() {
+    return (getRecoveryCount() + 1) << Integer.SIZE;
+  }
+
   /**
    * Returns the membership after a recovery. Its change number exceeds any in the survivor's log.
    */
@@ -128,7 +133,7 @@ public record GroupMembership(
         shrunk.removedFounders,
         shrunk.voters,
         shrunk.voters,
-        (getRecoveryCount() + 1) << Integer.SIZE,
+        computeForcedChangeNumber(),
         survivor,
         SearchReplicas.NONE);
   }

@@ -51,6 +51,12 @@ public sealed interface MapChange {
   /** Reverts {@link AbandonShard}. */
   record ReopenShard(ShardId shardId) implements MapChange {}
 
+  /** Marks a recovery as unfinished, unless one already is. */
+  record StartRecovery(long firstOperationId) implements MapChange {}
+
+  /** Reverts {@link StartRecovery}. */
+  record FinishRecovery() implements MapChange {}
+
   record PutMove(MoveInfo move) implements MapChange {}
 
   record RemoveMove(long moveId) implements MapChange {}

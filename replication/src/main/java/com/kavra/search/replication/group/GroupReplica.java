@@ -207,6 +207,16 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public boolean isAdmitted() {
+    return log.isAdmitted();
+  }
+
+  @Override
+  public long getVoterChangeNumber() {
+    return appliedLog.getPublishedState().voters().changeNumber();
+  }
+
+  @Override
   public long getAppliedIndex() {
     return appliedLog.getPublishedState().appliedIndex();
   }

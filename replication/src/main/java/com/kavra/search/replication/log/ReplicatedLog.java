@@ -67,6 +67,12 @@ public interface ReplicatedLog {
   LogPosition getLastPosition();
 
   /**
+   * Returns whether this member is a founder, or has ever caught up with a leader that was adding
+   * it.
+   */
+  boolean isAdmitted();
+
+  /**
    * Returns the last index that is committed and durable on this member. May be called on any
    * thread.
    */

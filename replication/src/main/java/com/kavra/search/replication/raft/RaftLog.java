@@ -124,6 +124,13 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isAdmitted() {
+    synchronized (store) {
+      return store.getVote().isAdmitted();
+    }
+  }
+
+  @Override
   public LogPosition getLastPosition() {
     synchronized (store) {
       return new LogPosition(store.getOutline().getLastTerm(), store.getOutline().getLastIndex());

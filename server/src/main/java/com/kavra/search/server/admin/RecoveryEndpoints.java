@@ -41,7 +41,7 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
     ClusterMap map = plan.map();
     ObjectNode json = Json.MAPPER.createObjectNode();
     ArrayNode groups = json.putArray("groups");
-    if (plan.groups().isEmpty()) {
+    if (plan.isEmpty()) {
       return json;
     }
     map.getSortedNodeNames(plan.expelledNodes()).forEach(json.putArray("expelled_nodes")::add);
@@ -75,7 +75,7 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
       return "Changes to indices, mappings, aliases and partition owners that no remaining node received are lost.";
     }
     if (map.isBeingRestored(map.getNewestDefinition(shard.indexId()))) {
-      return "The restore of its index fails. Start it again afterwards.";
+      return "If the restore of its index was unfinished, it fails: start it again afterwards. Otherwise the documents that no survivor received are lost.";
     }
     if (!plan.canForceVoters()) {
       return "With replication.log=ratis no survivor can continue, so all its documents are lost. If it owns a partition, delete the index afterwards and restore it from a snapshot.";
@@ -83,6 +83,10 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
     if (group.survivors().isEmpty()
         && !map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())) {
       return "No copy is left, but it owns no partition. It is removed, and moves into it are aborted. Writes to a partition that it had just taken over are lost.";
+    }
+    if (group.survivors().isEmpty() && !group.candidates().isEmpty()) {
+      return "Only the new copies on %s are left. If one had caught up, the shard continues from it. Otherwise all its documents are lost: delete the index afterwards and restore it from a snapshot."
+          .formatted(map.getSortedNodeNames(group.candidates()));
     }
     return group.survivors().isEmpty()
         ? "No copy is left, so all its documents are lost. Afterwards, delete the index and restore it from a snapshot."

@@ -90,6 +90,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public boolean isAdmitted() {
+    return log.isAdmitted();
+  }
+
+  @Override
   public LogPosition getLastPosition() {
     return log.getLastPosition();
   }

@@ -475,7 +475,6 @@ final class RecoveryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("the plan omits a suspended shard whose voters all answer")
   void interruptedRecoveryOfDamagedImportsCanBeRepeated() {
     startCluster(3);
     SimulatedNode node = cluster.findController().orElseThrow();
@@ -494,6 +493,8 @@ final class RecoveryScenarioTest {
     simulator.runFor(Duration.ofSeconds(15));
 
     assertThat(new NodeClient(cluster, node).planRecovery().groups()).hasSize(1);
+    runRecovery(node);
+    assertThat(countDocuments(node)).isEqualTo(DOCUMENT_COUNT);
   }
 
   @Test

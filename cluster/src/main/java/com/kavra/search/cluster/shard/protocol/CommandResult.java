@@ -24,8 +24,13 @@ public sealed interface CommandResult extends EntryResult {
 
   record SessionOpened(long sessionId) implements CommandResult {}
 
-  /** Every partition that a shard's log has named, and the shard's schema. */
-  record ShardContent(IndexSchema schema, List<PartitionContent> partitions)
+  /**
+   * Every partition that a shard's log has named, and the shard's schema.
+   *
+   * @param hasWriteSession if true, the index has been open
+   */
+  record ShardContent(
+      IndexSchema schema, List<PartitionContent> partitions, boolean hasWriteSession)
       implements CommandResult {}
 
   /**

@@ -115,7 +115,8 @@ final class RecoveryApplier {
                         state.phase().hasDocuments() ? engine.getNextSequenceNumber(partition) : 0,
                         metadata.getMovesWithoutFiles().stream()
                             .noneMatch(move -> move.partition().equals(partition)))));
-    return new CommandResult.ShardContent(metadata.getSchema(), partitions);
+    return new CommandResult.ShardContent(
+        metadata.getSchema(), partitions, metadata.hasSessionIdleSince(Long.MAX_VALUE));
   }
 
   private CommandResult findIds(PartitionId partition, List<String> ids) {

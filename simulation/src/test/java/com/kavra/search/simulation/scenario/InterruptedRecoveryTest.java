@@ -1,0 +1,119 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * A recovery keeps every remaining document, also if it is interrupted at any step and repeated.
+ */
+final class InterruptedRecoveryTest {
+  private static final String INDEX = SimulatedCluster.INDEX_NAME;
+
+  /** A step is one of these messages from the node that runs the recovery. */
+  private static final Pattern STEP_MESSAGE_TYPE =
+      Pattern.compile("recovery\\..*|controller\\.request|shard\\.command");
+
+  @ParameterizedTest
+  @EnumSource
+  void uninterruptedRecoveryKeepsTheDocuments(RecoveryCase recoveryCase) {
+    NodeClient client = recoveryCase.startCluster(/* seed= */ 1);
+    client.runRecovery();
+    assertRecovered(client, recoveryCase);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> recoveryIsRepeatedAfterEveryFourthStep() {
+    return createTests(/* seed= */ 1, /* stepInterval= */ 4, /* restartsEveryNode= */ false);
+  }
+
+  @Tag("long")
+  @TestFactory
+  Stream<DynamicTest> recoveryIsRepeatedAfterEachStep() {
+    long seed = Long.getLong("kavra.first.seed", 0);
+    return Stream.of(false, true)
+        .flatMap(restartsEveryNode -> createTests(seed, /* stepInterval= */ 1, restartsEveryNode));
+  }
+
+  private static Stream<DynamicTest> createTests(
+      long seed, int stepInterval, boolean restartsEveryNode) {
+    return Stream.of(RecoveryCase.values())
+        .flatMap(
+            recoveryCase -> {
+              int stepCount = runSteps(recoveryCase.startCluster(seed), Integer.MAX_VALUE);
+              return IntStream.iterate(stepCount, step -> step > 0, step -> step - stepInterval)
+                  .mapToObj(
+                      step ->
+                          DynamicTest.dynamicTest(
+                              "%s, step %d".formatted(recoveryCase, step),
+                              () ->
+                                  assertThatCode(
+                                          () ->
+                                              checkInterruption(
+                                                  recoveryCase, seed, step, restartsEveryNode))
+                                      .as(
+                                          "%s, seed %d, step %d, restartsEveryNode %b",
+                                          recoveryCase, seed, step, restartsEveryNode)
+                                      .doesNotThrowAnyException()));
+            });
+  }
+
+  private static void checkInterruption(
+      RecoveryCase recoveryCase, long seed, int step, boolean restartsEveryNode) {
+    NodeClient client = recoveryCase.startCluster(seed);
+    runSteps(client, step);
+    client.cluster().getNodes().stream()
+        .filter(node -> node.equals(client.node()) || (restartsEveryNode && node.isRunning()))
+        .forEach(SimulatedNode::restart);
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(15));
+    if (!client.planRecovery().isEmpty()) {
+      client.runRecovery();
+    }
+    assertRecovered(client, recoveryCase);
+  }
+
+  /**
+   * Runs a recovery until it ends or has reached {@code maxStepCount}, and returns its step count.
+   */
+  private static int runSteps(NodeClient client, int maxStepCount) {
+    String code = client.planRecovery().computeConfirmationCode();
+    AtomicInteger stepCount = new AtomicInteger();
+    client
+        .cluster()
+        .getNetwork()
+        .addListener(
+            message -> {
+              if (message.fromHost().equals(client.node().getName())
+                  && STEP_MESSAGE_TYPE.matcher(message.typeName()).matches()) {
+                stepCount.incrementAndGet();
+              }
+            });
+    CompletableFuture<?> recovery =
+        client.node().getClusterNode().getRecoveryAdmin().recoverGroups(code);
+    client
+        .cluster()
+        .getSimulator()
+        .waitUntil(() -> recovery.isDone() || stepCount.get() >= maxStepCount);
+    return stepCount.get();
+  }
+
+  private static void assertRecovered(NodeClient client, RecoveryCase recoveryCase) {
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(10));
+    assertThat(client.countDocuments(INDEX)).isEqualTo(recoveryCase.expectedCount);
+    client.fillIndex(INDEX, 50);
+    assertThat(client.planRecovery().isEmpty()).as("the next plan is empty").isTrue();
+  }
+}

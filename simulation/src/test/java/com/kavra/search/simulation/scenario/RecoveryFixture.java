@@ -1,0 +1,317 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.cluster.snapshot.RestoreOptions;
+import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.simulation.fault.DiskImage;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Builds the state of one {@link RecoveryCase}. Used once. */
+final class RecoveryFixture {
+  private static final String INDEX = SimulatedCluster.INDEX_NAME;
+  private static final PartitionId PARTITION = Scenario.PARTITION;
+
+  private final long seed;
+  private SimulatedCluster cluster;
+  private Simulator simulator;
+  private NodeClient client;
+  private ShardId source;
+  private ShardId target;
+
+  RecoveryFixture(long seed) {
+    this.seed = seed;
+  }
+
+  NodeClient getClient() {
+    return client;
+  }
+
+  void loseMajorityDuringMove() {
+    startWithTwoShards(/* nodeCount= */ 3, /* slotCount= */ 2);
+    startMoveAndHold(ShardCommand.Activate.class).stopHolding();
+    listOtherNodes().forEach(SimulatedNode::crash);
+    simulator.runFor(Duration.ofSeconds(5));
+  }
+
+  void damageEveryImport() {
+    startWithTwoShards(/* nodeCount= */ 3, /* slotCount= */ 2);
+    completeMove();
+    client.fillIndex(INDEX, 20);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    for (SimulatedNode node : cluster.getNodes()) {
+      DiskImage.capture(getDirectory(node, ShardService.toGroupId(target)).resolve("imports"))
+          .damageFiles("")
+          .restore();
+    }
+    startNodes(cluster.getNodes());
+  }
+
+  void loseRolloverFromMap() {
+    startWithTwoShards(/* nodeCount= */ 3, /* slotCount= */ 2);
+    crashAndLoseMapChanges(
+        () -> {
+          simulator.waitFor(client.getAdmin().rollOverIndex(INDEX));
+          client.fillIndex(INDEX, 40);
+        });
+    startNodes(cluster.getNodes());
+  }
+
+  /** The only survivor receives the shards' logs, but no map in which the index has opened. */
+  void loseOpeningFromMap(boolean isRestored) {
+    SnapshotScenario scenario = new SnapshotScenario(seed);
+    useCluster(scenario.cluster);
+    SimulatedNode survivor = listOtherNodes().getFirst();
+    SnapshotInfo snapshot = scenario.createSnapshot("first");
+    simulator.waitFor(client.getAdmin().deleteIndices(INDEX));
+    simulator.runFor(Duration.ofSeconds(3));
+    Hold activations = holdCommands(ShardCommand.ChangeSchema.class);
+    if (isRestored) {
+      scenario
+          .getAdmin()
+          .startRestore(
+              snapshot,
+              new RestoreOptions(
+                  map -> List.copyOf(map.getIndices()),
+                  name -> name,
+                  true,
+                  name -> name,
+                  IndexSettings.parse(parseJson("{}"))));
+    } else {
+      client
+          .getAdmin()
+          .createIndex(
+              INDEX,
+              parseJson("{'number_of_shards': 2, 'partitions_per_generation': 2}"),
+              parseJson(Listing.MAPPING),
+              List.of());
+    }
+    simulator.waitUntil(() -> survivor.getReplicas().size() == 2);
+    Hold maps =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    (message.fromHost().equals(survivor.getName())
+                            && message.typeName().equals("map.fetch"))
+                        || (message.toHost().equals(survivor.getName())
+                            && (message.typeName().equals("membership.poll")
+                                || message
+                                    .body()
+                                    .toString()
+                                    .contains("groupId=" + MetadataReplica.GROUP_ID))));
+    activations.release();
+    simulator.waitUntil(() -> cluster.getIndex().open());
+    client.fillIndex(INDEX, 40);
+    assertThat(
+            client.executeBulk(
+                NodeClient.createIndexRequest(INDEX, "id-0", "{'color':'red','value':0}")))
+        .containsExactly(200);
+    scenario.deleteSnapshots(List.of(snapshot));
+    assertThat(survivor.getMap().getIndices()).noneMatch(IndexMetadata::open);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    maps.stopHolding();
+    startNodes(List.of(survivor));
+  }
+
+  /** The joiner votes in the shard's log, but not yet in the map. */
+  void restartJoiner(boolean isVoterRunning) {
+    startCluster(/* nodeCount= */ 3, "{'number_of_replicas': 0, 'partitions_per_generation': 1}");
+    SimulatedNode voter = cluster.findLeader(source).orElseThrow();
+    client.getAdmin().updateSettings(INDEX, parseJson("{'number_of_replicas': 1}"));
+    simulator.waitUntil(
+        () -> voter.findReplica(source).getGroup().getStatus().voters().size() == 2);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    assertThat(cluster.getNewestMap().getShard(source).getVoters()).containsExactly(voter.getId());
+    damageLogs(List.of(voter), ShardService.toGroupId(source));
+    startNodes(
+        cluster.getNodes().stream().filter(node -> isVoterRunning || !node.equals(voter)).toList());
+  }
+
+  /** The source has dropped the partition. The target's survivor lacks {@code lostCommand}. */
+  void abandonSourceAfterMove(Class<? extends ShardCommand> lostCommand) {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    SimulatedNode survivor = selectTargetSurvivor();
+    Hold commands = startMoveAndHold(lostCommand);
+    Hold polls =
+        cluster
+            .getNetwork()
+            .holdMessages(message -> message.body() instanceof ShardMessages.MoveRequest);
+    simulator.runFor(Duration.ofSeconds(3));
+    survivor.crash();
+    commands.release();
+    simulator.waitUntil(
+        () ->
+            listHosts(source).stream()
+                .allMatch(host -> host.getPartitionPhase(PARTITION) == PartitionPhase.MOVED));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    polls.stopHolding();
+    assertThat(cluster.getNewestMap().getMoves()).hasSize(1);
+    abandonSource(survivor);
+  }
+
+  /** The target's survivor has the import's log entry without its files. */
+  void abandonSourceDuringMove() {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    SimulatedNode survivor = selectTargetSurvivor();
+    survivor.crash();
+    Hold activations = startMoveAndHold(ShardCommand.Activate.class);
+    Hold leases =
+        cluster
+            .getNetwork()
+            .holdMessages(message -> message.typeName().equals("group.lease_checkpoint"));
+    startNodes(List.of(survivor));
+    assertThat(survivor.findReplica(target).getGroup().needsCheckpoint()).isTrue();
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    activations.stopHolding();
+    leases.stopHolding();
+    abandonSource(survivor);
+  }
+
+  /** The source owns another partition, so it is not removed. */
+  void abandonSourceOfUnlistedMove() {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 4);
+    crashAndLoseMapChanges(
+        () -> {
+          completeMove();
+          client.fillIndex(INDEX, 40);
+        });
+    abandonSource(selectTargetSurvivor());
+  }
+
+  /** Runs a recovery while the source's logs are damaged, and then repairs them. */
+  private void abandonSource(SimulatedNode targetSurvivor) {
+    List<DiskImage> intactVotes = damageLogs(listHosts(source), ShardService.toGroupId(source));
+    startNodes(Stream.concat(Stream.of(targetSurvivor), listHosts(source).stream()).toList());
+    client.runRecovery();
+    assertThat(cluster.getNewestMap().isShardAbandoned(source)).isTrue();
+    intactVotes.forEach(DiskImage::restore);
+  }
+
+  /** Crashes every node after {@code operation}, and leaves only the stored maps from before it. */
+  private void crashAndLoseMapChanges(Runnable operation) {
+    simulator.runFor(Duration.ofSeconds(35));
+    List<DiskImage> storedMaps =
+        cluster.getNodes().stream()
+            .map(node -> DiskImage.capture(node.getDataDirectory().resolve("member/membership")))
+            .toList();
+    operation.run();
+    simulator.runFor(Duration.ofSeconds(1));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    storedMaps.forEach(DiskImage::restore);
+    damageLogs(listHosts(cluster.getNewestMap().getMetadataGroup()), MetadataReplica.GROUP_ID);
+  }
+
+  private void startWithTwoShards(int nodeCount, int slotCount) {
+    startCluster(
+        nodeCount, "{'number_of_shards': 2, 'partitions_per_generation': %d}".formatted(slotCount));
+    target =
+        cluster.getNewestMap().getShards().stream()
+            .map(ShardInfo::id)
+            .filter(id -> !id.equals(source))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  private void startCluster(int nodeCount, String indexSettings) {
+    useCluster(
+        SimulatedCluster.start(
+            seed,
+            nodeCount,
+            SimulationSettings.DEFAULT.withReplication(ReplicationSettings.DEFAULT)));
+    client.createIndex(INDEX, indexSettings, Listing.MAPPING);
+    cluster.waitUntilSettled();
+    client.fillIndex(INDEX, 20);
+    simulator.runFor(Duration.ofSeconds(1));
+    source = cluster.getNewestMap().getRouting(cluster.getIndex().id()).findShard(PARTITION);
+  }
+
+  private void useCluster(SimulatedCluster startedCluster) {
+    cluster = startedCluster;
+    simulator = cluster.getSimulator();
+    client = NodeClient.connectToController(cluster);
+  }
+
+  /** Starts {@code nodes}, and connects the client to the first. */
+  private void startNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(15));
+    client = new NodeClient(cluster, nodes.getFirst());
+  }
+
+  private void completeMove() {
+    simulator.waitFor(client.getAdmin().startMove(INDEX, PARTITION, target));
+    simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
+  }
+
+  private Hold startMoveAndHold(Class<? extends ShardCommand> commandType) {
+    Hold hold = holdCommands(commandType);
+    client.getAdmin().startMove(INDEX, PARTITION, target);
+    simulator.waitUntil(() -> hold.getHeldCount() > 0);
+    return hold;
+  }
+
+  private Hold holdCommands(Class<? extends ShardCommand> commandType) {
+    return cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.body() instanceof ShardMessages.CommandRequest request
+                    && commandType.isInstance(request.command()));
+  }
+
+  private SimulatedNode selectTargetSurvivor() {
+    return listHosts(target).stream()
+        .filter(host -> !host.equals(client.node()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<SimulatedNode> listHosts(ShardId shard) {
+    return listHosts(cluster.getNewestMap().getShard(shard).membership());
+  }
+
+  private List<SimulatedNode> listHosts(GroupMembership membership) {
+    return cluster.getNodes().stream().filter(node -> membership.isHostedBy(node.getId())).toList();
+  }
+
+  private List<SimulatedNode> listOtherNodes() {
+    return cluster.getNodes().stream().filter(node -> !node.equals(client.node())).toList();
+  }
+
+  /** Returns the intact images of the damaged files. */
+  private static List<DiskImage> damageLogs(List<SimulatedNode> nodes, GroupId groupId) {
+    List<Path> votes =
+        nodes.stream().map(node -> getDirectory(node, groupId).resolve("log/log/vote")).toList();
+    List<DiskImage> intactVotes = votes.stream().map(DiskImage::capture).toList();
+    votes.forEach(vote -> DiskImage.capture(vote).damageFiles("").restore());
+    return intactVotes;
+  }
+
+  private static Path getDirectory(SimulatedNode node, GroupId groupId) {
+    return node.getDataDirectory().resolve("member/groups/" + groupId);
+  }
+}
