@@ -32,10 +32,10 @@ final class FieldTotalsMemoryTest {
               .mapToObj("\"field%03d\":{\"type\":\"text\"}"::formatted)
               .collect(Collectors.joining(",", "{\"properties\":{", "}}")));
 
-  /** Takes 16 bytes of counters in each partition. */
+  
   private static final String FIRST_FIELD_SOURCE = "{\"field000\":\"lamp\"}";
 
-  /** Takes 12,800 bytes of counters in each partition, 25 MiB in all. */
+  /** Counters for all earlier fields would take 12,800 bytes a partition, 25 MiB in all. */
   private static final String LAST_FIELD_SOURCE = "{\"field799\":\"lamp\"}";
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -70,7 +70,7 @@ final class FieldTotalsMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("a partition without documents keeps 16 bytes of term counters for each field")
+  
   void deletedDocumentsWithTheLastFieldDoNotHoldTheColumnLimit() {
     applyToEveryPartition(id -> EngineHarness.createIndex(id, LAST_FIELD_SOURCE));
     applyToEveryPartition(id -> EngineHarness.createDelete(id));
