@@ -78,6 +78,7 @@ public final class RandomRun {
             shard.maxEntryBytes(),
             /* pipelineThresholdBytes= */ 1,
             shard.maxQueuedBytes(),
+            shard.maxNodeQueuedBytes(),
             shard.minEntryInterval(),
             Duration.ofSeconds(40),
             Duration.ofSeconds(4));

@@ -31,13 +31,15 @@ record ReplicaHeaps(ShardEngine engine, List<NodeId> voters, List<FollowerProgre
   /** Twice a coordinator's chunk of ordinary documents, which is never refused for its size. */
   static final int MIN_BATCH_LIMIT_BYTES = 2 << 20;
 
+  static final LeaderReply.Failed<BatchResult> BUFFER_FULL_REFUSAL =
+      new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE);
+
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** Returns the refusal of {@code batch}, or null if it may enter the log. */
   LeaderReply.@Nullable Failed<BatchResult> findRefusal(WriteBatch batch) {
     if (!batch.hasColumnUpdate() && isBufferFull()) {
-      return new LeaderReply.Failed<>(
-          LeaderReply.Reason.BUSY, ShardEntry.Writes.BUFFER_FULL_MESSAGE);
+      return BUFFER_FULL_REFUSAL;
     }
     if (engine.isBufferOverrun() && engine.isFlushStalled()) {
       return new LeaderReply.Failed<>(

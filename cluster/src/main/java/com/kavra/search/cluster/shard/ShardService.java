@@ -43,6 +43,7 @@ public final class ShardService {
   private final EngineFactory engineFactory;
   private final Executor fileExecutor;
   private final ShardSettings settings;
+  private final WriteQueueMemory queueMemory;
   private final Map<ShardId, ShardReplica> replicas = new ConcurrentSkipListMap<>();
   private final List<Consumer<ShardReplica>> openListeners = new CopyOnWriteArrayList<>();
 
@@ -56,6 +57,7 @@ public final class ShardService {
     this.engineFactory = engineFactory;
     this.fileExecutor = fileExecutor;
     this.settings = settings;
+    queueMemory = new WriteQueueMemory(settings.maxNodeQueuedBytes());
     registerHandlers(transport);
   }
 
@@ -72,6 +74,11 @@ public final class ShardService {
   /** Returns the report of each open replica, in shard order. */
   public List<ShardReport> getReports() {
     return replicas.values().stream().map(ShardReplica::getReport).toList();
+  }
+
+  /** Returns the size of the write batches that the replicas have not answered. */
+  public long getQueuedWriteBytes() {
+    return queueMemory.getUsedBytes();
   }
 
   public static GroupId toGroupId(ShardId shardId) {
@@ -144,7 +151,8 @@ public final class ShardService {
     transport.register(
         ShardMessages.WRITE,
         (_, request) ->
-            callReplica(request.shardId(), replica -> replica.submitBatch(request.batch())));
+            callReplica(
+                request.shardId(), replica -> queueMemory.submitBatch(replica, request.batch())));
     transport.register(
         ShardMessages.COMMAND,
         (_, request) ->

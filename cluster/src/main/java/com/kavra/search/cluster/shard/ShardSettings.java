@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param pipelineThresholdBytes an entry is appended only once this many bytes wait for each one
  *     that is in flight; journal/write-batching.md has the measurements
  * @param maxQueuedBytes the leader answers 429 when this many bytes wait for a log entry
+ * @param maxNodeQueuedBytes the limit of the unanswered batches of all leaders on the node
  * @param minEntryInterval while writes overlap, the shortest time between the starts of two small
  *     entries
  * @param tombstoneRetention far longer than the longest search, which therefore never finds one id
@@ -19,6 +20,7 @@ public record ShardSettings(
     int maxEntryBytes,
     int pipelineThresholdBytes,
     int maxQueuedBytes,
+    long maxNodeQueuedBytes,
     Duration minEntryInterval,
     Duration tombstoneRetention,
     Duration sessionIdleTimeout) {
@@ -27,6 +29,7 @@ public record ShardSettings(
           512 << 10,
           32 << 10,
           32 << 20,
+          Runtime.getRuntime().maxMemory() / 8,
           Duration.ofMillis(5),
           Duration.ofMinutes(10),
           Duration.ofMinutes(10));
@@ -36,6 +39,7 @@ public record ShardSettings(
         maxEntryBytes,
         pipelineThresholdBytes,
         maxQueuedBytes,
+        maxNodeQueuedBytes,
         minEntryInterval,
         retention,
         sessionIdleTimeout);

@@ -49,11 +49,16 @@ final class WriteBatcher {
 
   private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 
+  private static final LeaderReply<BatchResult> NOT_LEADER_REFUSAL =
+      new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the replica is not the leader");
+
   private final ReplicatedGroup<EntryResult> group;
   private final Supplier<ShardEngine> engineSupplier;
   private final BooleanSupplier isIndexDeleted;
   private final SerialExecutor writerExecutor;
   private final ShardSettings settings;
+
+  private final FlushWait flushWait;
   private final Queue<QueuedBatch> queue = new ArrayDeque<>();
   private final Queue<QueuedBatch> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicLong arrivedBytes = new AtomicLong();
@@ -77,16 +82,25 @@ final class WriteBatcher {
     this.isIndexDeleted = isIndexDeleted;
     this.writerExecutor = writerExecutor;
     this.settings = settings;
+
+    flushWait =
+        new FlushWait(
+            writerExecutor,
+            () -> !isClosed && group.getStatus().isLeader() && readReplicaHeaps().isBufferFull(),
+            this::appendEntries);
   }
 
   /** Queues {@code batch} for the next entry, or refuses it. The future never fails. */
   CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch) {
     CompletableFuture<LeaderReply<BatchResult>> reply = new CompletableFuture<>();
     arrivals.add(new QueuedBatch(batch, reply));
-    // The end of an entry or of a pause takes the arrivals, so small ones need not wake the thread.
-    if (arrivedBytes.addAndGet(batch.getSizeBytes()) >= settings.pipelineThresholdBytes() / 2
-        || (entriesInFlight.get() == 0 && !isPacing)
-        || isClosed) {
+    if (isClosed) {
+      // The writer thread may have ended, and an unanswered batch would keep its memory reserved.
+      refuseArrivals();
+    } else if (arrivedBytes.addAndGet(batch.getSizeBytes()) >= settings.pipelineThresholdBytes() / 2
+        || (entriesInFlight.get() == 0 && !isPacing)) {
+      // The end of an entry or of a pause takes the arrivals, so small ones need not wake the
+      // thread.
       writerExecutor.execute(this::appendEntries);
     }
     return reply;
@@ -102,7 +116,14 @@ final class WriteBatcher {
     arrivals.addAll(queue);
     queue.clear();
     queuedBytes = 0;
-    admitArrivals();
+    flushWait.runRetryActions();
+    refuseArrivals();
+  }
+
+  private void refuseArrivals() {
+    for (QueuedBatch arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
+      arrival.reply().complete(NOT_LEADER_REFUSAL);
+    }
   }
 
   private void admitArrivals() {
@@ -117,8 +138,7 @@ final class WriteBatcher {
     CompletableFuture<LeaderReply<BatchResult>> reply = arrival.reply();
     LeaderReply<BatchResult> heapRefusal = readReplicaHeaps().findRefusal(batch);
     if (isClosed || !group.getStatus().isLeader()) {
-      reply.complete(
-          new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the replica is not the leader"));
+      reply.complete(NOT_LEADER_REFUSAL);
     } else if (isIndexDeleted.getAsBoolean()) {
       // The replicas are about to close, which would leave the outcome of an entry unknown.
       reply.complete(
@@ -130,10 +150,11 @@ final class WriteBatcher {
               "the shard's write queue is at its limit of "
                   + settings.maxQueuedBytes()
                   + " bytes"));
-    } else if (heapRefusal != null) {
-      reply.complete(heapRefusal);
-    } else {
+    } else if (heapRefusal == null) {
       enqueueBatch(arrival);
+    } else if (!heapRefusal.equals(ReplicaHeaps.BUFFER_FULL_REFUSAL)
+        || !flushWait.tryPostpone(() -> admitBatch(arrival))) {
+      reply.complete(heapRefusal);
     }
   }
 

@@ -8,8 +8,9 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -22,10 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutstandingBatch {
   final WriteBatch batch;
-  final List<WriteGroup> groups;
 
-  /** The positions in {@link #groups} whose timeout has elapsed, and which have their outcome. */
-  private final BitSet expiredGroups = new BitSet();
+  /**
+   * Null where the timeout has elapsed, because no limit counts the memory of an answered request.
+   */
+  private final @Nullable WriteGroup[] groups;
+
+  private final int[] writeCounts;
 
   /** The attempts that have not been refused. At 0, the batch can never apply (I4). */
   int possiblyAppliedCount;
@@ -43,7 +47,8 @@ final class OutstandingBatch {
       long lowWatermark,
       List<WriteGroup> groups,
       int encodedBytes) {
-    this.groups = groups;
+    this.groups = groups.toArray(new @Nullable WriteGroup[0]);
+    writeCounts = groups.stream().mapToInt(group -> group.writes().size()).toArray();
     BinaryWriter writer = new BinaryWriter(encodedBytes);
     int writeCount = 0;
     boolean hasColumnUpdate = false;
@@ -76,37 +81,34 @@ final class OutstandingBatch {
    */
   void distributeResults(BatchResult result, BiConsumer<WriteGroup, BinaryReader> consumer) {
     BinaryReader reader = new BinaryReader(result.encodedResults());
-    for (int i = 0; i < groups.size(); i++) {
-      if (expiredGroups.get(i)) {
-        groups.get(i).writes().forEach(_ -> ItemResult.CODEC.read(reader));
+    for (int i = 0; i < groups.length; i++) {
+      WriteGroup group = groups[i];
+      if (group == null) {
+        IntStream.range(0, writeCounts[i]).forEach(_ -> ItemResult.CODEC.read(reader));
       } else {
-        consumer.accept(groups.get(i), reader);
+        consumer.accept(group, reader);
       }
     }
   }
 
   List<WriteGroup> getWaitingGroups() {
-    return IntStream.range(0, groups.size())
-        .filter(i -> !expiredGroups.get(i))
-        .mapToObj(groups::get)
-        .toList();
+    return Arrays.stream(groups).filter(Objects::nonNull).toList();
   }
 
   /** Stops waiting for the groups that {@code filter} accepts, and returns them. */
   List<WriteGroup> expireGroups(Predicate<WriteGroup> filter) {
     List<WriteGroup> expired = new ArrayList<>();
-    for (int i = expiredGroups.nextClearBit(0);
-        i < groups.size();
-        i = expiredGroups.nextClearBit(i + 1)) {
-      if (filter.test(groups.get(i))) {
-        expiredGroups.set(i);
-        expired.add(groups.get(i));
+    for (int i = 0; i < groups.length; i++) {
+      WriteGroup group = groups[i];
+      if (group != null && filter.test(group)) {
+        groups[i] = null;
+        expired.add(group);
       }
     }
     return expired;
   }
 
   boolean hasWaitingGroup() {
-    return expiredGroups.cardinality() < groups.size();
+    return Arrays.stream(groups).anyMatch(Objects::nonNull);
   }
 }

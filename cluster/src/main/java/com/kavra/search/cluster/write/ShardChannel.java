@@ -150,20 +150,22 @@ final class ShardChannel {
     batch.possiblyAppliedCount++;
     batch.awaitedRoute = route;
     batch.lastAttemptNanos = executor.getMonotonicNanos();
+    // The callback must not keep the requests of an expired batch on the heap.
+    long sequenceNumber = batch.batch.sequenceNumber();
     var _ =
         context
             .shardClient()
             .sendBatch(route, shardId, batch.batch, ATTEMPT_TIMEOUT)
             .thenAccept(
-                reply -> executor.execute(() -> handleReply(batch, route, attemptNumber, reply)));
+                reply ->
+                    executor.execute(
+                        () -> handleReply(sequenceNumber, route, attemptNumber, reply)));
   }
 
   private void handleReply(
-      OutstandingBatch batch,
-      LeaderRoute route,
-      int attemptNumber,
-      LeaderReply<BatchResult> reply) {
-    if (!outstanding.containsKey(batch.batch.sequenceNumber())) {
+      long sequenceNumber, LeaderRoute route, int attemptNumber, LeaderReply<BatchResult> reply) {
+    OutstandingBatch batch = outstanding.get(sequenceNumber);
+    if (batch == null) {
       return;
     }
     if (attemptNumber == batch.lastAttemptNumber) {
@@ -286,7 +288,9 @@ final class ShardChannel {
     for (OutstandingBatch batch : outstanding.values()) {
       if (leader != null && !leader.route().equals(batch.awaitedRoute)) {
         scheduleAttempt(
-            batch, leader.route(), pacer.computeNextDelay(batch.groups, batch.lastAttemptNanos));
+            batch,
+            leader.route(),
+            pacer.computeNextDelay(batch.getWaitingGroups(), batch.lastAttemptNanos));
       }
     }
   }

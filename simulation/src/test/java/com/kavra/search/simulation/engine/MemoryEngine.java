@@ -54,6 +54,7 @@ public final class MemoryEngine implements ShardEngine {
   private final Map<PartitionId, MemoryPartition> partitions = new TreeMap<>();
   private byte[] sourcePadding = {};
   private long metadataShareBytes = Long.MAX_VALUE;
+  private boolean isBufferFull;
   private long maxDocumentCount = Long.MAX_VALUE;
 
   MemoryEngine(
@@ -185,12 +186,16 @@ public final class MemoryEngine implements ShardEngine {
 
   @Override
   public EngineStatistics getStatistics() {
-    return EngineStatistics.EMPTY;
+    return isBufferFull ? new EngineStatistics(1, 1, 0, 0, 0, 0, 0) : EngineStatistics.EMPTY;
   }
 
   @Override
   public boolean isBufferFull() {
-    return false;
+    return isBufferFull;
+  }
+
+  public void setBufferFull(boolean isFull) {
+    isBufferFull = isFull;
   }
 
   /** Makes the columns overrun their limit while more documents than this are live. */
