@@ -51,4 +51,19 @@ public interface EngineFactory {
       Executor writerExecutor,
       Runnable layoutListener)
       throws IOException;
+
+  /**
+   * Like {@link #open} with a lower memory limit, for a peer's checkpoint that will replace {@code
+   * replacedEngine}.
+   */
+  default ShardEngine openCopy(
+      Path workingDirectory,
+      Path checkpointDirectory,
+      IndexSchema schema,
+      Executor writerExecutor,
+      Runnable layoutListener,
+      ShardEngine replacedEngine)
+      throws IOException {
+    return open(workingDirectory, checkpointDirectory, schema, writerExecutor, layoutListener);
+  }
 }

@@ -1,17 +1,21 @@
 package com.kavra.search.scheduler;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
  * One limit on the sum of the holders of a heap, whose own limits add up to more. Stored data and
- * log entries come first, because they cannot be refused. Requests get 429 beyond what those leave,
- * and the search cache has the rest. See journal/memory-limits.md. Thread-safe.
+ * definitions come first. Write buffers, log entries and parsing get what those leave. Requests get
+ * 429 beyond what those leave, and the search cache has the rest. See journal/memory-limits.md.
+ * Thread-safe.
  */
 public final class SharedHeap {
   /** The heap of this process. */
@@ -23,10 +27,15 @@ public final class SharedHeap {
   /** What a node holds without data, with its caches of fixed size. */
   private static final long BASE_BYTES = 32 << 20;
 
+  private static final int MIN_LIMIT_DIVISOR = 8;
+
   /** Shorter than the stall after which a leader hands over. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** Data that this many samples have seen is not about to be flushed. */
+  private static final int DATA_SAMPLE_COUNT = 60;
 
   /**
    * The current sizes of a node's holders. They are read under other locks, and must not block.
@@ -50,6 +59,8 @@ public final class SharedHeap {
   private final long cacheMarginBytes;
 
   private final AtomicLong reservedBytes = new AtomicLong();
+  private final Queue<Long> recentDataBytes = EvictingQueue.create(DATA_SAMPLE_COUNT);
+  private volatile long minRecentDataBytes;
   private volatile Holders holders = Holders.NONE;
 
   /** ZGC has no compressed references, and needs room for what is allocated during a collection. */
@@ -64,6 +75,19 @@ public final class SharedHeap {
   public Closeable registerHolders(Holders nodeHolders) {
     holders = nodeHolders;
     return () -> holders = Holders.NONE;
+  }
+
+  /** Records the size of the data. Call about once a second. */
+  public synchronized void sampleDataBytes() {
+    recentDataBytes.add(holders.dataBytes.getAsLong());
+    minRecentDataBytes = Collections.min(recentDataBytes);
+  }
+
+  /** Returns the most that the data has left for requests in the last minute. */
+  long getRecentMaxRequestBytes() {
+    return Math.max(
+        minRequestBytes,
+        capacityBytes - Math.min(minRecentDataBytes, holders.dataBytes.getAsLong()));
   }
 
   /** Gives the cache what the other holders leave. Call about once a second. */
@@ -87,6 +111,16 @@ public final class SharedHeap {
   public long getUnusedBytes() {
     Holders current = holders;
     return capacityBytes - current.dataBytes.getAsLong() - current.requestBytes.getAsLong();
+  }
+
+  /**
+   * Returns the current limit of a holder that can wait or evict, and has {@code ownBytes} of the
+   * data: what the other data leaves, from an eighth of {@code limitBytes} to all of it.
+   */
+  public long computeLimitBytes(long limitBytes, long ownBytes) {
+    long otherBytes = holders.dataBytes.getAsLong() - ownBytes;
+    return Math.clamp(
+        capacityBytes - minRequestBytes - otherBytes, limitBytes / MIN_LIMIT_DIVISOR, limitBytes);
   }
 
   long getCapacityBytes() {

@@ -84,6 +84,11 @@ public final class LeafEngineFactory implements EngineFactory {
     return memory.getTotalBytes() + DocumentMemory.getParsingBytes();
   }
 
+  /** See {@link EngineMemory#setDefinitionBytes}. */
+  public void setDefinitionBytes(long byteCount) {
+    memory.setDefinitionBytes(byteCount);
+  }
+
   @Override
   public byte[] readCheckpointState(Path checkpointDirectory) throws IOException {
     return CheckpointReader.readManifest(checkpointDirectory).state();
@@ -110,25 +115,45 @@ public final class LeafEngineFactory implements EngineFactory {
       Executor writerExecutor,
       Runnable layoutListener)
       throws IOException {
-    EngineContext context =
-        new EngineContext(
-            settings,
-            new WorkingDirectory(workingDirectory),
-            new UndoLog(),
-            new TokenPipeline(helperExecutor),
-            writerExecutor,
-            helperExecutor,
-            indexingExecutor,
-            backgroundExecutor,
-            closeExecutor,
-            mergePacers,
-            memory,
-            new AtomicBoolean());
+    EngineContext context = createContext(workingDirectory, writerExecutor);
     LoadedContent content =
         checkpointDirectory == null
             ? new LoadedContent(List.of(), List.of(), 0, memory.openAccount())
             : CheckpointReader.load(
                 context, checkpointDirectory, CheckpointReader.Purpose.CHECKPOINT);
     return new LeafShardEngine(context, content, schema, layoutListener);
+  }
+
+  @Override
+  public ShardEngine openCopy(
+      Path workingDirectory,
+      Path checkpointDirectory,
+      IndexSchema schema,
+      Executor writerExecutor,
+      Runnable layoutListener,
+      ShardEngine replacedEngine)
+      throws IOException {
+    EngineContext context = createContext(workingDirectory, writerExecutor);
+    LoadedContent content =
+        CheckpointReader.loadCopy(
+            context, checkpointDirectory, replacedEngine.getStatistics().columnBytes());
+    return new LeafShardEngine(context, content, schema, layoutListener);
+  }
+
+  private EngineContext createContext(Path workingDirectory, Executor writerExecutor)
+      throws IOException {
+    return new EngineContext(
+        settings,
+        new WorkingDirectory(workingDirectory),
+        new UndoLog(),
+        new TokenPipeline(helperExecutor),
+        writerExecutor,
+        helperExecutor,
+        indexingExecutor,
+        backgroundExecutor,
+        closeExecutor,
+        mergePacers,
+        memory,
+        new AtomicBoolean());
   }
 }

@@ -12,6 +12,7 @@ import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.column.VersionedArray;
+import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.engine.storage.state.LeafSnapshot;
 import com.kavra.search.engine.storage.state.LeafView;
@@ -20,6 +21,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.scheduler.SharedHeap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,6 +146,34 @@ final class EngineMemoryTest {
     runPeriodicChecks();
 
     assertThat(engine.getReachedColumnLimitBytes()).isZero();
+  }
+
+  @Test
+  void copyOfACheckpointLeavesRoomToReplayTheLog() throws IOException {
+    Path checkpoint = writeCheckpoint(2_400, ARRAY_SOURCE);
+    ShardEngine emptyEngine = openEngine(null);
+    ShardEngine fullEngine = openEngine(checkpoint);
+
+    assertThatThrownBy(() -> openCopy(checkpoint, emptyEngine))
+        .hasMessageContaining("needs a heap of at least");
+    applyWrite(emptyEngine, EngineHarness.createIndex("1", TEXT_SOURCE));
+    assertThat(openCopy(checkpoint, fullEngine).getPartitionStatistics(PARTITION).documentCount())
+        .isEqualTo(2_400);
+  }
+
+  @Test
+  void fullHeapLowersTheMinimumsBesideAFullPool() throws IOException {
+    EngineMemory memory =
+        new EngineMemory(EngineSettings.createDefault().withBufferLimitBytes(32 << 20), HEAP_BYTES);
+    memory.openAccount().setColumnBytes(24 << 20, 0);
+    assertThat(memory.getBufferLimitBytes()).isEqualTo(8 << 20);
+
+    try (var _ =
+        SharedHeap.PROCESS.registerHolders(
+            new SharedHeap.Holders(Runtime.getRuntime()::maxMemory, () -> 0, () -> 0, _ -> {}))) {
+      assertThat(memory.getBufferLimitBytes()).isEqualTo(1 << 20);
+      assertThat(memory.getMergeBudget().getAvailable(0).heapBytes()).isEqualTo(768 << 10);
+    }
   }
 
   @Test
@@ -418,6 +448,18 @@ final class EngineMemoryTest {
             EngineHarness.SCHEMA,
             tasks::add,
             () -> {}));
+    return engines.getLast();
+  }
+
+  private ShardEngine openCopy(Path checkpoint, ShardEngine replacedEngine) throws IOException {
+    engines.add(
+        factory.openCopy(
+            directory.resolve("engine-" + engines.size()),
+            checkpoint,
+            EngineHarness.SCHEMA,
+            tasks::add,
+            () -> {},
+            replacedEngine));
     return engines.getLast();
   }
 

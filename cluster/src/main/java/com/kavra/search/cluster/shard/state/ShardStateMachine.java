@@ -16,6 +16,7 @@ import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.CheckpointRequiredException;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupStatus;
@@ -103,7 +104,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
             ? new CheckpointState(null, new ShardMetadata())
             : readCheckpointState(checkpoint);
     recoveredGroupState = state.groupState();
-    content = openContent(checkpoint, state.metadata());
+    content = openContent(checkpoint, state.metadata(), /* replacedEngine= */ null);
     imports =
         new ImportStore(
             directory.getImportsDirectory(),
@@ -494,24 +495,30 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
    */
   private Content openPeerContent(Path download, ShardMetadata metadata) {
     try {
-      return openContent(download, metadata);
+      return openContent(download, metadata, getEngine());
     } catch (KavraException e) {
       throw e.getType() == ErrorType.TOO_LARGE ? new InsufficientSpaceException(e) : e;
     }
   }
 
   /** Runs on the file executor, never twice at once. */
-  private Content openContent(@Nullable Path checkpoint, ShardMetadata metadata) {
+  private Content openContent(
+      @Nullable Path checkpoint, ShardMetadata metadata, @Nullable ShardEngine replacedEngine) {
     Path engineDirectory =
         directory.getEnginesDirectory().resolve(Integer.toString(++lastEngineNumber));
     try {
+      IndexSchema schema = metadata.getSchema();
       ShardEngine engine =
-          engineFactory.open(
-              engineDirectory,
-              checkpoint,
-              metadata.getSchema(),
-              writerExecutor,
-              this::republishSnapshot);
+          replacedEngine == null
+              ? engineFactory.open(
+                  engineDirectory, checkpoint, schema, writerExecutor, this::republishSnapshot)
+              : engineFactory.openCopy(
+                  engineDirectory,
+                  requireNonNull(checkpoint),
+                  schema,
+                  writerExecutor,
+                  this::republishSnapshot,
+                  replacedEngine);
       return new Content(
           metadata,
           engine,

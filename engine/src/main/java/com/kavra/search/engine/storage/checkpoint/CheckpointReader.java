@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 import org.apache.lucene.store.Directory;
 
 /** Verifies and loads what {@link CheckpointWriter} wrote, without modifying it. */
@@ -104,6 +105,32 @@ public final class CheckpointReader {
    */
   public static LoadedContent load(EngineContext context, Path path, Purpose purpose)
       throws IOException {
+    return loadContent(
+        context,
+        path,
+        purpose == Purpose.CHECKPOINT,
+        columnBytes ->
+            purpose == Purpose.NEW_IMPORT
+                ? context.memory().reserveImportedColumns(columnBytes)
+                : context.memory().reserveStoredColumns(path, columnBytes));
+  }
+
+  /** Like {@link #load}, for a peer's checkpoint that replaces columns of {@code replacedBytes}. */
+  public static LoadedContent loadCopy(EngineContext context, Path path, long replacedBytes)
+      throws IOException {
+    return loadContent(
+        context,
+        path,
+        /* mayKeepChunks= */ true,
+        columnBytes -> context.memory().reserveCopiedColumns(path, columnBytes, replacedBytes));
+  }
+
+  private static LoadedContent loadContent(
+      EngineContext context,
+      Path path,
+      boolean mayKeepChunks,
+      LongFunction<EngineMemory.Account> reservationFunction)
+      throws IOException {
     try (Directory directory = openExisting(path)) {
       Manifest manifest = Manifest.read(directory);
       long columnBytes = 0;
@@ -114,16 +141,12 @@ public final class CheckpointReader {
                 ColumnsFile.getFileName(entry.files().baseName()),
                 LeafColumns::measureStored);
       }
-      EngineMemory.Account reservation =
-          purpose == Purpose.NEW_IMPORT
-              ? context.memory().reserveImportedColumns(columnBytes)
-              : context.memory().reserveStoredColumns(path, columnBytes);
+      EngineMemory.Account reservation = reservationFunction.apply(columnBytes);
       SharedHeap.PROCESS.trimCache();
       LoadedContent content =
           new LoadedContent(
               new ArrayList<>(), manifest.partitions(), manifest.textChangeCount(), reservation);
-      LeafLoader loader =
-          new LeafLoader(context, path, directory, reservation, purpose == Purpose.CHECKPOINT);
+      LeafLoader loader = new LeafLoader(context, path, directory, reservation, mayKeepChunks);
       try {
         for (Manifest.LeafEntry entry : manifest.leaves()) {
           context.checkNotClosed();

@@ -8,6 +8,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.HeapReservation;
+import com.kavra.search.scheduler.SharedHeap;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.IdentityHashMap;
@@ -73,6 +74,7 @@ public final class EngineMemory {
   private final AtomicLong metadataBytes = new AtomicLong();
   private final AtomicInteger metadataOwnerCount = new AtomicInteger();
   private final AtomicInteger failingEngineCount = new AtomicInteger();
+  private volatile long definitionBytes;
 
   /** The columns of the directories that could not be opened. Their owners retry within seconds. */
   private final Cache<Path, Long> refusedBytesByDirectory =
@@ -146,7 +148,11 @@ public final class EngineMemory {
 
   private long computeBufferLimitBytes(long currentPoolBytes) {
     long freeBytes = currentPoolBytes - getUsedBytes() + backlogBytes.get();
-    return Math.clamp(freeBytes, settings.bufferLimitBytes() / 4, settings.bufferLimitBytes());
+    return clampLimitBytes(
+        freeBytes,
+        backlogBytes.get(),
+        settings.bufferLimitBytes() / 4,
+        settings.bufferLimitBytes());
   }
 
   /** Returns the heap that the engines and the other holders leave for a log entry. */
@@ -203,8 +209,9 @@ public final class EngineMemory {
   /** Returns the size at which a growing chunk is frozen, because of the node's other ones. */
   long getGrowingShareBytes() {
     long limitBytes =
-        Math.clamp(
+        clampLimitBytes(
             computePoolBytes() - getUsedBytes() + growingBytes.get(),
+            growingBytes.get(),
             heapBytes / 24,
             heapBytes / 8);
     return growingBytes.get() <= limitBytes
@@ -246,7 +253,13 @@ public final class EngineMemory {
         - getColumnBytes()
         - backlogBytes.get()
         - removedLeafBytes.get()
-        - growingBytes.get();
+        - growingBytes.get()
+        - definitionBytes;
+  }
+
+  /** Sets the heap of the cluster's index definitions, which no rewrite may count on. */
+  public void setDefinitionBytes(long byteCount) {
+    definitionBytes = byteCount;
   }
 
   /**
@@ -273,6 +286,23 @@ public final class EngineMemory {
     }
     refusedBytesByDirectory.invalidate(directory);
     return reserveColumns(byteCount);
+  }
+
+  /**
+   * Like {@link #reserveStoredColumns}, for a peer's checkpoint that replaces {@code
+   * replacedBytes}. The result stays well under the limit of {@link #checkRoomForReplay}, so that
+   * the node can restart.
+   */
+  public synchronized Account reserveCopiedColumns(
+      Path directory, long byteCount, long replacedBytes) {
+    double maxBytes =
+        (COLUMN_OVERRUN_RATIO * (double) columnLimitBytes
+                + MAX_REPLAYED_SHARE * (double) usableBytes)
+            / 2;
+    if (byteCount > replacedBytes && !hasRoomForColumns(byteCount - replacedBytes, maxBytes)) {
+      throw createHeapError(getColumnBytes() + byteCount - replacedBytes);
+    }
+    return reserveStoredColumns(directory, byteCount);
   }
 
   /**
@@ -325,6 +355,13 @@ public final class EngineMemory {
     return poolBytes - Math.max(0, HeapReservation.getReservedBytes() - spareBytes);
   }
 
+  /** A minimum exceeds the pool, so it holds only while the {@link SharedHeap} has room. */
+  private static long clampLimitBytes(long freeBytes, long ownBytes, long minBytes, long maxBytes) {
+    return freeBytes >= minBytes
+        ? Math.min(freeBytes, maxBytes)
+        : Math.max(freeBytes, SharedHeap.PROCESS.computeLimitBytes(minBytes, ownBytes));
+  }
+
   private long getUsedBytes() {
     return segmentBytes.get()
         + growingBytes.get()
@@ -339,8 +376,9 @@ public final class EngineMemory {
   }
 
   private long getMergeLimitBytes() {
-    return Math.clamp(
+    return clampLimitBytes(
         computePoolBytes() - getUsedBytes() + mergeBudget.getReservedHeapBytes(),
+        mergeBudget.getReservedHeapBytes(),
         heapBytes / 16,
         heapBytes / 3);
   }
