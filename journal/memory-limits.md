@@ -33,12 +33,14 @@ Under ZGC the shared limit is 5H/8. As the sum nears the shared limit, the holde
 | Log entries (`LogMemory`): durable, not durable, read from the disk for followers | H/16 + H/16 + H/64 | 36 | 864 |
 | Entries being applied (`ApplyBudget`) | About ten times H/128 | 20 | 480 |
 | Ordinary documents being parsed (`DocumentMemory`), and those prepared ahead | H/8, and about four times H/128 | 40 | 960 |
+| Batches that leaders have not answered (`WriteQueueMemory`) | H/8 | 32 | 768 |
 | Term statistics (`VersionStore`) | H/16 | 16 | 384 |
 | Index definitions (`DefinitionLimits`) | H/4 | 64 | 1,536 |
-| **Sum** | | **296** | **8,760** |
+| **Sum** | | **328** | **9,528** |
 
-These do not yield to each other. All of them at their limits at one moment would still exceed the heap. That takes full columns
-beside definitions at their limit, a stalled log disk, and many shards that parse documents of the worst shape. No load has done it.
+Columns, sessions, term statistics and definitions cannot yield. The minimums of the backlog, growing chunks and merges, log entries,
+entries being applied and parsing get what the other holders of this table leave of the shared limit less H/16, down to an eighth of
+their limits (`SharedHeap.computeLimitBytes`). Batches get what the shared limit has free, down to a quarter.
 
 ## Holders that get the rest
 
@@ -82,10 +84,12 @@ Two further loads ended nodes after ten seeds had passed:
 
 A pool of 107 MB was too large there: the nodes exited with 211 to 224 MB of live objects.
 
-Of seeds 21 to 40 with 100 bulks, none ended a node or lost a document, but two failed the last step, in which a whole bulk must
-be accepted after deletes:
+Of seeds 21 to 40 with 100 bulks, none ended a node or lost a document. In two, writes did not resume: [36](bug-bulk-overfills-small-buffer.md)
+and [40](bug-term-counters-hold-column-limit.md).
 
-| Seed | What refuses the writes |
-|---|---|
-| 36 | The write buffer. Consecutive bulks to 15 shards are each accepted in part, while flushes continue. |
-| 40 | The column limit. In 37 indices with over 800 fields, most sampled allocations were the `FieldTotals` of partitions, which deletes of documents do not free. |
+## All limits at once
+
+This load fills the index definitions until they are refused, and the columns to just under their limit. For 60 s it then stalls the `fsync`s of one node
+at a time for up to 5 s, and pauses and resumes indexing. Meanwhile 14 clients make 24 shards parse documents of 100,000 values again, add text and
+documents of up to 8 MB, send bulks with a timeout of 200 ms, change an alias and search. It ended nodes for two reasons:
+[expired writes](bug-expired-writes-exhaust-heap.md), and [the sum itself](bug-unrefusable-limits-exceed-heap.md).

@@ -87,7 +87,7 @@ public final class CurrentTask {
         || thread.isInSharedWork()) {
       return step.get();
     }
-    try (MemoryAccount account = outerAccount.getBudget().openSharedWorkAccount()) {
+    try (MemoryAccount account = outerAccount.getBudget().openSharedWorkAccount(outerAccount)) {
       thread.setSharedWorkAccount(account);
       T result = step.get();
       outerAccount.retainSharedResult(sizeFunction.applyAsLong(result));

@@ -1,6 +1,7 @@
 package com.kavra.search.scheduler;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public final class MemoryAccount implements AutoCloseable {
 
   private final MemoryBudget budget;
 
+  /** If this account is for shared work, that of the request which runs it. */
+  private final @Nullable MemoryAccount requestAccount;
+
   @GuardedBy("this")
   private long reservedBytes;
 
@@ -26,7 +30,12 @@ public final class MemoryAccount implements AutoCloseable {
   private @Nullable MemoryAccount sharedResultAccount;
 
   MemoryAccount(MemoryBudget budget) {
+    this(budget, null);
+  }
+
+  MemoryAccount(MemoryBudget budget, @Nullable MemoryAccount requestAccount) {
     this.budget = budget;
+    this.requestAccount = requestAccount;
   }
 
   /**
@@ -38,7 +47,14 @@ public final class MemoryAccount implements AutoCloseable {
   public synchronized void reserve(long byteCount) {
     long missingBytes = computeGrowthBytes(reservedBytes + byteCount);
     if (missingBytes > 0) {
-      budget.acquire(missingBytes, reservedBytes + byteCount);
+      try {
+        budget.acquire(missingBytes, reservedBytes + byteCount);
+      } catch (KavraException e) {
+        if (requestAccount != null && e.getType() == ErrorType.BUSY) {
+          requestAccount.checkSharedWorkFitsAlone(roundUpToGranule(reservedBytes + byteCount));
+        }
+        throw e;
+      }
     }
     reservedBytes += byteCount;
   }
@@ -67,6 +83,12 @@ public final class MemoryAccount implements AutoCloseable {
       sharedResultAccount = budget.openSharedWorkAccount();
     }
     sharedResultAccount.reserveUnconditionally(byteCount);
+  }
+
+  private synchronized void checkSharedWorkFitsAlone(long runningBytes) {
+    long resultBytes = sharedResultAccount == null ? 0 : sharedResultAccount.getReservedBytes();
+    budget.checkSharedWorkFitsAlone(
+        roundUpToGranule(resultBytes) + runningBytes, roundUpToGranule(reservedBytes));
   }
 
   MemoryBudget getBudget() {

@@ -6,8 +6,8 @@ import com.kavra.search.model.KavraException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that all requests on a node may hold (I12). Each request reserves what it expands to
@@ -24,8 +24,8 @@ public final class MemoryBudget {
   private final long limitBytes;
   private final BooleanSupplier isHeapFull;
 
-  /** Tells whether the other holders of the heap leave a number of bytes. */
-  private final LongPredicate heapAdmission;
+  /** Null if the other holders of the heap do not limit this budget. */
+  private final @Nullable SharedHeap heap;
 
   /** Whether this is the budget of shared work, all of which one account may hold. */
   private final boolean isForSharedWork;
@@ -39,33 +39,28 @@ public final class MemoryBudget {
   }
 
   MemoryBudget(long limitBytes, BooleanSupplier isHeapFull) {
-    this(limitBytes, isHeapFull, _ -> true, /* isForSharedWork= */ false);
+    this(limitBytes, isHeapFull, null, /* isForSharedWork= */ false);
   }
 
   private MemoryBudget(
       long limitBytes,
       BooleanSupplier isHeapFull,
-      LongPredicate heapAdmission,
+      @Nullable SharedHeap heap,
       boolean isForSharedWork) {
-    this.heapAdmission = heapAdmission;
+    this.heap = heap;
     this.isHeapFull = isHeapFull;
     this.limitBytes = limitBytes;
     this.isForSharedWork = isForSharedWork;
     long sharedWorkBytes = (long) (SHARED_WORK_MULTIPLE * (double) limitBytes);
     sharedWorkBudget =
         Suppliers.memoize(
-            () ->
-                new MemoryBudget(
-                    sharedWorkBytes, isHeapFull, heapAdmission, /* isForSharedWork= */ true));
+            () -> new MemoryBudget(sharedWorkBytes, isHeapFull, heap, /* isForSharedWork= */ true));
   }
 
   /** Returns the budget of a node whose heap has at most {@code heapBytes}. */
   public static MemoryBudget createForHeap(long heapBytes, SharedHeap heap) {
     return new MemoryBudget(
-        heapBytes / 4,
-        new HeapPressure()::isHeapFull,
-        heap::tryAdmitRequestBytes,
-        /* isForSharedWork= */ false);
+        heapBytes / 4, new HeapPressure()::isHeapFull, heap, /* isForSharedWork= */ false);
   }
 
   /** Returns a budget that refuses nothing. */
@@ -81,6 +76,28 @@ public final class MemoryBudget {
   /** Returns an account of the separate budget of {@link CurrentTask#callAsSharedWork}. */
   MemoryAccount openSharedWorkAccount() {
     return sharedWorkBudget.get().openAccount();
+  }
+
+  /** Like {@link #openSharedWorkAccount()}, for a step of the request of {@code requestAccount}. */
+  MemoryAccount openSharedWorkAccount(MemoryAccount requestAccount) {
+    return new MemoryAccount(sharedWorkBudget.get(), requestAccount);
+  }
+
+  /**
+   * Throws a 413 if the shared work of a request would also be refused without any other request.
+   */
+  void checkSharedWorkFitsAlone(long sharedWorkBytes, long requestBytes) {
+    long maxBytes =
+        Math.min(
+            sharedWorkBudget.get().limitBytes,
+            heap == null
+                ? Long.MAX_VALUE
+                : Math.max(0, heap.getRecentMaxRequestBytes() - requestBytes));
+    if (sharedWorkBytes > maxBytes) {
+      throw ErrorType.TOO_LARGE.createException(
+          "the search needs at least %d bytes of memory to build field data, and the limit beside the node's data is %d bytes; sort or aggregate on fewer fields, or raise the heap size",
+          sharedWorkBytes, maxBytes);
+    }
   }
 
   public long getLimitBytes() {
@@ -132,7 +149,8 @@ public final class MemoryBudget {
     // The check reads many counters, so a request makes it once for each 64 KiB of its growth.
     if (requestBytes > MAX_SMALL_REQUEST_BYTES
         && requestBytes % MAX_SMALL_REQUEST_BYTES <= byteCount
-        && !heapAdmission.test(byteCount)) {
+        && heap != null
+        && !heap.tryAdmitRequestBytes(byteCount)) {
       refusalCount.increment();
       throw ErrorType.BUSY.createException(
           "the data, large writes and requests on the node have reached the memory limit of its heap, and the request needs %d bytes; retry later",

@@ -2,6 +2,7 @@ package com.kavra.search.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -49,6 +50,43 @@ final class SharedHeapTest {
   }
 
   @Test
+  void searchWhoseOwnFieldDataExceedsTheBudgetGets413() {
+    dataBytes = 0;
+    MemoryAccount search = budget.openAccount();
+    search.retainSharedResult(380 * MEBIBYTE);
+
+    assertThat(catchBuildError(budget.openAccount(), 5).getType()).isEqualTo(ErrorType.BUSY);
+    assertThat(catchBuildError(search, 5))
+        .hasMessageContaining("is " + 384 * MEBIBYTE + " bytes")
+        .returns(ErrorType.TOO_LARGE, KavraException::getType);
+  }
+
+  @Test
+  void fieldDataGets413OnceTheDataHasLeftNoRoomForAMinute() {
+    dataBytes = 0;
+    heap.sampleDataBytes();
+    dataBytes = 680 * MEBIBYTE;
+    for (int second = 0; second < 60; second++) {
+      assertThat(catchBuildError(budget.openAccount(), 200).getType()).isEqualTo(ErrorType.BUSY);
+      heap.sampleDataBytes();
+    }
+
+    assertThat(catchBuildError(budget.openAccount(), 200))
+        .hasMessageContaining("is " + 184 * MEBIBYTE + " bytes")
+        .returns(ErrorType.TOO_LARGE, KavraException::getType);
+  }
+
+  @Test
+  void holderThatCanWaitGetsWhatOtherDataAndTheMinimumOfRequestsLeave() {
+    assertThat(heap.computeLimitBytes(80 * MEBIBYTE, 0)).isEqualTo(80 * MEBIBYTE);
+    assertThat(heap.computeLimitBytes(160 * MEBIBYTE, 10 * MEBIBYTE)).isEqualTo(130 * MEBIBYTE);
+
+    dataBytes = 900 * MEBIBYTE;
+
+    assertThat(heap.computeLimitBytes(160 * MEBIBYTE, 10 * MEBIBYTE)).isEqualTo(20 * MEBIBYTE);
+  }
+
+  @Test
   void requestThatGrowsInSmallStepsIsRefusedToo() {
     budget.openSharedWorkAccount().reserve(180 * MEBIBYTE);
     MemoryAccount account = budget.openAccount();
@@ -71,5 +109,11 @@ final class SharedHeapTest {
     assertThatThrownBy(() -> budget.openAccount().reserve(MEBIBYTE))
         .hasMessageContaining("memory limit of its heap");
     budget.openAccount().reserve(64 << 10);
+  }
+
+  private KavraException catchBuildError(MemoryAccount search, int buildMebibytes) {
+    return catchThrowableOfType(
+        KavraException.class,
+        () -> budget.openSharedWorkAccount(search).reserve(buildMebibytes * MEBIBYTE));
   }
 }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The term counters of partitions, on a nominal heap whose column limit is 18 MiB. */
 final class FieldTotalsMemoryTest {
@@ -32,7 +31,6 @@ final class FieldTotalsMemoryTest {
               .mapToObj("\"field%03d\":{\"type\":\"text\"}"::formatted)
               .collect(Collectors.joining(",", "{\"properties\":{", "}}")));
 
-  
   private static final String FIRST_FIELD_SOURCE = "{\"field000\":\"lamp\"}";
 
   /** Counters for all earlier fields would take 12,800 bytes a partition, 25 MiB in all. */
@@ -70,7 +68,6 @@ final class FieldTotalsMemoryTest {
   }
 
   @Test
-  
   void deletedDocumentsWithTheLastFieldDoNotHoldTheColumnLimit() {
     applyToEveryPartition(id -> EngineHarness.createIndex(id, LAST_FIELD_SOURCE));
     applyToEveryPartition(id -> EngineHarness.createDelete(id));

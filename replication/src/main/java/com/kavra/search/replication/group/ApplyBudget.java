@@ -2,6 +2,7 @@ package com.kavra.search.replication.group;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.scheduler.SharedHeap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,7 +14,8 @@ import java.util.SequencedMap;
 /**
  * Bounds the log entries that the replicas of a node apply at the same time. Each replica has a
  * thread, and an entry takes about ten times its size while it is decoded and indexed. Replicas get
- * their reservations in order of arrival. Thread-safe.
+ * their reservations in order of arrival. Runs of over half of the limit are applied one at a time
+ * and count as that half, so that one slow document does not stop the other replicas. Thread-safe.
  */
 final class ApplyBudget {
   /** Smaller runs never wait, so that the metadata group and single writes are not delayed. */
@@ -24,6 +26,7 @@ final class ApplyBudget {
   private record Request(long runBytes, Runnable grantAction) {}
 
   private final long limitBytes;
+  private final long maxOrdinaryRunBytes;
 
   @GuardedBy("this")
   private final Map<GroupId, Long> reservedBytesByGroup = new HashMap<>();
@@ -31,11 +34,15 @@ final class ApplyBudget {
   @GuardedBy("this")
   private final SequencedMap<GroupId, Request> waitingRequests = new LinkedHashMap<>();
 
+  /** Changed only under the lock of this object. */
+  private volatile long reservedBytes;
+
   @GuardedBy("this")
-  private long reservedBytes;
+  private boolean hasLargeRun;
 
   ApplyBudget(long limitBytes) {
     this.limitBytes = limitBytes;
+    maxOrdinaryRunBytes = limitBytes / 2;
   }
 
   /**
@@ -46,7 +53,7 @@ final class ApplyBudget {
     if (runBytes < MIN_RESERVED_BYTES || reservedBytesByGroup.containsKey(groupId)) {
       return true;
     }
-    if (reservedBytes >= limitBytes) {
+    if (!hasRoomFor(runBytes)) {
       waitingRequests.put(groupId, new Request(runBytes, grantAction));
       return false;
     }
@@ -55,7 +62,7 @@ final class ApplyBudget {
   }
 
   /** Returns the heap of the entries that are being applied. A large document reserves its own. */
-  synchronized long estimateHeapBytes() {
+  long estimateHeapBytes() {
     return HEAP_BYTES_PER_ENTRY_BYTE * Math.min(reservedBytes, limitBytes);
   }
 
@@ -63,11 +70,17 @@ final class ApplyBudget {
   void release(GroupId groupId) {
     List<Runnable> grantActions = new ArrayList<>();
     synchronized (this) {
-      reservedBytes -= Objects.requireNonNullElse(reservedBytesByGroup.remove(groupId), 0L);
-      while (reservedBytes < limitBytes && !waitingRequests.isEmpty()) {
-        Map.Entry<GroupId, Request> oldest = waitingRequests.pollFirstEntry();
-        addReservation(oldest.getKey(), oldest.getValue().runBytes);
-        grantActions.add(oldest.getValue().grantAction);
+      long runBytes = Objects.requireNonNullElse(reservedBytesByGroup.remove(groupId), 0L);
+      reservedBytes -= Math.min(runBytes, maxOrdinaryRunBytes);
+      hasLargeRun &= runBytes <= maxOrdinaryRunBytes;
+      var iterator = waitingRequests.entrySet().iterator();
+      while (reservedBytes < limitBytes && iterator.hasNext()) {
+        Map.Entry<GroupId, Request> waiting = iterator.next();
+        if (hasRoomFor(waiting.getValue().runBytes)) {
+          addReservation(waiting.getKey(), waiting.getValue().runBytes);
+          grantActions.add(waiting.getValue().grantAction);
+          iterator.remove();
+        }
       }
     }
     grantActions.forEach(Runnable::run);
@@ -81,9 +94,18 @@ final class ApplyBudget {
     release(groupId);
   }
 
-  @GuardedBy("this")
-  private void addReservation(GroupId groupId, long runBytes) {
+  private synchronized void addReservation(GroupId groupId, long runBytes) {
     reservedBytesByGroup.put(groupId, runBytes);
-    reservedBytes += runBytes;
+    reservedBytes += Math.min(runBytes, maxOrdinaryRunBytes);
+    hasLargeRun |= runBytes > maxOrdinaryRunBytes;
+  }
+
+  @GuardedBy("this")
+  private boolean hasRoomFor(long runBytes) {
+    long maxHeapBytes =
+        SharedHeap.PROCESS.computeLimitBytes(
+            HEAP_BYTES_PER_ENTRY_BYTE * limitBytes, estimateHeapBytes());
+    return HEAP_BYTES_PER_ENTRY_BYTE * reservedBytes < maxHeapBytes
+        && (runBytes <= maxOrdinaryRunBytes || !hasLargeRun);
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
+import com.kavra.search.scheduler.SharedHeap;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,34 @@ final class ApplyBudgetTest {
   }
 
   @Test
+  void ordinaryRunsContinueBesideALargeOneAndPassOneThatWaits() {
+    assertThat(tryReserve("slow", 15 * MEBIBYTE)).isTrue();
+    assertThat(tryReserve("large", 15 * MEBIBYTE)).isFalse();
+    assertThat(tryReserve("first", MEBIBYTE / 2)).isTrue();
+    assertThat(tryReserve("second", MEBIBYTE / 2)).isFalse();
+
+    budget.release(new GroupId("first"));
+    assertThat(grantedGroups).containsExactly("second");
+
+    budget.release(new GroupId("slow"));
+    assertThat(grantedGroups).containsExactly("second", "large");
+  }
+
+  @Test
+  void fullHeapLeavesAnEighthOfTheLimit() throws IOException {
+    try (var _ =
+        SharedHeap.PROCESS.registerHolders(
+            new SharedHeap.Holders(Runtime.getRuntime()::maxMemory, () -> 0, () -> 0, _ -> {}))) {
+      assertThat(tryReserve("first", MEBIBYTE / 8)).isTrue();
+      assertThat(tryReserve("second", MEBIBYTE / 8)).isFalse();
+
+      budget.release(new GroupId("first"));
+
+      assertThat(grantedGroups).containsExactly("second");
+    }
+  }
+
+  @Test
   void stoppedReplicaGetsNoReservation() {
     tryReserve("first", MEBIBYTE);
     tryReserve("stopped", MEBIBYTE);
@@ -50,6 +80,10 @@ final class ApplyBudgetTest {
         (ApplyBudget) assertThat(follower.getGroup()).extracting("context.applyBudget").actual();
     GroupId otherGroup = new GroupId("other");
     assertThat(followerBudget.tryReserve(otherGroup, Runtime.getRuntime().maxMemory(), () -> {}))
+        .isTrue();
+    assertThat(
+            followerBudget.tryReserve(
+                new GroupId("ordinary"), Runtime.getRuntime().maxMemory() / 256, () -> {}))
         .isTrue();
 
     group.simulator.waitFor(leader.getGroup().append(new byte[32 << 10]));

@@ -39,14 +39,19 @@ final class HeapHolders {
   }
 
   private long getDataBytes() {
-    return engines.getMemoryBytes() + node.getReplicationService().getMemoryBytes() + sampledBytes;
+    return engines.getMemoryBytes()
+        + node.getReplicationService().getMemoryBytes()
+        + node.getShardService().getQueuedWriteBytes()
+        + sampledBytes;
   }
 
   private void samplePeriodically() {
     executor.schedule(SAMPLE_INTERVAL, this::samplePeriodically);
-    sampledBytes =
-        node.getSearchService().getStatistics().computeMemoryBytes()
-            + DefinitionLimits.sumMemoryBytes(node.getMapSource().getMap().getIndices());
+    long definitionBytes =
+        DefinitionLimits.sumMemoryBytes(node.getMapSource().getMap().getIndices());
+    engines.setDefinitionBytes(definitionBytes);
+    sampledBytes = node.getSearchService().getStatistics().computeMemoryBytes() + definitionBytes;
+    SharedHeap.PROCESS.sampleDataBytes();
     SharedHeap.PROCESS.resizeCache();
   }
 }

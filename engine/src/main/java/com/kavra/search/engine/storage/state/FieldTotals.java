@@ -1,11 +1,11 @@
 package com.kavra.search.engine.storage.state;
 
-import org.apache.lucene.util.ArrayUtil;
 import com.kavra.search.engine.FieldStatistics;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.ArrayUtil;
 
 /**
  * The {@link FieldStatistics} of every field over some live documents. Only the fields that those

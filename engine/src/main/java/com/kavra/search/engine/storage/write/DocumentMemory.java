@@ -4,7 +4,9 @@ import com.google.common.primitives.Ints;
 import com.kavra.search.model.document.ParsedSize;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.HeapReservation;
+import com.kavra.search.scheduler.SharedHeap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ public final class DocumentMemory {
 
   private static final int SHARED_BYTES = Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 8);
   private static final Semaphore BYTE_PERMITS = new Semaphore(SHARED_BYTES, /* fair= */ true);
+  private static final AtomicLong PARSING_BYTES = new AtomicLong();
 
   /** A smaller document needs no permit. Its estimate assumes a value for every two bytes. */
   private static final int MIN_RESERVED_BYTES = 512 << 10;
@@ -46,14 +49,19 @@ public final class DocumentMemory {
         return step.get();
       }
     }
-    int permitCount = (int) estimateHeapBytes(jsonBytes);
-    if (permitCount < MIN_RESERVED_BYTES) {
+    long heapBytes = estimateHeapBytes(jsonBytes);
+    if (heapBytes < MIN_RESERVED_BYTES) {
       return step.get();
     }
+    // On a full heap, a byte takes several permits.
+    long limitBytes = SharedHeap.PROCESS.computeLimitBytes(SHARED_BYTES, PARSING_BYTES.get());
+    int permitCount = (int) (Math.min(heapBytes, limitBytes) * SHARED_BYTES / limitBytes);
     BYTE_PERMITS.acquireUninterruptibly(permitCount);
+    PARSING_BYTES.addAndGet(heapBytes);
     try {
       return step.get();
     } finally {
+      PARSING_BYTES.addAndGet(-heapBytes);
       BYTE_PERMITS.release(permitCount);
     }
   }
@@ -89,7 +97,7 @@ public final class DocumentMemory {
 
   /** Returns the heap of the ordinary documents that are being parsed. */
   public static long getParsingBytes() {
-    return (long) SHARED_BYTES - BYTE_PERMITS.availablePermits();
+    return PARSING_BYTES.get();
   }
 
   boolean isLarge(long jsonBytes) {

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.raft.storage;
 
 import com.google.common.primitives.Ints;
+import com.kavra.search.scheduler.SharedHeap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,17 +49,21 @@ public final class LogMemory {
 
   /** Returns whether the durable and the other entries together are past their limits. */
   boolean isFull() {
-    return usedBytes.get() > 2 * cacheLimitBytes;
+    return usedBytes.get() > computeTotalLimitBytes();
   }
 
   /** Returns the size above which a log evicts durable entries. */
   long getCacheShareBytes() {
-    return computeShareBytes(cacheLimitBytes);
+    return computeShareBytes(computeTotalLimitBytes() / 2);
   }
 
   /** Returns the size above which a log accepts no entry until its earlier ones are durable. */
   long getUnsyncedShareBytes() {
-    return computeShareBytes(2 * cacheLimitBytes);
+    return computeShareBytes(computeTotalLimitBytes());
+  }
+
+  private long computeTotalLimitBytes() {
+    return SharedHeap.PROCESS.computeLimitBytes(2 * cacheLimitBytes, usedBytes.get());
   }
 
   private long computeShareBytes(long limitBytes) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.scheduler.SharedHeap;
 import com.kavra.search.testing.SmallHeapProcess;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -58,6 +60,17 @@ final class LogMemoryTest {
     EntryCache onlyCache = createCache(memory, 90);
     onlyCache.evict(90);
     assertThat(onlyCache.getFirstIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void fullHeapLeavesLogsAnEighthOfTheirLimits() throws IOException {
+    LogMemory memory = new LogMemory(80_000);
+    try (var _ =
+        SharedHeap.PROCESS.registerHolders(
+            new SharedHeap.Holders(Runtime.getRuntime()::maxMemory, () -> 0, () -> 0, _ -> {}))) {
+      assertThat(memory.getCacheShareBytes()).isEqualTo(10_000);
+      assertThat(memory.getUnsyncedShareBytes()).isEqualTo(20_000);
+    }
   }
 
   @Test
