@@ -9,6 +9,7 @@ import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.HeapReservation;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -183,22 +184,25 @@ final class WriteBatcher {
         pauseAppends(THROTTLE_CHECK_INTERVAL);
         return;
       }
-      List<QueuedBatch> members = pollEntryMembers();
-      ReplicaHeaps heaps = readReplicaHeaps();
-      boolean isBufferFull = heaps.isBufferFull();
-      ShardEntry entry =
-          new ShardEntry.Writes(
-              Math.max(0, writerExecutor.getEpochMillis()),
-              isBufferFull,
-              isBufferFull ? heaps.createBudget().withFullBuffer() : heaps.createBudget(),
-              members.stream().map(QueuedBatch::batch).toList());
-      entriesInFlight.incrementAndGet();
-      lastEntryNanos = writerExecutor.getMonotonicNanos();
-      var _ =
-          group
-              .appendOnExecutor(entry.encode())
-              .whenComplete((result, failure) -> finishEntry(members, result, failure));
+      appendEntry(pollEntryMembers());
     }
+  }
+
+  private void appendEntry(List<QueuedBatch> members) {
+    ReplicaHeaps heaps = readReplicaHeaps();
+    boolean isBufferFull = heaps.isBufferFull();
+    ShardEntry entry =
+        new ShardEntry.Writes(
+            Math.max(0, writerExecutor.getEpochMillis()),
+            isBufferFull,
+            isBufferFull ? heaps.createBudget().withFullBuffer() : heaps.createBudget(),
+            members.stream().map(QueuedBatch::batch).toList());
+    entriesInFlight.incrementAndGet();
+    lastEntryNanos = writerExecutor.getMonotonicNanos();
+    var _ =
+        group
+            .appendOnExecutor(entry.encode())
+            .whenComplete((result, failure) -> finishEntry(members, result, failure));
   }
 
   private int getPipelineDepth() {
@@ -254,6 +258,11 @@ final class WriteBatcher {
   private void finishEntry(
       List<QueuedBatch> members, @Nullable EntryResult result, @Nullable Throwable failure) {
     entriesInFlight.decrementAndGet();
+    if (failure instanceof RefusedException refusal
+        && refusal.getReason() == RefusedException.Reason.DISK_FULL
+        && tryAppendDeletes(members, refusal)) {
+      return;
+    }
     scheduleNextEntry(members);
     for (int i = 0; i < members.size(); i++) {
       members
@@ -264,6 +273,22 @@ final class WriteBatcher {
                   ? new LeaderReply.Accepted<>(writes.results().get(i))
                   : LeaderReply.fromFailure(requireNonNull(failure)));
     }
+  }
+
+  /**
+   * If only some of {@code members} are deletes, which need no disk reserve, appends those and
+   * refuses the rest.
+   */
+  private boolean tryAppendDeletes(List<QueuedBatch> members, RefusedException refusal) {
+    List<QueuedBatch> deletes = new ArrayList<>();
+    List<QueuedBatch> others = new ArrayList<>();
+    members.forEach(member -> (member.batch().hasOnlyDeletes() ? deletes : others).add(member));
+    if (deletes.isEmpty() || others.isEmpty()) {
+      return false;
+    }
+    others.forEach(member -> member.reply().complete(LeaderReply.fromFailure(refusal)));
+    appendEntry(deletes);
+    return true;
   }
 
   private ReplicaHeaps readReplicaHeaps() {

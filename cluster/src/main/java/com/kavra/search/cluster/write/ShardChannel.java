@@ -12,6 +12,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -45,7 +46,10 @@ final class ShardChannel {
 
   private static final long NO_SESSION = -1;
 
-  private record QueuedGroup(WriteGroup group, long startNanos) {}
+  /**
+   * @param isRetriedDelete whether the group shares a batch only with other such groups
+   */
+  private record QueuedGroup(WriteGroup group, long startNanos, boolean isRetriedDelete) {}
 
   private final ShardId shardId;
   private final ChannelContext context;
@@ -95,7 +99,11 @@ final class ShardChannel {
   }
 
   void addGroup(WriteGroup group) {
-    queue.add(new QueuedGroup(group, executor.getMonotonicNanos()));
+    enqueueGroup(group, /* isRetriedDelete= */ false);
+  }
+
+  private void enqueueGroup(WriteGroup group, boolean isRetriedDelete) {
+    queue.add(new QueuedGroup(group, executor.getMonotonicNanos(), isRetriedDelete));
     scheduleTick();
     if (!isFlushScheduled) {
       // Deferred, so that the groups which the current task adds leave in one batch.
@@ -127,8 +135,11 @@ final class ShardChannel {
   private OutstandingBatch createBatch() {
     long schemaEpoch = queue.element().group().getIndex().schema().epoch();
     List<WriteGroup> groups = new ArrayList<>();
+    boolean isRetriedDelete = queue.element().isRetriedDelete();
     int batchBytes = 0;
-    while (!queue.isEmpty() && queue.element().group().getIndex().schema().epoch() == schemaEpoch) {
+    while (!queue.isEmpty()
+        && queue.element().group().getIndex().schema().epoch() == schemaEpoch
+        && queue.element().isRetriedDelete() == isRetriedDelete) {
       int groupBytes = queue.element().group().computeEncodedBytes();
       if (!groups.isEmpty() && batchBytes + groupBytes > MAX_BATCH_BYTES) {
         break;
@@ -220,8 +231,20 @@ final class ShardChannel {
           };
       KavraException error =
           type.createException("shard %s refused the write: %s", shardId, failure.message());
-      batch.getWaitingGroups().forEach(group -> group.fail(error));
+      if (reason == LeaderReply.Reason.UNAVAILABLE && !batch.batch.hasOnlyDeletes()) {
+        batch.getWaitingGroups().forEach(group -> retryDeletes(group, error));
+      } else {
+        batch.getWaitingGroups().forEach(group -> group.fail(error));
+      }
     }
+  }
+
+  /** A full disk refuses only the other writes, which get {@code error}. */
+  private void retryDeletes(WriteGroup group, KavraException error) {
+    group.writes().stream()
+        .filter(write -> !(write.request.action() instanceof WriteAction.Delete))
+        .forEach(write -> write.setFailure(error));
+    group.continueUnfinished(deletes -> enqueueGroup(deletes, /* isRetriedDelete= */ true));
   }
 
   private boolean wasConfirmedRecently(LeaderRoute route) {

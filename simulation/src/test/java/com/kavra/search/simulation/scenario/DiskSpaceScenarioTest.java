@@ -12,7 +12,10 @@ import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +74,25 @@ final class DiskSpaceScenarioTest {
     SimulatedNode added = cluster.addNode();
 
     simulator.waitUntil(() -> cluster.getNewestMap().isReachable(added.getId()));
+  }
+
+  @Test
+  void deletesSucceedBesideConcurrentWritesThatAreRefused() {
+    cluster.getNodes().forEach(node -> node.getMachine().fillDisk(14 << 10));
+    scenario.runSeconds(5);
+    List<CompletableFuture<WriteOutcome>> additions = new ArrayList<>();
+    List<CompletableFuture<WriteOutcome>> deletes = new ArrayList<>();
+
+    for (int round = 0; round < 12; round++) {
+      for (SimulatedNode node : cluster.getNodes()) {
+        additions.add(scenario.workload.indexDocument(node, "new-" + additions.size()));
+        deletes.add(scenario.workload.deleteDocument(node, "id-" + deletes.size()));
+      }
+      simulator.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(deletes).map(simulator::waitFor).hasOnlyElementsOfType(WriteOutcome.Success.class);
+    assertThat(additions).map(simulator::waitFor).hasOnlyElementsOfType(WriteOutcome.Failure.class);
   }
 
   @Test

@@ -56,7 +56,7 @@ public record WriteBatch(
   }
 
   /** Decodes the writes. */
-  boolean hasOnlyDeletes() {
+  public boolean hasOnlyDeletes() {
     BinaryReader reader = new BinaryReader(encodedWrites);
     for (int i = 0; i < writeCount; i++) {
       reader.readVarInt();
