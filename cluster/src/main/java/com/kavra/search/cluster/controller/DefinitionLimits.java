@@ -8,6 +8,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.EncodedSize;
+import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.ReplicatedGroup;
 import java.util.Collection;
@@ -39,6 +40,8 @@ public final class DefinitionLimits {
           .weakKeys()
           .build(CacheLoader.from(DefinitionLimits::estimateMemoryBytes));
 
+  static final DefinitionLimits PROCESS = new DefinitionLimits(Runtime.getRuntime().maxMemory());
+
   DefinitionLimits(long heapBytes) {
     maxMemoryBytes = heapBytes / HEAP_SHARE_DIVISOR;
   }
@@ -61,7 +64,16 @@ public final class DefinitionLimits {
       }
     }
     if (hasGrown) {
-      checkTotalMemory(plannedDefinitions);
+      checkTotalMemory(sumMemoryBytes(plannedDefinitions));
+    }
+  }
+
+  /**
+   * Throws a 400 unless analyzers of {@code addedBytes} fit, before they are built for validation.
+   */
+  void checkRoomForAnalyzers(ClusterMap map, long addedBytes) {
+    if (addedBytes > MAX_EXEMPT_GROWTH_BYTES) {
+      checkTotalMemory(sumMemoryBytes(getNewestDefinitions(map).values()) + addedBytes);
     }
   }
 
@@ -94,8 +106,7 @@ public final class DefinitionLimits {
     }
   }
 
-  private void checkTotalMemory(Collection<IndexMetadata> definitions) {
-    long memoryBytes = sumMemoryBytes(definitions);
+  private void checkTotalMemory(long memoryBytes) {
     if (memoryBytes > maxMemoryBytes) {
       throw ErrorType.VALIDATION.createException(
           "the definitions of all indices would take %d bytes of memory, but the limit is %d, a quarter of the controller's heap; delete an index or increase the heap of every node",
@@ -106,6 +117,7 @@ public final class DefinitionLimits {
   private static long estimateMemoryBytes(IndexMetadata index) {
     EncodedSize size = EncodedSize.measureRecord(index);
     return (long) HEAP_BYTES_PER_ENCODED_BYTE * size.byteCount()
-        + (long) HEAP_BYTES_PER_TOKEN * size.tokenCount();
+        + (long) HEAP_BYTES_PER_TOKEN * size.tokenCount()
+        + AnalyzerSizes.estimateExpansionBytes(index.schema().analysis());
   }
 }

@@ -33,8 +33,6 @@ final class MapCommitter {
   private final ReplicaStates states;
   private final CoalescedOperation<Void> flush;
   private final List<Decision> queuedDecisions = new ArrayList<>();
-  private final DefinitionLimits definitionLimits =
-      new DefinitionLimits(Runtime.getRuntime().maxMemory());
 
   private record Decision(
       Function<ClusterMap, List<? extends MapChange>> planChanges,
@@ -76,7 +74,7 @@ final class MapCommitter {
           checkEncoding(planned);
           ClusterMap changed = working.applyChanges(planned);
           ReplicaCapacity.checkNewShards(working, changed, states);
-          definitionLimits.checkGrowth(working, changed);
+          DefinitionLimits.PROCESS.checkGrowth(working, changed);
           working = changed;
           changes.addAll(planned);
         }

@@ -18,6 +18,7 @@ import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
@@ -73,6 +74,8 @@ final class SchemaChangePlanner {
           "the cluster has reached its limit of %d indices", MAX_INDEX_COUNT);
     }
     new MappingBuilder(index.schema().mapping()).checkFieldLimit(getFieldLimit(index));
+    DefinitionLimits.PROCESS.checkRoomForAnalyzers(
+        map, AnalyzerSizes.estimateExpansionBytes(index.schema().analysis()));
     IndexAnalyzers.validate(index.schema().mapping(), index.schema().analysis());
     preparations.add(new MapChange.PutIndex(index));
     preparations.addAll(LayoutPlanner.planNewIndex(map, index));
@@ -165,9 +168,14 @@ final class SchemaChangePlanner {
   }
 
   void updateSettings(String expression, IndexSettings update) {
+    long addedBytes = 0;
     for (IndexMetadata index : resolveAtLeastOneIndex(expression)) {
       Mapping mapping = index.schema().mapping();
       AnalysisSettings analysis = index.schema().mergeAnalysis(update);
+      addedBytes +=
+          AnalyzerSizes.estimateExpansionBytes(analysis)
+              - AnalyzerSizes.estimateExpansionBytes(index.schema().analysis());
+      DefinitionLimits.PROCESS.checkRoomForAnalyzers(map, addedBytes);
       IndexAnalyzers.validateChange(mapping, index.schema().analysis(), analysis);
       changeIndex(index, index.settings().merge(update), analysis, mapping, index.aliases());
     }

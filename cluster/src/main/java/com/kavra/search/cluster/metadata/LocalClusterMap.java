@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The newest cluster map that this node has, and the recent updates that led to it. Every update
@@ -40,7 +44,7 @@ public final class LocalClusterMap {
   private volatile ClusterMap map;
   private long retainedBytes;
 
-  private record RetainedUpdate(MapUpdate update, int encodedBytes) {}
+  private record RetainedUpdate(MapUpdate update, int encodedBytes, long memoryBytes) {}
 
   private record Waiter(Predicate<ClusterMap> condition, CompletableFuture<ClusterMap> result) {}
 
@@ -130,12 +134,27 @@ public final class LocalClusterMap {
       return;
     }
     int encodedBytes = MapUpdate.CODEC.encode(update).length;
-    recentUpdates.add(new RetainedUpdate(update, encodedBytes));
-    retainedBytes += encodedBytes;
+    long memoryBytes = encodedBytes + estimateAnalyzerBytes(update);
+    recentUpdates.add(new RetainedUpdate(update, encodedBytes, memoryBytes));
+    retainedBytes += memoryBytes;
     while (recentUpdates.size()
         > (retainedBytes > MAX_RETAINED_BYTES ? MIN_RETAINED_UPDATES : MAX_RETAINED_UPDATES)) {
-      retainedBytes -= recentUpdates.removeFirst().encodedBytes();
+      retainedBytes -= recentUpdates.removeFirst().memoryBytes();
     }
+  }
+
+  /** The analyzers of a replaced definition stay cached while it is reachable. */
+  private static long estimateAnalyzerBytes(MapUpdate update) {
+    return update.changes().stream()
+        .flatMap(
+            change ->
+                switch (change) {
+                  case MapChange.PutIndex put -> Stream.of(put.index());
+                  case MapChange.PutSchemaChange put -> put.change().updatedIndices().stream();
+                  default -> Stream.<IndexMetadata>empty();
+                })
+        .mapToLong(index -> AnalyzerSizes.estimateExpansionBytes(index.schema().analysis()))
+        .sum();
   }
 
   private void notifyListeners(ClusterMap newMap) {

@@ -76,6 +76,25 @@ final class LargeMapTest {
   }
 
   @Test
+  void historyOfSmallUpdatesWithLargeAnalyzersIsShort() {
+    IndexSettings settings =
+        new IndexSettings(
+            new TreeMap<>(
+                Map.of(
+                    "index.analysis.analyzer.default.filter", List.of("wide"),
+                    "index.analysis.filter.wide.synonyms", List.of("word,".repeat(1000)))));
+    IndexMetadata index =
+        IndexMetadata.create(
+            IndexId.generate(new SplittableRandom(1)), "products", 0, settings, Mapping.EMPTY);
+    for (int version = 1; version <= 6; version++) {
+      localMap.applyUpdates(
+          List.of(new MapUpdate(version - 1, version, List.of(new MapChange.PutIndex(index)))));
+    }
+
+    assertThat(localMap.getUpdatesSince(3)).extracting(MapUpdate::baseVersion).containsExactly(0L);
+  }
+
+  @Test
   void decodedDefinitionsShareTheirEqualPartsAndTheirAnalyzers() {
     Codec<IndexMetadata> codec = Codec.ofRecord(IndexMetadata.class);
     IndexMetadata index = createIndex(2);

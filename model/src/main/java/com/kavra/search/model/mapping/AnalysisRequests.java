@@ -2,7 +2,6 @@ package com.kavra.search.model.mapping;
 
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.kavra.search.model.ErrorType;
@@ -101,31 +100,13 @@ final class AnalysisRequests {
           "an analyzer may have at most %d filters, got %d in [%s]",
           MAX_FILTER_COUNT, filterCount, name);
     }
-    boolean expands = !definition.getValue("expand", "true").equals("false");
-    if (definition.getValues("synonyms").stream()
-            .flatMap(String::lines)
-            .mapToLong(rule -> countPairs(rule, expands))
-            .sum()
-        > MAX_SYNONYM_PAIR_COUNT) {
+
+    if (AnalyzerSizes.countSynonymPairs(definition) > MAX_SYNONYM_PAIR_COUNT) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "filter [%s]: the rules expand to more than %d pairs", name, MAX_SYNONYM_PAIR_COUNT);
     }
     Stream.of("pattern", "patterns", "keywords_pattern")
         .flatMap(parameter -> definition.getValues(parameter).stream())
         .forEach(RegularExpressions::checkJavaSyntax);
-  }
-
-  private static long countPairs(String rule, boolean expands) {
-    List<Long> phraseCounts =
-        Splitter.on("=>")
-            .omitEmptyStrings()
-            .splitToStream(rule.replaceAll("\\\\.", "x"))
-            .map(side -> CharMatcher.is(',').countIn(side) + 1L)
-            .toList();
-    long inputCount = phraseCounts.isEmpty() ? 0 : phraseCounts.getFirst();
-    if (phraseCounts.size() > 1) {
-      return inputCount * phraseCounts.getLast();
-    }
-    return expands ? inputCount * (inputCount - 1) : inputCount;
   }
 }

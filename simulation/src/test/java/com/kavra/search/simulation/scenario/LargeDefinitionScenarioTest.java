@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Index definitions near the 16 MiB of a log entry, through the controller. */
@@ -19,6 +21,28 @@ final class LargeDefinitionScenarioTest {
         .hasMessageContaining("at most 14680064 bytes");
 
     assertThat(cluster.getNewestMap().getIndices().size()).isZero();
+  }
+
+  /**
+   * Each of the 2,000 analyzers would build 4M pairs. The undefined filter ends a build that
+   * starts.
+   */
+  @Test
+  void analyzersThatExceedTheHeapAreRefusedBeforeTheyAreBuilt() {
+    String settings =
+        "{'analysis': {'filter': {'wide': {'type': 'synonym', 'synonyms': ['%s']}}, 'analyzer': {%s}}}"
+            .formatted(
+                joinItems("word%d"),
+                joinItems("'a%d': {'tokenizer': 'standard', 'filter': ['wide', 'undefined']}"));
+
+    assertThatThrownBy(() -> client.createIndex("first", settings, "{}"))
+        .hasMessageContaining("a quarter of the controller's heap");
+  }
+
+  private static String joinItems(String itemFormat) {
+    return IntStream.range(0, 2_000)
+        .mapToObj(itemFormat::formatted)
+        .collect(Collectors.joining(","));
   }
 
   private void createIndex(String name, int sizeBytes) {
