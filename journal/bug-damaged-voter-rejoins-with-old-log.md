@@ -9,8 +9,9 @@ The survivor had reused a term of that log, so the old entries seemed to match.
 
 **Fix.** A forced change of voters skips 2^24 terms.
 
-**Remaining.** Without writes, the tester saw such a shard stay at one copy for 60 s. Closing the omitted replicas first was not tried.
+Without writes, such a shard then stayed at one copy for 60 s, because the old log required a later checkpoint than the survivor had. The recovery
+now also closes the omitted replicas, so that they are deleted before their nodes join again.
 
 **Cost.** Terms are large after a recovery.
 
-**Test.** `RecoveryScenarioTest.shardContinuesFromAVoterThatCannotRepairTheDamagedOne` checks the term.
+**Test.** `ForcedVoterChangeTest` shows the lost and the revived writes, and `OmittedVoterScenarioTest` the second copy.

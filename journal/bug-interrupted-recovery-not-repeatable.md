@@ -11,6 +11,9 @@ omitted the repair of the map after the metadata group's recovery, and the check
 **Fix.** The map has a mark from the first step of a recovery to the last (`StartRecovery`, `FinishRecovery`), and a marked map always has a plan.
 The plan also lists a shard whose leader is suspended, or whose log has a forced change of voters that the map lacks.
 
+The long test found one more case. After a restart of every node, the survivor's peers elected a leader in a higher term, and the second run chose
+that one and hung. A replica whose log has only itself as a voter now comes first.
+
 **Cost.** Two new kinds of map change in format 3, and one more change of the map for each recovery.
 
 **Test.** `RecoveryScenarioTest.interruptedRecoveryOfDamagedImportsCanBeRepeated`. `InterruptedRecoveryTest` interrupts each `RecoveryCase` at every

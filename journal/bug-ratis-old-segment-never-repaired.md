@@ -16,7 +16,7 @@ The check before a start accepted any gap that the checkpoint covers, but Ratis 
 The segments before such a gap are deleted, so the replica keeps its data. A closed last segment that is shorter than its name
 counts as damaged.
 
-The memory of a failed start is still not released, if Ratis fails for another reason while it loads its log.
+[Another fix](bug-ratis-damaged-configuration-never-repaired.md) releases the memory of a failed start.
 
 ## Cost
 

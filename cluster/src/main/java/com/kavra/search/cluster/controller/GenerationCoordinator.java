@@ -112,7 +112,9 @@ final class GenerationCoordinator {
                                 context
                                     .shardClient()
                                     .createPartitions(
-                                        map.getShard(entry.getKey()), entry.getValue()))
+                                        map.getShard(entry.getKey()),
+                                        entry.getValue(),
+                                        ClusterMap.getLineage(map.getVersion())))
                         .toList(),
                     current -> {
                       List<MapChange> changes =

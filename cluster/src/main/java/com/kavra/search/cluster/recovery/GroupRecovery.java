@@ -48,7 +48,11 @@ record GroupRecovery(
     }
   }
 
-  /** Returns the replica with the newest log, or nothing if no complete copy is left. */
+  /**
+   * Returns the replica with the newest log, or nothing if no complete copy is left. The survivor
+   * of an interrupted recovery comes first: its restarted peers may have elected a leader in a
+   * higher term.
+   */
   CompletableFuture<Optional<Survivor>> selectSurvivor(LostGroup group) {
     return Futures.collectAll(
             group.candidates().stream().map(nodeId -> awaitPosition(nodeId, group)).toList())
@@ -58,7 +62,8 @@ record GroupRecovery(
                   answers.stream()
                       .flatMap(Optional::stream)
                       .sorted(
-                          Comparator.comparing(ReplicaPosition::lastEntry)
+                          Comparator.comparing(ReplicaPosition::isSoleVoter)
+                              .thenComparing(ReplicaPosition::lastEntry)
                               .thenComparingInt(ReplicaPosition::preparedImportCount)
                               .thenComparingLong(ReplicaPosition::appliedIndex)
                               .reversed())
@@ -87,19 +92,14 @@ record GroupRecovery(
                     > voters.size() / 2)) {
       return completedFuture(survivor);
     }
-    ForceRequest request =
-        new ForceRequest(
-            survivor.group().getId(),
-            survivor.createMembership().changeNumber(),
-            List.of(),
-            List.of());
+
     ReplicaPosition source =
         Collections.max(survivor.peers(), Comparator.comparingLong(ReplicaPosition::appliedIndex));
-    return Futures.collectAll(
+    return closeReplicas(
+            survivor,
             survivor.peers().stream()
                 .filter(peer -> !peer.equals(source))
-                .map(peer -> sendRequest(peer.nodeId(), RecoveryMessages.CLOSE_REPLICA, request))
-                .toList())
+                .map(ReplicaPosition::nodeId))
         .thenApply(_ -> new Survivor(survivor.group(), survivor.nodeId(), List.of(source)));
   }
 
@@ -122,7 +122,8 @@ record GroupRecovery(
     ShardInfo shard = survivor.group().shard();
     RecoveredGroup recovered =
         new RecoveredGroup(shard == null ? null : shard.id(), survivor.createMembership());
-    return forceCommands(survivor, commands)
+    return closeOmittedReplicas(survivor)
+        .thenCompose(_ -> forceCommands(survivor, commands))
         .thenCompose(_ -> admin.recordRecovery(plan.expelledNodes(), recovered))
         .thenRunAsync(() -> {}, environment.executor());
   }
@@ -150,6 +151,28 @@ record GroupRecovery(
         : answer.handle(
             (position, failure) ->
                 failure == null ? position.filter(ReplicaPosition::isAdmitted) : Optional.empty());
+  }
+
+  /** Otherwise the planner may add such a node again before it has deleted its old log. */
+  private CompletableFuture<List<Boolean>> closeOmittedReplicas(Survivor survivor) {
+    LostGroup group = survivor.group();
+    return closeReplicas(
+        survivor,
+        group.membership().getHosts().stream()
+            .filter(
+                host ->
+                    !group.candidates().contains(host) && !plan.expelledNodes().contains(host)));
+  }
+
+  private CompletableFuture<List<Boolean>> closeReplicas(Survivor survivor, Stream<NodeId> hosts) {
+    ForceRequest request =
+        new ForceRequest(
+            survivor.group().getId(),
+            survivor.createMembership().changeNumber(),
+            List.of(),
+            List.of());
+    return Futures.collectAll(
+        hosts.map(host -> sendRequest(host, RecoveryMessages.CLOSE_REPLICA, request)).toList());
   }
 
   private <T> void runAttempt(

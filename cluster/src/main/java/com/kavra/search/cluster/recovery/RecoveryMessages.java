@@ -76,7 +76,8 @@ final class RecoveryMessages {
       LogPosition lastEntry,
       int preparedImportCount,
       long appliedIndex,
-      boolean isAdmitted) {}
+      boolean isAdmitted,
+      boolean isSoleVoter) {}
 
   /** {@code peers} are the other replicas that remain. */
   record ForceRequest(

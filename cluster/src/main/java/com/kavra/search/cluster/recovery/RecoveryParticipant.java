@@ -192,7 +192,8 @@ public record RecoveryParticipant(
                 group.getLastLogPosition(),
                 count,
                 group.getAppliedIndex(),
-                group.isAdmitted()));
+                group.isAdmitted(),
+                group.isAdmitted() && group.isSoleVoter()));
   }
 
   /** Answers when the removal ends, or with false after {@link #REMOVAL_POLL_TIMEOUT}. */

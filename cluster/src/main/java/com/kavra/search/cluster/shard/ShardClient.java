@@ -84,8 +84,9 @@ public final class ShardClient {
   }
 
   /** Creates empty partitions, ignoring any that the shard has ever known. */
-  public CompletableFuture<Void> createPartitions(ShardInfo shard, List<PartitionId> partitions) {
-    return executeWithoutResult(shard, new ShardCommand.CreatePartitions(partitions));
+  public CompletableFuture<Void> createPartitions(
+      ShardInfo shard, List<PartitionId> partitions, long mapLineage) {
+    return executeWithoutResult(shard, new ShardCommand.CreatePartitions(partitions, mapLineage));
   }
 
   /**

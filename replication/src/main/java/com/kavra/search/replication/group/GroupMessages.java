@@ -81,12 +81,19 @@ final class GroupMessages {
           Codec.ofRecord(CheckpointRequest.class),
           Codec.ofRecord(CheckpointOffer.class));
 
+  static final MessageType<FileQuery, Boolean> HAS_FILES =
+      MessageType.ofRecords("group.has_files", FileQuery.class, Boolean.class);
+
   static final OneWayMessageType<GroupId> RENEW_CHECKPOINT_LEASE =
       new OneWayMessageType<>("group.renew_checkpoint_lease", GroupId.CODEC);
 
   /** Tells a source that its leased checkpoint could not be read, or arrived damaged. */
   static final OneWayMessageType<GroupId> VERIFY_CHECKPOINT =
       new OneWayMessageType<>("group.verify_checkpoint", GroupId.CODEC);
+
+  /** Asks whether the receiver's replica stores the files that {@code command} needs. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record FileQuery(GroupId groupId, byte[] command) {}
 
   private GroupMessages() {}
 

@@ -207,6 +207,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public boolean isSoleVoter() {
+    return log.isSoleVoter();
+  }
+
+  @Override
   public boolean isAdmitted() {
     return log.isAdmitted();
   }
@@ -267,6 +272,12 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       log.recordCommittedPosition(request.committedPosition());
     }
     return callRunning(() -> checkpointWriter.leaseCheckpoint(peer, request.minimumIndex()));
+  }
+
+  /** Returns the result of {@link StateMachine#hasFiles}. Called on any thread. */
+  CompletableFuture<Boolean> checkFiles(byte[] command) {
+    return CompletableFuture.supplyAsync(
+        () -> stateMachine.hasFiles(command), context.fileExecutor());
   }
 
   /** Called on any thread. */

@@ -1,5 +1,8 @@
 package com.kavra.search.replication.group;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
@@ -20,20 +23,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's entry point to replicated groups and file copies. It holds the open replicas, and routes
  * their peers' messages to them. Thread-safe.
  */
 public final class ReplicationService {
+  private static final Duration FILE_QUERY_TIMEOUT = Duration.ofSeconds(2);
+
   private final Transport transport;
   private final LogFactory logFactory;
   private final Executor fileExecutor;
@@ -43,6 +50,11 @@ public final class ReplicationService {
   private final DurableIndexes durableIndexes = new DurableIndexes();
   private final ApplyBudget applyBudget = new ApplyBudget(Runtime.getRuntime().maxMemory() / 128);
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
+
+  /** {@code uncommittedFiles} is set if the entry at the minimum index may be uncommitted. */
+  private record RestoreRequirement(
+      GroupMessages.CheckpointRequest request,
+      GroupMessages.@Nullable FileQuery uncommittedFiles) {}
 
   /**
    * Registers the message handlers.
@@ -195,8 +207,7 @@ public final class ReplicationService {
             settings);
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
-    return CompletableFuture.supplyAsync(
-            () -> createRestoreRequest(context, stateMachine), fileExecutor)
+    return planRestore(context, stateMachine, peers, /* endIndex= */ Long.MAX_VALUE)
         .thenComposeAsync(
             request ->
                 new CheckpointRestorer(context, stateMachine, request).restoreFromPeers(peers),
@@ -204,27 +215,70 @@ public final class ReplicationService {
   }
 
   /**
-   * The new checkpoint must reach the start of the log, and every entry whose files only the
-   * damaged checkpoint may still hold. A peer without a leader reaches only entries that are known
-   * to be committed.
+   * Omits the uncommitted entries whose files a peer has, since that peer cannot apply them yet.
    */
-  private GroupMessages.CheckpointRequest createRestoreRequest(
-      GroupContext context, StateMachine<?> stateMachine) {
+  private CompletableFuture<GroupMessages.CheckpointRequest> planRestore(
+      GroupContext context, StateMachine<?> stateMachine, List<NodeId> peers, long endIndex) {
+    return CompletableFuture.supplyAsync(
+            () -> readRestoreRequirement(context, stateMachine, endIndex), fileExecutor)
+        .thenCompose(
+            requirement -> {
+              GroupMessages.CheckpointRequest request = requirement.request();
+              GroupMessages.FileQuery query = requirement.uncommittedFiles();
+              if (query == null) {
+                return completedFuture(request);
+              }
+              List<CompletableFuture<Boolean>> answers =
+                  peers.stream()
+                      .map(
+                          peer ->
+                              transport
+                                  .send(peer, GroupMessages.HAS_FILES, query, FILE_QUERY_TIMEOUT)
+                                  .exceptionally(_ -> false))
+                      .toList();
+              return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                  .thenCompose(
+                      _ ->
+                          answers.stream().anyMatch(CompletableFuture::join)
+                              ? planRestore(context, stateMachine, peers, request.minimumIndex())
+                              : completedFuture(request));
+            });
+  }
+
+  /**
+   * The new checkpoint must reach the start of the log, and every entry before {@code endIndex}
+   * whose files only the damaged checkpoint may still hold. A peer without a leader reaches only
+   * entries that are known to be committed.
+   */
+  private RestoreRequirement readRestoreRequirement(
+      GroupContext context, StateMachine<?> stateMachine, long endIndex) {
     Path logDirectory = context.getLogDirectory();
     try {
       long committedIndex = readCommittedIndex(context);
-      Predicate<LogEntry> needsFiles =
-          entry ->
-              entry instanceof LogEntry.Data data
-                  && GroupRecord.decode(data.payload())
-                      instanceof GroupRecord.Command(byte[] command)
-                  && stateMachine.needsFiles(command)
-                  && (entry.index() <= committedIndex || !stateMachine.hasFiles(command));
       LogPosition base = logFactory.readBasePosition(logDirectory);
-      LogPosition minimum = logFactory.findLastPosition(logDirectory, needsFiles).orElse(base);
-      boolean isCommitted = minimum.index() <= committedIndex;
-      return new GroupMessages.CheckpointRequest(
-          context.groupId(), minimum.index(), isCommitted ? minimum : base);
+      GroupId groupId = context.groupId();
+      AtomicReference<RestoreRequirement> requirement =
+          new AtomicReference<>(
+              new RestoreRequirement(
+                  new GroupMessages.CheckpointRequest(groupId, base.index(), base), null));
+      logFactory.forEachEntry(
+          logDirectory,
+          entry -> {
+            boolean isCommitted = entry.index() <= committedIndex;
+            if (entry.index() < endIndex
+                && entry instanceof LogEntry.Data data
+                && GroupRecord.decode(data.payload()) instanceof GroupRecord.Command(byte[] command)
+                && stateMachine.needsFiles(command)
+                && (isCommitted || !stateMachine.hasFiles(command))) {
+              LogPosition committed =
+                  isCommitted ? new LogPosition(entry.term(), entry.index()) : base;
+              requirement.set(
+                  new RestoreRequirement(
+                      new GroupMessages.CheckpointRequest(groupId, entry.index(), committed),
+                      isCommitted ? null : new GroupMessages.FileQuery(groupId, command)));
+            }
+          });
+      return requireNonNull(requirement.get());
     } catch (UnreadableLogException e) {
       throw new UncheckedIOException(e);
     } catch (IOException e) {
@@ -263,6 +317,12 @@ public final class ReplicationService {
             throw ErrorType.UNAVAILABLE.createException("group %s is not open", request.groupId());
           }
           return replica.leaseCheckpoint(sender, request);
+        });
+    transport.register(
+        GroupMessages.HAS_FILES,
+        (_, query) -> {
+          GroupReplica<?> replica = replicas.get(query.groupId());
+          return replica == null ? completedFuture(false) : replica.checkFiles(query.command());
         });
     transport.registerOneWay(
         GroupMessages.RENEW_CHECKPOINT_LEASE,

@@ -3,6 +3,7 @@ package com.kavra.search.replication.ratis;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.DurableFiles;
+import com.kavra.search.replication.log.LogCheckpoint;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the fsyncs that Ratis leaves out. Thread-safe. */
 final class RatisDirectory {
@@ -49,12 +52,11 @@ final class RatisDirectory {
 
   /**
    * Drops a torn tail, and throws {@link CorruptLogException} unless the vote is intact and the log
-   * holds every acknowledged entry after {@code checkpointIndex}, and those up to {@code
-   * minimumIndex}.
+   * holds every acknowledged entry after {@code checkpoint}, and those up to {@code minimumIndex}.
    */
-  AcknowledgedIndex recoverLog(long checkpointIndex, long minimumIndex) throws IOException {
+  AcknowledgedIndex recoverLog(LogCheckpoint checkpoint, long minimumIndex) throws IOException {
     OptionalLong acknowledgedIndex = AcknowledgedIndex.readIndex(root);
-    long lastIndex = checkpointIndex;
+    long lastIndex = checkpoint.index();
     List<RatisSegment> segments = RatisSegment.listSegments(root);
     int obsoleteCount = 0;
     long segmentEndIndex = 0;
@@ -81,11 +83,53 @@ final class RatisDirectory {
     if (lastIndex > 0) {
       checkVoteFile();
     }
-    // Ratis refuses a gap even if the checkpoint covers it.
-    for (RatisSegment segment : segments.subList(0, obsoleteCount)) {
-      Files.delete(segment.file());
+    AcknowledgedIndex result = new AcknowledgedIndex(root, lastIndex);
+    CoveredEntries covered =
+        CoveredEntries.read(segments.subList(obsoleteCount, segments.size()), checkpoint);
+    if (covered.hasConflict()) {
+      if (minimumIndex >= checkpoint.index()) {
+        throw new CorruptLogException(
+            "the committed entry %d in %s differs from the checkpoint"
+                .formatted(checkpoint.index(), root));
+      }
+      result.truncateTo(checkpoint.index(), checkpoint.term());
     }
-    return new AcknowledgedIndex(root, lastIndex);
+    boolean isLogObsolete = segmentEndIndex < checkpoint.index() || covered.hasConflict();
+    new ConfigurationFile(currentDirectory.resolve("raft-meta.conf"))
+        .repairFile(checkpoint, isLogObsolete ? null : covered.lastConfiguration());
+    // Ratis refuses a gap even if the checkpoint covers it.
+    for (RatisSegment segment :
+        (isLogObsolete ? segments : segments.subList(0, obsoleteCount)).reversed()) {
+      Files.delete(segment.file());
+      DurableFiles.syncDirectory(currentDirectory);
+    }
+    return result;
+  }
+
+  /**
+   * What the log holds up to a checkpoint.
+   *
+   * @param hasConflict whether the checkpoint is a peer's, and its last entry has another term here
+   */
+  private record CoveredEntries(@Nullable LogEntryProto lastConfiguration, boolean hasConflict) {
+    static CoveredEntries read(List<RatisSegment> segments, LogCheckpoint checkpoint)
+        throws IOException {
+      LogEntryProto configuration = null;
+      for (RatisSegment segment : segments) {
+        if (segment.previousIndex() >= checkpoint.index()) {
+          break;
+        }
+        for (LogEntryProto entry : segment.readRecords()) {
+          if (entry.hasConfigurationEntry()) {
+            configuration = entry;
+          }
+          if (entry.getIndex() + 1 == checkpoint.index()) {
+            return new CoveredEntries(configuration, entry.getTerm() != checkpoint.term());
+          }
+        }
+      }
+      return new CoveredEntries(configuration, false);
+    }
   }
 
   private void checkVoteFile() throws IOException {

@@ -28,8 +28,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.metrics.MetricRegistries;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.io.netty.util.internal.PlatformDependent;
@@ -139,7 +141,7 @@ public final class RatisLogFactory implements LogFactory {
     RatisDirectory directory = new RatisDirectory(root, ratisGroupId);
     boolean isNew = !directory.exists();
     directory.syncTree();
-    AcknowledgedIndex acknowledgedIndex = directory.recoverLog(checkpoint.index(), minimumIndex);
+    AcknowledgedIndex acknowledgedIndex = directory.recoverLog(checkpoint, minimumIndex);
     Admission admission = new Admission(root, isNew, /* isFounder= */ !foundingVoters.isEmpty());
     NodeId localNode = transport.getLocalNodeId();
     TransportRpc rpc = new TransportRpc(groupId, transport, directory);
@@ -162,6 +164,7 @@ public final class RatisLogFactory implements LogFactory {
     } catch (IOException | RuntimeException e) {
       stateMachine.expectClose();
       server.close();
+      releaseUnopenedLog(RaftGroupMemberId.valueOf(server.getId(), ratisGroupId).toString());
       throw new IOException("Ratis cannot start on the intact log in " + root, e);
     }
     if (isNew) {
@@ -175,6 +178,20 @@ public final class RatisLogFactory implements LogFactory {
         directory,
         admission,
         rpc);
+  }
+
+  /**
+   * Ratis does not close a log that it fails to load, whose thread and metrics retain its write
+   * buffer.
+   */
+  private static void releaseUnopenedLog(String memberId) {
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith(memberId + "-cacheEviction"))
+        .forEach(Thread::interrupt);
+    MetricRegistries registries = MetricRegistries.global();
+    List.copyOf(registries.getMetricRegistryInfos()).stream()
+        .filter(info -> info.getPrefix().equals(memberId))
+        .forEach(registries::remove);
   }
 
   private <Q, R> void registerRpc(

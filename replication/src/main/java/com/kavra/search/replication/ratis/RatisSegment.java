@@ -97,14 +97,19 @@ record RatisSegment(Path file, long previousIndex, boolean isOpen) {
 
   /** Returns the entries up to the first record that is not intact. */
   List<LogEntry> readEntries() throws IOException {
+    return readRecords().stream().map(RatisIds::toEntry).toList();
+  }
+
+  /** Like {@link #readEntries}, in the library's own form. */
+  List<LogEntryProto> readRecords() throws IOException {
     byte[] content = UnreadableLogException.readFile(file);
-    List<LogEntry> entries = new ArrayList<>();
+    List<LogEntryProto> entries = new ArrayList<>();
     for (int offset = HEADER.length;
         offset < content.length && isIntact(content, offset, findRecordEnd(content, offset));
         offset = (int) findRecordEnd(content, offset)) {
       CodedInputStream input =
           CodedInputStream.newInstance(content, offset, content.length - offset);
-      entries.add(RatisIds.toEntry(LogEntryProto.parseFrom(input.readByteBuffer())));
+      entries.add(LogEntryProto.parseFrom(input.readByteBuffer()));
     }
     return entries;
   }

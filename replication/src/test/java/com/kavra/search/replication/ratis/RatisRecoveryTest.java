@@ -1,5 +1,6 @@
 package com.kavra.search.replication.ratis;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +17,11 @@ import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.replication.log.LogEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -167,6 +171,113 @@ final class RatisRecoveryTest {
     group.close().join();
 
     assertThat(RatisSegment.listSegments(logDirectory).getFirst()).isEqualTo(segments.get(2));
+  }
+
+  @Test
+  void appendsAfterACheckpointThatIsPastTheEndOfTheLog() throws IOException {
+    ReplicatedGroup<Integer> group = awaitLeader(openGroup());
+    group.append(ListStateMachine.createCommand(VALUE_COUNT, 150)).join();
+    group.writeCheckpoint().join();
+    group.close().join();
+    restoreFirstSegment();
+
+    assertAppendsAfterReopening(VALUE_COUNT + 1);
+  }
+
+  @Test
+  void dropsALogWhoseTermDiffersFromTheCheckpoint() throws IOException {
+    ReplicatedGroup<Integer> group = awaitLeader(openGroup());
+    group.writeCheckpoint().join();
+    group.close().join();
+    restoreFirstSegment();
+    group = awaitLeader(openGroup());
+    for (int value = 100; value < 110; value++) {
+      group.append(ListStateMachine.createCommand(value, 150)).join();
+    }
+    group.close().join();
+
+    // Entries that are known to be committed are never dropped.
+    assertThatThrownBy(() -> assertAppendsAfterReopening(VALUE_COUNT))
+        .hasCauseInstanceOf(CorruptLogException.class);
+    service.getDurableIndexes().removeIndex(new GroupId("list"));
+    assertAppendsAfterReopening(VALUE_COUNT);
+    assertAppendsAfterReopening(VALUE_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "log and checkpoint", "checkpoint"})
+  void restoresADamagedConfigurationFile(String source) throws IOException {
+    if (source.contains("checkpoint")) {
+      ReplicatedGroup<Integer> group = awaitLeader(openGroup());
+      group.writeCheckpoint().join();
+      group.close().join();
+    }
+    if (!source.contains("log")) {
+      deleteSegments();
+    }
+    Path file = segment.resolveSibling("raft-meta.conf");
+    Files.writeString(
+        file,
+        Files.readString(file, ISO_8859_1)
+            .replace(new NodeId(0).toString(), new NodeId(1).toString()),
+        ISO_8859_1);
+
+    assertAppendsAfterReopening(VALUE_COUNT);
+  }
+
+  @Test
+  void failedStartsRetainNoWriteBuffer() throws IOException {
+    // The checksums are valid, but Ratis refuses the repeated index while it loads the log.
+    Files.write(
+        segment,
+        Arrays.copyOfRange(content, lastRecordOffset, content.length),
+        StandardOpenOption.APPEND);
+    long initialBytes = measureDirectBytes();
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(this::openGroup).hasStackTraceContaining("loadLogSegments");
+    }
+
+    environment.waitUntil(
+        () -> measureDirectBytes() - initialBytes < RatisProperties.WRITE_BUFFER_BYTES);
+  }
+
+  private static long measureDirectBytes() {
+    System.gc();
+    return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+        .filter(pool -> pool.getName().equals("direct"))
+        .mapToLong(BufferPoolMXBean::getMemoryUsed)
+        .sum();
+  }
+
+  private void assertAppendsAfterReopening(int valueCount) {
+    byte[] checkpointState =
+        new ListStateMachine(host.directory().resolve("state"), host.fileExecutor())
+            .getRecoveredGroupState();
+    ReplicatedGroup<Integer> group =
+        awaitLeader(openGroup(List.of(new NodeId(0)), checkpointState));
+    group.append(ListStateMachine.createCommand(valueCount, 150)).join();
+    group.close().join();
+    assertThat(stateMachine.getPublishedValues()).hasSize(valueCount + 1);
+  }
+
+  private ReplicatedGroup<Integer> awaitLeader(ReplicatedGroup<Integer> group) {
+    environment.waitUntil(() -> group.getStatus().isLeader());
+    return group;
+  }
+
+  private void restoreFirstSegment() throws IOException {
+    deleteSegments();
+    Files.write(segment, content);
+  }
+
+  /** Also removes what would show that entries are missing. */
+  private void deleteSegments() throws IOException {
+    for (RatisSegment stored : RatisSegment.listSegments(logDirectory)) {
+      Files.delete(stored.file());
+    }
+    service.getDurableIndexes().removeIndex(new GroupId("list"));
+    Files.deleteIfExists(logDirectory.resolve("acknowledged-index"));
   }
 
   private void zeroFrom(int offset) throws IOException {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,6 +34,30 @@ final class InterruptedRecoveryTest {
     NodeClient client = recoveryCase.startCluster(/* seed= */ 1);
     client.runRecovery();
     assertRecovered(client, recoveryCase);
+  }
+
+  /** The restarted peers form their old majority, and reach a higher term than the survivor. */
+  @Test
+  void repeatedRecoveryKeepsTheSurvivorOfTheFirst() {
+    NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
+    SimulatedCluster cluster = client.cluster();
+    var records =
+        cluster
+            .getNetwork()
+            .holdMessages(message -> message.body().toString().contains("RecoveredGroup"));
+    client
+        .node()
+        .getClusterNode()
+        .getRecoveryAdmin()
+        .recoverGroups(client.planRecovery().computeConfirmationCode());
+    cluster.getSimulator().waitUntil(() -> records.getHeldCount() > 0);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    records.stopHolding();
+    cluster.getSimulator().runFor(Duration.ofSeconds(15));
+
+    client.runRecovery();
+
+    assertRecovered(client, RecoveryCase.DAMAGED_IMPORTS);
   }
 
   @TestFactory

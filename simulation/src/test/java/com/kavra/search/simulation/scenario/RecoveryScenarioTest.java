@@ -434,6 +434,29 @@ final class RecoveryScenarioTest {
   }
 
   @Test
+  void sequenceNumbersOfALostGenerationAreNotUsedAgain() {
+    startCluster(3);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    SimulatedNode survivor = getOtherNodes(node).getFirst();
+    survivor.crash();
+    long lostNumber = rollOverAndWrite(node);
+    getOtherNodes(survivor).forEach(SimulatedNode::crash);
+    survivor.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    runRecovery(survivor);
+
+    assertThat(rollOverAndWrite(survivor)).isEqualTo(lostNumber + (1 << 30));
+  }
+
+  /** Returns the {@code _seq_no} of the first write to a new generation. */
+  private long rollOverAndWrite(SimulatedNode node) {
+    simulator.waitFor(getAdmin(node).rollOverIndex(INDEX_NAME));
+    return ((WriteOutcome.Success) sendWrites(node, List.of("new"), INDEX_ACTION).getFirst())
+        .seqNo();
+  }
+
+  @Test
   void threeRunningVotersWithADamagedImportKeepTheWritesAfterIt() {
     startCluster(3);
     SimulatedNode node = cluster.findController().orElseThrow();

@@ -125,6 +125,53 @@ final class ReplicaRepairScenarioTest {
     scenario.assertInvariantsAndNoClientError();
   }
 
+  /** The third voter is down, so no leader can commit the import before the repair. */
+  @Test
+  void checkpointIsRestoredIfThePeerHasTheFilesOfAnUncommittedImport() {
+    Scenario scenario =
+        new Scenario(seed, SimulationSettings.DEFAULT.withReplication(ReplicationSettings.DEFAULT));
+    SimulatedNode leader = scenario.getLeader(scenario.target);
+    SimulatedNode damaged = scenario.getFollower(scenario.target);
+    List<SimulatedNode> hosts =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> node.findReplica(scenario.target) != null)
+            .toList();
+    scenario.simulator.waitFor(damaged.findReplica(scenario.target).getGroup().writeCheckpoint());
+    damaged.crash();
+    var imports = scenario.holdMessages("Import");
+    scenario.startMove(scenario.target);
+    scenario.waitUntilHeld(imports);
+    var downloads = scenario.holdMessages("files.list");
+    damaged.ensureRunning();
+    scenario.simulator.waitUntil(
+        () ->
+            damaged.findReplica(scenario.target) != null
+                && damaged.findReplica(scenario.target).getGroup().getStatus().isRecovered());
+    var leases = scenario.holdMessages("group.lease_checkpoint");
+    hosts.stream()
+        .filter(node -> !node.equals(leader) && !node.equals(damaged))
+        .forEach(SimulatedNode::crash);
+    imports.release();
+    scenario.simulator.waitUntil(
+        () -> scenario.getPhase(scenario.target) == PartitionPhase.IMPORTING);
+    hosts.forEach(SimulatedNode::crash);
+    downloads.stopHolding();
+    leases.stopHolding();
+    DiskImage.capture(
+            damaged
+                .getDataDirectory()
+                .resolve(
+                    "member/groups/" + ShardService.toGroupId(scenario.target) + "/checkpoints"))
+        .damageFiles("")
+        .restore();
+
+    List.of(leader, damaged).forEach(SimulatedNode::ensureRunning);
+
+    scenario.waitUntilMovesEnd();
+    hosts.forEach(SimulatedNode::ensureRunning);
+    scenario.assertInvariantsAndNoClientError();
+  }
+
   @Test
   void checkpointIsNotReplacedByOneThatPrecedesAnImport() throws IOException {
     Scenario scenario = new Scenario(seed);

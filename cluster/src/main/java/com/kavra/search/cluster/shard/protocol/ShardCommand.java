@@ -1,6 +1,8 @@
 package com.kavra.search.cluster.shard.protocol;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.cluster.shard.ownership.AssignedPartition;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
@@ -26,8 +28,19 @@ public sealed interface ShardCommand {
   /** Makes the shard refuse all later reads and writes. */
   record DeleteIndex() implements ShardCommand {}
 
-  /** Creates those of {@code partitions} that the log has never named, empty and unsealed. */
-  record CreatePartitions(List<PartitionId> partitions) implements ShardCommand {}
+  /**
+   * Creates those of {@code partitions} that the log has never named, empty and unsealed.
+   *
+   * @param mapLineage how many recoveries of the map may have lost earlier partitions with these
+   *     ids. Entries before version 3 lack it.
+   */
+  record CreatePartitions(
+      List<PartitionId> partitions, @JsonSetter(nulls = Nulls.AS_EMPTY) long mapLineage)
+      implements ShardCommand {
+    public CreatePartitions(List<PartitionId> partitions) {
+      this(partitions, 0);
+    }
+  }
 
   /** Seals the owned partitions of {@code groups}. Results in {@link CommandResult.Covered}. */
   record Seal(List<SealGroup> groups) implements ShardCommand {}

@@ -43,8 +43,7 @@ final class CommandApplier {
       case ShardCommand.ChangeSchema change ->
           runAction(() -> metadata.upgradeSchema(change.schema(), engine));
       case ShardCommand.DeleteIndex _ -> runAction(metadata::markIndexDeleted);
-      case ShardCommand.CreatePartitions create ->
-          runAction(() -> createPartitions(create.partitions()));
+      case ShardCommand.CreatePartitions create -> runAction(() -> createPartitions(create));
       case ShardCommand.Seal seal -> sealPartitions(seal.groups());
       case ShardCommand.Retire retire -> retirePartitions(retire.partitions());
       case ShardCommand.OpenSession _ ->
@@ -88,11 +87,12 @@ final class CommandApplier {
     return new CommandResult.Done();
   }
 
-  private void createPartitions(List<PartitionId> partitions) {
+  private void createPartitions(ShardCommand.CreatePartitions command) {
     Map<PartitionId, PartitionState> changes = new TreeMap<>();
-    for (PartitionId partition : partitions) {
+    for (PartitionId partition : command.partitions()) {
       if (getState(partition).equals(PartitionState.UNKNOWN)) {
         changes.put(partition, PartitionState.UNKNOWN.withPhase(PartitionPhase.ACTIVE, null));
+        recoveryApplier.skipNumbersOfLostPartitions(partition, command.mapLineage());
       }
     }
     metadata.putPartitionStates(changes);

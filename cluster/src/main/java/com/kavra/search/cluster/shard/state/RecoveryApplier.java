@@ -26,6 +26,9 @@ final class RecoveryApplier {
   /** More changes of one partition than a survivor is assumed to lack. */
   private static final long MAX_LOST_CHANGE_COUNT = 1L << 30;
 
+  /** The skipped numbers repeat after this many lineages, to stay within a generation's 2^34. */
+  private static final int LINEAGE_PERIOD = 8;
+
   private final ShardMetadata metadata;
   private final ShardEngine engine;
 
@@ -91,6 +94,16 @@ final class RecoveryApplier {
             .getState(move.partition())
             .isInPhase(PartitionPhase.IMPORTING, move.epoch())) {
       engine.advanceSequenceNumber(move.partition(), changes.firstSequenceNumber());
+    }
+  }
+
+  /** Starts a new partition after the numbers that it had if a recovery has lost its rollover. */
+  void skipNumbersOfLostPartitions(PartitionId partition, long mapLineage) {
+    if (partition.generation() > 0 && mapLineage > 0) {
+      engine.advanceSequenceNumber(
+          partition,
+          partition.getFirstSequenceNumber()
+              + (mapLineage % LINEAGE_PERIOD) * MAX_LOST_CHANGE_COUNT);
     }
   }
 
