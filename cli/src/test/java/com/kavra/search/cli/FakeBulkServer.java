@@ -33,6 +33,8 @@ final class FakeBulkServer implements AutoCloseable {
   private final Queue<Integer> requestStatuses = new ArrayDeque<>();
   private final Map<String, Queue<Integer>> itemStatuses = new HashMap<>();
 
+  private volatile boolean refusesMappingUpdates;
+
   FakeBulkServer() {
     try {
       server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -57,11 +59,19 @@ final class FakeBulkServer implements AutoCloseable {
             return;
           }
           if (exchange.getRequestMethod().equals("PUT")) {
+            if (refusesMappingUpdates) {
+              respond(exchange, 400, "{}");
+              return;
+            }
             mappingUpdates.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             Json.MAPPER.readerForUpdating(mapping).readValue(mappingUpdates.getLast());
           }
           respond(exchange, 200, "{\"listings\":{\"mappings\":" + mapping + "}}");
         });
+  }
+
+  void refuseMappingUpdates() {
+    refusesMappingUpdates = true;
   }
 
   List<String> getMappingUpdates() {

@@ -29,6 +29,36 @@ final class ImportDamagedFileTest extends ImportTestCase {
   private static final String PRICES = "id,price\n1,19.99\n2,29.99\n";
   private static final String FIRST_ROW = "{\"id\":\"1\",\"price\":19.99}";
 
+  @Test
+  void quotedParagraphsAreOneCell() throws IOException {
+    assertThat(
+            runImport(writeFile("a.csv", "id,v,w\n1,\"Lamp\n\nOak, brass\nRed, blue, green\",5\n")))
+        .isZero();
+    assertThat(server.getDocuments()).containsOnlyKeys("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",,Total", "2,x,TBD"})
+  void rejectedRowDoesNotChangeTheTypeOfAColumn(String row) throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id,,price\n1,,19.99\n" + row))).isOne();
+    assertThat(server.getDocuments().values()).containsExactly(FIRST_ROW);
+  }
+
+  @Test
+  void objectWithoutAnIdDoesNotChangeTheTypeOfAField() throws IOException {
+    server.setMapping("{}");
+
+    assertThat(runImport(writeFile("a.jsonl", "{\"id\":1,\"v\":5}\n{\"v\":\"Total\"}"))).isOne();
+    assertThat(server.getMappingUpdates()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"104 110 116", "10.100.100.100"})
+  void groupedIntegerGetsANote(String cell) throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id;v\n1;" + cell))).isZero();
+    assertThat(messages.toString()).contains("[" + cell + "] in column [v] is read as one number");
+  }
+
   static Stream<Arguments> listRefusedFiles() {
     return Stream.of(
         Arguments.of("a.tsv", "\"n\"\t\"v\"\n\"a\"\t\"12\\\" vinyl\"\n", "--no-quotes"),
@@ -37,6 +67,10 @@ final class ImportDamagedFileTest extends ImportTestCase {
             "a.csv",
             "n,v,w\n1,\"Luna lamp,5\n2,Desk,6\n3,27\",7\n",
             "line 2: a pair of double quotes"),
+        Arguments.of("a.csv", "n,v,w\n1,\"Luna lamp,5\n2,27\",\n", "--quotes"),
+        Arguments.of("a.csv", "n,v,w\n1,\"Luna lamp,5,\n2,27\",7,\n", "--quotes"),
+        Arguments.of("a.csv", "n,v,w\n1,\"Luna lamp,5\n\n2,Desk, oak,6\n3,27\",7\n", "--quotes"),
+        Arguments.of("a.csv", "n,v,w\n1,Lamp,\"\n2,Desk,\"\n", "--quotes"),
         Arguments.of("a.csv", "n,sizes\n1,\"104,110,116\"\n2,134\n", "line 2: [104,110,116]"),
         Arguments.of("a.csv", "n,weight\n1,1.250\n2,\"2,5\"\n3,12.5\n", "line 4: [12.5]"),
         Arguments.of("a.csv", "title\nRed shoes\n\nLamp; brass\nDesk; oak\n", "--header-line"),

@@ -36,6 +36,17 @@ final class ImportFailureTest extends ImportTestCase {
   }
 
   @Test
+  void storesOtherRowsIfTheIndexRefusesANewField() throws IOException {
+    server.setMapping("{}");
+    server.refuseMappingUpdates();
+    server.queueItemStatuses("2", 400);
+
+    assertThat(runImport(writeFile("a.jsonl", "{\"id\":1}\n{\"id\":2,\"v\":[42,\"XL\"]}"))).isOne();
+    assertThat(server.getDocuments()).containsOnlyKeys("1");
+    assertThat(messages.toString()).contains("[v] must be mapped as text");
+  }
+
+  @Test
   void retriesTheMappingRequest() throws IOException {
     server.setMapping("{}");
     server.queueMappingStatuses(503, 429);

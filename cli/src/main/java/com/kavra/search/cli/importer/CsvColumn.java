@@ -46,6 +46,7 @@ final class CsvColumn {
   static final Pattern FORMATTED_VALUE =
       Pattern.compile("\\p{Sc}?[-+ ]?\\p{Nd}[\\p{Nd}\\p{P} ]*\\p{Sc}?");
 
+  private static final Pattern GROUPED_INTEGER = Pattern.compile("\\d{1,3}(\\D\\d{3})+");
   private static final DateFormat ISO_DATE = DateFormat.forPattern(DateFormat.DEFAULT_PATTERN);
 
   private final String name;
@@ -63,6 +64,7 @@ final class CsvColumn {
   private @Nullable String firstDecimalComma;
   private @Nullable String firstGroupingComma;
   private @Nullable String firstContradiction;
+  private @Nullable String firstGroupedInteger;
 
   CsvColumn(
       String name,
@@ -123,6 +125,9 @@ final class CsvColumn {
         && cell.contains(",")) {
       firstGroupingComma = describeCell(cell, inputName, lineNumber);
     }
+    if (firstGroupedInteger == null && GROUPED_INTEGER.matcher(cell).matches()) {
+      firstGroupedInteger = describeCell(cell, inputName, lineNumber);
+    }
     if (firstAmbiguity == null && Set.copyOf(readings.values()).size() > 1) {
       firstAmbiguity = describeCell(cell, inputName, lineNumber);
     }
@@ -163,8 +168,17 @@ final class CsvColumn {
     return sampleCells.values().stream().map(this::convertCell).toList();
   }
 
-  /** Tells the user if apparent numbers become text. */
+  /** Tells the user if apparent numbers become text, or possible codes become numbers. */
   void printNotes(RowSink sink) {
+    if (declaration == Declaration.NONE
+        && isNumeric()
+        && !hasFractions()
+        && !isSeparatorDeclared
+        && firstGroupedInteger != null) {
+      sink.printNote(
+          firstGroupedInteger
+              + " is read as one number; for a code or a list, map the column as keyword in a new index");
+    }
     if (!isNumeric() && 2 * numberLikeCount > cellCount) {
       sink.printNote(
           firstText + " is not a plain number or an ISO date, so the column is imported as text");

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -17,12 +18,21 @@ import org.apache.commons.csv.CSVRecord;
  * @param hasQuoting false if a double quote is an ordinary character
  */
 record CsvDialect(char delimiter, boolean hasQuoting) {
+  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
+
   /**
    * A record that is not blank, with its cells trimmed and trailing empty cells removed.
    *
    * @param cellCount the number of cells, trailing empty ones included
+   * @param joinedCellCounts if quotes join several lines, the cells that each line that is not
+   *     blank would have alone; otherwise empty
    */
-  record Line(long number, List<String> cells, int cellCount, boolean followsBlankLine) {
+  record Line(
+      long number,
+      List<String> cells,
+      int cellCount,
+      boolean followsBlankLine,
+      List<Integer> joinedCellCounts) {
     boolean hasDelimiter() {
       return cellCount > 1;
     }
@@ -50,7 +60,13 @@ record CsvDialect(char delimiter, boolean hasQuoting) {
           cells.removeLast();
         }
         if (!cells.isEmpty()
-            && !visitor.test(new Line(lineNumber, cells, csvRecord.size(), followsBlankLine))) {
+            && !visitor.test(
+                new Line(
+                    lineNumber,
+                    cells,
+                    csvRecord.size(),
+                    followsBlankLine,
+                    countJoinedCells(csvRecord)))) {
           return;
         }
         followsBlankLine = cells.isEmpty();
@@ -59,6 +75,19 @@ record CsvDialect(char delimiter, boolean hasQuoting) {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  private List<Integer> countJoinedCells(CSVRecord csvRecord) {
+    if (csvRecord.stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
+      return List.of();
+    }
+    return csvRecord.stream()
+        .map(cell -> LINE_BREAK.matchesAnyOf(cell) ? cell : "")
+        .collect(Collectors.joining(String.valueOf(delimiter)))
+        .lines()
+        .filter(text -> !text.isBlank())
+        .map(text -> CharMatcher.is(delimiter).countIn(text) + 1)
+        .toList();
   }
 
   /** In concatenated files a byte order mark precedes a later header, and hides its first quote. */

@@ -1,5 +1,6 @@
 package com.kavra.search.cli.importer;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvColumn.Declaration;
 import com.kavra.search.cli.importer.CsvDialect.Line;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.IntNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -25,6 +27,10 @@ final class CsvRowReader {
   private final String inputName;
   private final RowSink sink;
   private final boolean allowsShortRows;
+
+  /** -1 without {@code --id-field}. */
+  private final int idColumnIndex;
+
   private final List<Supplier<CsvColumn>> columnFactories = new ArrayList<>();
   private List<CsvColumn> columns;
   private int minCellCount = Integer.MAX_VALUE;
@@ -40,6 +46,7 @@ final class CsvRowReader {
           "%s: --id-field [%s] is not one of the columns %s; if that is not the header, pass --header-line"
               .formatted(getLocation(table.header()), options.idField(), names));
     }
+    idColumnIndex = options.idField() == null ? -1 : names.indexOf(options.idField());
     for (String name : names) {
       if (!name.isEmpty() && names.indexOf(name) != names.lastIndexOf(name)) {
         throw new CommandException(
@@ -102,7 +109,7 @@ final class CsvRowReader {
       columns = createColumns();
     }
     minCellCount = Math.min(minCellCount, line.cellCount());
-    if (hasExtraCells(line)) {
+    if (hasExtraCells(line) || lacksId(line) || hasUnnamedValue(line)) {
       return;
     }
     for (int i = 0; i < line.cells().size(); i++) {
@@ -148,6 +155,15 @@ final class CsvRowReader {
       return;
     }
     sink.acceptRow(new Row(inputName, line.number(), document));
+  }
+
+  private boolean lacksId(Line line) {
+    return idColumnIndex >= 0 && Iterables.get(line.cells(), idColumnIndex, "").isEmpty();
+  }
+
+  private boolean hasUnnamedValue(Line line) {
+    return IntStream.range(0, line.cells().size())
+        .anyMatch(i -> columns.get(i).getName().isEmpty() && !line.cells().get(i).isEmpty());
   }
 
   private boolean lacksDelimiter(Line line) {

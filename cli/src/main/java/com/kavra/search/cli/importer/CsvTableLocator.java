@@ -1,8 +1,5 @@
 package com.kavra.search.cli.importer;
 
-import static java.util.stream.Collectors.joining;
-
-import com.google.common.base.CharMatcher;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvDialect.Line;
 import java.io.IOException;
@@ -13,12 +10,12 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.commons.csv.CSVException;
 
 /** Finds the dialect and the header of a CSV input, and throws where there are two readings. */
 final class CsvTableLocator {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
   private static final int SAMPLE_LINE_COUNT = 50;
 
   private final Input input;
@@ -88,19 +85,16 @@ final class CsvTableLocator {
 
   /** Two stray quotes are valid CSV, and make one cell of the complete rows between them. */
   private void checkJoinedRows(CsvTable table, Line line) {
-    if (csv.hasQuoting() != null
-        || !line.hasDelimiter()
-        || line.cells().stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
+    List<Integer> counts = line.joinedCellCounts();
+    if (csv.hasQuoting() != null || !line.hasDelimiter() || counts.size() < 2) {
       return;
     }
-    CharMatcher delimiter = CharMatcher.is(table.dialect().delimiter());
-    String unquoted =
-        line.cells().stream()
-            .map(cell -> LINE_BREAK.matchesAnyOf(cell) ? cell : "")
-            .collect(joining(String.valueOf(table.dialect().delimiter())));
-    if (unquoted
-        .lines()
-        .allMatch(text -> delimiter.countIn(text) + 1 == table.header().cellCount())) {
+    int minCount = csv.allowsShortRows() ? 2 : table.header().cells().size();
+    int maxCount = Math.max(table.header().cellCount(), line.cellCount());
+    Predicate<Integer> isComplete = count -> count >= minCount && count <= maxCount;
+    if (isComplete.test(counts.getFirst())
+        && isComplete.test(counts.getLast())
+        && 2 * counts.stream().filter(isComplete).count() >= counts.size()) {
       throw new CommandException(
           getLocation(line)
               + ": a pair of double quotes joins lines that are complete rows; pass --quotes if that is one cell, or --no-quotes if they are ordinary characters");

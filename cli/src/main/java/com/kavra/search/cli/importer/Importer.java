@@ -47,7 +47,7 @@ public final class Importer {
     this.client = client;
     this.options = options;
     this.messages = messages;
-    this.newFields = new NewFields(options.idField());
+    this.newFields = new NewFields();
     this.senders =
         Stream.generate(() -> new BulkSender(client, options.index(), sink))
             .limit(SENDER_COUNT)
@@ -115,7 +115,7 @@ public final class Importer {
           }
         };
     return switch (format) {
-      case JSON -> JsonRowReader.scanInput(input, observer, sink);
+      case JSON -> JsonRowReader.scanInput(input, options.idField(), observer, sink);
       case CSV -> CsvRowReader.scanInput(input, options, mapping, observer, sink);
     };
   }
@@ -165,7 +165,7 @@ public final class Importer {
         rejectRow(row.getLocation(), "the row has no value for --id-field [%s]".formatted(idField));
         return;
       }
-      if (!(id.isString() || id.isIntegralNumber()) || id.asString().isEmpty()) {
+      if (!Row.isValidId(id)) {
         rejectRow(
             row.getLocation(),
             "--id-field [%s] must be a string or an integer, got [%s]".formatted(idField, id));

@@ -50,9 +50,10 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
 
   /**
    * Maps {@code path} as the index's dynamic rules map a value of {@code type}, text or double, and
-   * creates the index if that is missing. Returns false if they refuse or ignore such a value.
+   * creates the index if that is missing. Returns false if they refuse or ignore such a value, or
+   * the index refuses the field.
    */
-  boolean tryAddField(String path, FieldType type) {
+  boolean tryAddField(String path, FieldType type, RowSink sink) {
     Mapping extended = predictMapping(path, type == FieldType.TEXT ? TEXT_SAMPLE : DOUBLE_SAMPLE);
     if (extended.findField(path) == null) {
       return false;
@@ -78,10 +79,15 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
     try {
       response.requireSuccess();
     } catch (ErrorResponseException e) {
-      throw new CommandException(
+      String message =
           "[%s] must be mapped as %s to hold all its values, but %s"
-              .formatted(path, type, e.getMessage()),
-          e);
+              .formatted(path, type, e.getMessage());
+      if (response.status() != 400) {
+        throw new CommandException(message, e);
+      }
+      // At the field limit, or below a scalar, the server rejects only the rows with this field.
+      sink.printNote(message);
+      return false;
     }
     return true;
   }

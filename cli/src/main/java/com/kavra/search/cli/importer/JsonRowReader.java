@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -40,19 +41,25 @@ final class JsonRowReader {
 
   /** Makes the first pass over {@code input}. */
   static RowReader scanInput(
-      Input input, BiConsumer<String, JsonNode> valueObserver, RowSink sink) {
+      Input input,
+      @Nullable String idField,
+      BiConsumer<String, JsonNode> valueObserver,
+      RowSink sink) {
     JsonRowReader reader = new JsonRowReader(input, sink);
     try {
-      reader.forEachValue(_ -> {}, (value, _) -> reader.observeValue(value, valueObserver));
+      reader.forEachValue(
+          _ -> {}, (value, _) -> reader.observeValue(value, idField, valueObserver));
     } catch (CommandException | IOException _) {
       // The second pass stores the rows before this error, and then reports it.
     }
     return progress -> reader.forEachValue(progress, reader::convertValue);
   }
 
-  private void observeValue(JsonNode value, BiConsumer<String, JsonNode> valueObserver) {
+  private void observeValue(
+      JsonNode value, @Nullable String idField, BiConsumer<String, JsonNode> valueObserver) {
     valueCount++;
-    if (value instanceof ObjectNode document) {
+    if (value instanceof ObjectNode document
+        && (idField == null || Row.isValidId(document.path(idField)))) {
       ScalarVisitor.visitDocument(
           document,
           (path, scalar) -> {

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -21,21 +20,15 @@ final class NewFields {
   /** Far more than an index maps. It bounds the memory for inputs whose keys are data. */
   private static final int MAX_OBSERVED_PATH_COUNT = 100_000;
 
-  private final @Nullable String idField;
   private final Map<String, ObservedField> fieldsByPath = new LinkedHashMap<>();
   private final Set<String> fractionalPaths = new HashSet<>();
 
   /** The paths whose mapping depends on a first value that has not been sent. */
   private final Set<String> undecidedPaths = new HashSet<>();
 
-  NewFields(@Nullable String idField) {
-    this.idField = idField;
-  }
-
   void observeValue(IndexMapping mapping, String path, JsonNode value) {
-    boolean isInvalidId = path.equals(idField) && !value.isString() && !value.isIntegralNumber();
+
     if (!value.isNull()
-        && !isInvalidId
         && (fieldsByPath.size() < MAX_OBSERVED_PATH_COUNT || fieldsByPath.containsKey(path))) {
       fieldsByPath
           .computeIfAbsent(path, _ -> new ObservedField(mapping.mapping().getOptions(), value))
@@ -92,7 +85,7 @@ final class NewFields {
     FieldType requiredType = field.findRequiredType();
     if (requiredType != null
         && predicted.type() == field.getInferredType()
-        && mapping.tryAddField(path, requiredType)) {
+        && mapping.tryAddField(path, requiredType, sink)) {
       sink.printNote(
           "%s: not every value of [%s] fits the type %s of the first, so it is mapped as %s"
               .formatted(inputName, path, predicted.type(), requiredType));
