@@ -12,4 +12,6 @@ removals that match nothing.
 
 **Cost.** None.
 
+**Elsewhere.** `remove` of `*` after an `add`, and one `remove` for each old index, give the aliases and statuses of OpenSearch 3.5.
+
 **Test.** `IndexDefinitionScenarioTest`.

@@ -10,4 +10,6 @@ the text. It also always required every word.
 **Fix.** `AnalyzedText.analyzePrefix` makes every term of the last position a prefix, and joins words by `default_operator`.
 It has no cost.
 
+**Elsewhere.** With `keyword_repeat`, both query strings have the hits of OpenSearch 3.5.
+
 **Test.** `ReferenceResponsesIT`: "analyzed prefix".

@@ -17,4 +17,6 @@ did so after a failed fetch too.
 
 **Cost.** Up to about 100 KB in the map, and a log entry for a request that changes nothing.
 
+**Elsewhere.** With the same fault, a repeated deletion, alias or block does not undo a later change. A write that created its index goes to the index or alias that has the name afterwards, or creates an index with a new id.
+
 **Test.** `ControllerRequestScenarioTest` and `RequestIdTest`.

@@ -11,5 +11,7 @@
 which store a hidden parameter. A mapping from release 0.1.0 lacks it and keeps its values, so logs replay as before. A bound
 in a format such as `YYYY-MM-dd` now gets 400.
 
+**Elsewhere.** `missing` with a week format or `offset` gives the buckets of OpenSearch 3.5. With `YYYY-MM` it gets 400, where OpenSearch ignores the month.
+
 **Test.** `ReferenceResponsesIT`: "date histogram bounds", "week dates". Also
 `FieldMappingTest.onlyNewMappingReadsWeekDates`.

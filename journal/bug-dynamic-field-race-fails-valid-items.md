@@ -14,5 +14,7 @@ change until the cause is alone.
 
 **Cost.** A rejected item takes a few more requests to the controller.
 
+**Elsewhere.** On three nodes, only the item that did not fit failed in 30 races for `total_fields.limit`. No field was mapped below a disabled object in 100 races.
+
 **Test.** `WriteValidationScenarioTest`: `validItemSucceedsWhenAnotherLosesTheRaceForAField` and
 `onlyTheItemsWhoseFieldsTheControllerRejectsFail`.

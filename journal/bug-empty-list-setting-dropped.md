@@ -13,4 +13,6 @@ again.
 
 **Cost.** None.
 
+**Elsewhere.** Setting `stopwords` to `[]`, to a word and to null gives the tokens of OpenSearch 3.5, and the mapping can change after each.
+
 **Test.** `IndexSettingsTest`.

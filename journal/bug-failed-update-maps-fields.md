@@ -14,4 +14,6 @@ So can a bulk that [names the index in two ways](bug-failed-update-under-alias-m
 
 **Cost.** One more log round for an update that adds a field.
 
+**Elsewhere.** Bulk updates that get 404 or 409 leave the mapping as in OpenSearch 3.5.
+
 **Test.** `WriteValidationScenarioTest.updateThatFailsAddsNoField`.

@@ -12,4 +12,6 @@ changes when a range index is built.
 evaluates only the documents that match these, with their own functions removed. Such a leaf matches those clauses a second
 time; other leaves only allocate a binder for each conjunction.
 
+**Elsewhere.** `log` of 0 guarded by a range, with `min_score` in `must`, `filter`, `constant_score` or `must_not`, has the hits of OpenSearch 3.5.
+
 **Test.** `ExcludedDocumentsTest.functionSkipsDocumentsWithoutItsField`, and `PlacementIndependenceIT`.

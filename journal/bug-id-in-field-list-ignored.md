@@ -9,4 +9,6 @@
 **Fix.** `FieldPatterns.resolveBoosts` replaces both. It resolves `_id`, and refuses the other metadata fields as `match`
 does.
 
+**Elsewhere.** `_index` in a field list gets a 400 that names it. No query supports that field.
+
 **Test.** `ReferenceResponsesIT`: "id in a field list".

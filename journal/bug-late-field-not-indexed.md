@@ -13,4 +13,6 @@ a partition adopts the rules at its first write of version 3, and the manifest (
 
 **Cost.** In a partition that has documents of an earlier release, the first numeric update of each document after the upgrade, and after each new field, reads its source.
 
+**Elsewhere.** On nodes, a late `null_value` is indexed by an update, also one that a move passes to `putState`.
+
 **Test.** `LateFieldsTest.valueThatAnyModeLeftUnmappedIsIndexedByAVersion3Update`, and `MovedChangeTest.firstChangeOfVersion3IndexesALateField`.

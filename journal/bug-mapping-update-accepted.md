@@ -13,4 +13,6 @@ other `_source` patterns. Only the controller runs it, so replay is unaffected.
 
 **Cost.** The `_source` filter of an existing index can no longer change, as in OpenSearch.
 
+**Elsewhere.** A changed `include_in_root` gets 400. An omitted parameter keeps its value, where OpenSearch refuses the request.
+
 **Test.** `IndexDefinitionScenarioTest.mappingUpdateCannotChangeSourceOrObjectParameters`.

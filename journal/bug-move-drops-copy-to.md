@@ -11,4 +11,6 @@ longer matched on the copy's target.
 
 **Cost.** None.
 
+**Elsewhere.** On two nodes, a sub-field after the failing one still matches after the move.
+
 **Test.** `MovedChangeTest.subFieldThatRefusesAValueLeavesOtherFieldsAndCopiesIndexed`.

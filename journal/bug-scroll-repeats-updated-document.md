@@ -8,4 +8,6 @@
 
 **Fix.** `IdOrderScroll` excludes the last id from the next search. The cursor lists the indices that may still have that id, and the next page reads them first, at the cost of a second search for each page over several indices. Scroll ids are Huffman-coded, which bounds their expansion to 8 times. A much longer query still needs its id in the body. Scroll ids of 0.2.0 get 404.
 
+**Elsewhere.** On two nodes, `_score` after `_doc` or `_id` returns each document once while its score changes.
+
 **Test.** `ScrollPagesIT`.

@@ -19,4 +19,6 @@ starve another.
 **Cost.** A request with an invalid document takes one more read barrier. Without a majority of the metadata group
 such a document gets 503, whose reason includes the refusal, in place of 400 or 403.
 
+**Elsewhere.** With the same link cut, 24 further requests followed the new definition. They include a narrowed alias, and raised and lowered limits of fields and nested objects.
+
 **Test.** `WriteValidationScenarioTest`.

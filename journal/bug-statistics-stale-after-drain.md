@@ -8,4 +8,6 @@
 
 **Fix.** A version counts as changed throughout if one of its shards is no longer read, or if the node has seen any shard of the index lose its last partition. Shards in a move count, and so does the document count alone. Counts for each partition would be exact, but need new stored and logged state. The cost is one build of the statistics for each emptied shard.
 
+**Elsewhere.** On two nodes, scores follow changes to a shard that is importing, and the growth of a 60,000-document index whose shard is then emptied.
+
 **Test.** `CorpusSummaryTest.movesHideNoChange` and `VersionSwitchTest.versionIsReplacedIfAShardWasFilledAndEmptiedBetweenTwoSearches`.

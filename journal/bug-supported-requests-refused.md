@@ -12,4 +12,6 @@ ones.
 **Fix.** All are accepted. The object is ignored only from entry version 3 on, so that an older log still refuses it. An
 integer as the `missing` of a date sort is now always milliseconds.
 
+**Elsewhere.** On a node, an object in a date, the stemmers, `now+d` and a name with `_` are accepted.
+
 **Test.** `ReferenceResponsesIT`: "request options". Also `EntryVersionTest.objectIsAnIgnorableMalformedValueFromVersion3On`.
