@@ -113,6 +113,8 @@ final class RepeatedSearchTest {
       fixture.setSchema(PROPERTIES.formatted("BM25", ""), SETTINGS.formatted("bbb, bcc bdd"));
       applyChange(fixture, Change.ADD_SEGMENT);
       applyChange(fixture, Change.ADD_SEGMENT_WITHOUT_TITLES);
+      // In either order of the leaves, titles raise the threshold before the segment without them.
+      applyChange(fixture, Change.ADD_SEGMENT);
       applyChange(fixture, Change.ADD_DOCUMENTS);
       List<ObjectNode> requests = generateRequests();
       assertEveryQueryTypeOccurs(requests);
