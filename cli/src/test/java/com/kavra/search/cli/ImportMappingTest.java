@@ -23,6 +23,7 @@ final class ImportMappingTest extends ImportTestCase {
       strings = {
         "{\"dynamic_templates\":[{\"t\":{\"path_match\":\"offer.*\",\"mapping\":{\"type\":\"keyword\"}}}]}",
         "{\"dynamic_templates\":[{\"t\":{\"match\":\"offer\",\"mapping\":{\"enabled\":false}}}]}",
+        "{\"dynamic_templates\":[{\"t\":{\"match\":\"day\",\"mapping\":{\"type\":\"date\",\"ignore_malformed\":true}}}]}",
         "{\"properties\":{\"offer\":{\"dynamic\":\"strict\"}}}"
       })
   void leavesFieldsToTheRulesOfTheMapping(String mapping) throws IOException {
@@ -31,6 +32,18 @@ final class ImportMappingTest extends ImportTestCase {
     assertThat(runImport(writeFile("a.jsonl", MIXED_ROWS))).isZero();
     assertThat(server.getMappingUpdates()).isEmpty();
     assertThat(server.getDocuments().values()).hasSameElementsAs(MIXED_ROWS.lines().toList());
+  }
+
+  @Test
+  void keepsTheDateFormatOfATemplate() throws IOException {
+    server.setMapping(
+        """
+        {"dynamic_templates": [{"t": {"match": "offer", "mapping": {"type": "nested",
+          "properties": {"until": {"type": "date", "format": "yyyyMMdd"}}}}}]}""");
+
+    assertThat(runImport(writeFile("a.jsonl", MIXED_ROWS))).isZero();
+
+    assertThat(server.getMappingUpdates()).singleElement().asString().contains("yyyyMMdd");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package com.kavra.search.cli.importer;
 
-import com.google.common.collect.Iterables;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvColumn.Declaration;
 import com.kavra.search.cli.importer.CsvDialect.Line;
@@ -158,7 +157,8 @@ final class CsvRowReader {
   }
 
   private boolean lacksId(Line line) {
-    return idColumnIndex >= 0 && Iterables.get(line.cells(), idColumnIndex, "").isEmpty();
+    return idColumnIndex >= 0
+        && (idColumnIndex >= line.cells().size() || line.cells().get(idColumnIndex).isEmpty());
   }
 
   private boolean hasUnnamedValue(Line line) {

@@ -36,8 +36,8 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
       return new IndexMapping(client, indexPath, Mapping.EMPTY);
     }
     JsonNode json = response.requireSuccess().iterator().next().required("mappings");
-    // Only types matter here, and an index may have a date pattern that a new mapping must not.
-    removeDateFormats(json);
+    // An existing field may have a date pattern that a new mapping must not. Only its type matters.
+    removeDateFormats(json.path("properties"));
     return new IndexMapping(client, indexPath, MappingParser.parse(json));
   }
 
@@ -50,12 +50,13 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
 
   /**
    * Maps {@code path} as the index's dynamic rules map a value of {@code type}, text or double, and
-   * creates the index if that is missing. Returns false if they refuse or ignore such a value, or
-   * the index refuses the field.
+   * creates the index if that is missing. Returns false if they refuse or ignore such a value or
+   * give it {@code inferredType} too, or if the index refuses the field.
    */
-  boolean tryAddField(String path, FieldType type, RowSink sink) {
+  boolean tryAddField(String path, FieldType inferredType, FieldType type, RowSink sink) {
     Mapping extended = predictMapping(path, type == FieldType.TEXT ? TEXT_SAMPLE : DOUBLE_SAMPLE);
-    if (extended.findField(path) == null) {
+    FieldMapping added = extended.findField(path);
+    if (added == null || added.type() == inferredType) {
       return false;
     }
     MappingBuilder update = new MappingBuilder(Mapping.EMPTY);

@@ -85,7 +85,7 @@ final class NewFields {
     FieldType requiredType = field.findRequiredType();
     if (requiredType != null
         && predicted.type() == field.getInferredType()
-        && mapping.tryAddField(path, requiredType, sink)) {
+        && mapping.tryAddField(path, predicted.type(), requiredType, sink)) {
       sink.printNote(
           "%s: not every value of [%s] fits the type %s of the first, so it is mapped as %s"
               .formatted(inputName, path, predicted.type(), requiredType));
