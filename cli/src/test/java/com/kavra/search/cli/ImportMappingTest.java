@@ -23,7 +23,7 @@ final class ImportMappingTest extends ImportTestCase {
       strings = {
         "{\"dynamic_templates\":[{\"t\":{\"path_match\":\"offer.*\",\"mapping\":{\"type\":\"keyword\"}}}]}",
         "{\"dynamic_templates\":[{\"t\":{\"match\":\"offer\",\"mapping\":{\"enabled\":false}}}]}",
-        "{\"dynamic_templates\":[{\"t\":{\"match\":\"day\",\"mapping\":{\"type\":\"date\",\"ignore_malformed\":true}}}]}",
+        "{\"dynamic_templates\":[{\"t\":{\"match\":\"day\",\"mapping\":{\"type\":\"date\",\"ignore_malformed\":true}}},{\"u\":{\"match\":\"size\",\"mapping\":{\"type\":\"float\"}}}]}",
         "{\"properties\":{\"offer\":{\"dynamic\":\"strict\"}}}"
       })
   void leavesFieldsToTheRulesOfTheMapping(String mapping) throws IOException {
