@@ -406,6 +406,19 @@ explain with nested top hits:
       body: {explain: true, query: {match: {title: {query: sofa}}}, aggs: {a: {nested: {path: variants}, aggs: {b: {top_hits: {size: 1, sort: [variants.color]}}}}}}
       expected: {aggregations: {a: {b: {hits: {hits: [{_source: {color: red}}]}}}}}
 
+minimum frequency and empty fuzzy term:
+  indices:
+    - definition:
+        mappings: {properties: {title: {type: text}, size: {type: keyword}}}
+      documents: [{title: lamp, size: M}, {title: lamb, size: ''}, {title: lamb}]
+  requests:
+    - path: _search?filter_path=**.options.text
+      body: {suggest: {s: {text: lamx, term: {field: title, min_doc_freq: 1}}}}
+      expected: {suggest: {s: [{options: [{text: lamb}]}]}}
+    - path: _search?filter_path=hits.hits._id
+      body: {query: {fuzzy: {size: {value: '', fuzziness: 2}}}}
+      expected: {hits: {hits: [{_id: '2'}]}}
+
 fragment ends:
   indices:
     - definition:

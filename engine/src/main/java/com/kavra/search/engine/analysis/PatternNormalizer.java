@@ -6,6 +6,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Applies the filters of an analyzer that suit a part of a word to the literals of a pattern. Its
@@ -23,6 +24,7 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
   /** A digit and a letter, since a filter may remove either kind. */
   private static final List<String> PLACEHOLDERS = List.of("7", "q");
 
+  private static final Pattern REQUIRING_QUANTIFIER = Pattern.compile("\\+|\\{[1-9].*");
   private static final String QUANTIFIERS = "?*+{";
   private static final String OPERATORS = QUANTIFIERS + ".|()[\"";
   private static final String ALL_OPERATORS = OPERATORS + "#@&<";
@@ -54,6 +56,10 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
                 && !operators.contains(tokens.get(index));
     IntPredicate isQuantifier =
         index -> index < tokens.size() && QUANTIFIERS.indexOf(tokens.get(index).charAt(0)) >= 0;
+    IntPredicate isOptional =
+        index ->
+            IntStream.iterate(index, isQuantifier, next -> next + 1)
+                .anyMatch(next -> !REQUIRING_QUANTIFIER.matcher(tokens.get(next)).matches());
     RegexpBuilder result = new RegexpBuilder();
     for (int start = 0, end; start < tokens.size(); start = end) {
       end = start + 1;
@@ -71,12 +77,12 @@ public record PatternNormalizer(TextAnalyzer analyzer) {
         } else {
           result.addLiteral(
               normalized.equals(literal) ? text : formatLiteral(normalized, isQuantifier.test(end)),
-              isQuantifier.test(end));
+              isOptional.test(end));
         }
       } else {
         result.addOperator(
             text.length() > 1 && text.startsWith("[") ? normalizeClass(text) : text,
-            isQuantifier.test(end));
+            text.equals(")") && isOptional.test(end));
       }
     }
     return result.buildExpression();

@@ -24,8 +24,8 @@ final class RegexpBuilder {
     boolean hasAlternativeWithoutLiteral;
   }
 
-  void addLiteral(String text, boolean isQuantified) {
-    group.hasLiteral |= !isQuantified;
+  void addLiteral(String text, boolean isOptional) {
+    group.hasLiteral |= !isOptional;
     appendText(text);
   }
 
@@ -35,7 +35,7 @@ final class RegexpBuilder {
   }
 
   /** Adds an operator or a character class. */
-  void addOperator(String token, boolean isQuantified) {
+  void addOperator(String token, boolean isOptional) {
     if (token.equals("|") && outerGroups.isEmpty()) {
       finishAlternative();
       result.append(token);
@@ -51,7 +51,7 @@ final class RegexpBuilder {
       group = new Group();
     } else if (token.equals(")") && !outerGroups.isEmpty()) {
       boolean requiresLiteral =
-          group.hasLiteral && !group.hasAlternativeWithoutLiteral && !isQuantified;
+          group.hasLiteral && !group.hasAlternativeWithoutLiteral && !isOptional;
       group = outerGroups.pop();
       group.hasLiteral |= requiresLiteral;
     }

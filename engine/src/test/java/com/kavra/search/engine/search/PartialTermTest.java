@@ -84,6 +84,9 @@ final class PartialTermTest {
           {"regexp": {"sku": "(AB|EF)-.*"}}; 0 1
           {"regexp": {"sku": "(AB|EF)-(x|[0-9]+)|.*-.*"}}; 0 1
           {"regexp": {"sku": "(AB)?.*-.*"}}; ''
+          {"regexp": {"sku": "(AB)+-.*"}}; 0 1
+          {"regexp": {"sku": "(AB){1,2}-.*"}}; 0 1
+          {"regexp": {"sku": "(AB)+?.*-.*|A{0,2}.*-.*"}}; ''
           {"regexp": {"sku": "(.*-.*|EF)"}}; ''
           {"regexp": {"sku": "\\"AB-\\"\\\\d{4}"}}; 1
           {"regexp": {"brand": "Red .*"}}; 0

@@ -11,10 +11,10 @@ package com.kavra.search.model.query;
  */
 public record Fuzziness(
     int oneEditLength, int twoEditsLength, int prefixLength, boolean transpositions) {
-  /** Returns the edit distance allowed for {@code term}: 0, 1 or 2. */
+  /** Returns the edit distance allowed for {@code term}: 0, 1 or 2. An empty term has none. */
   public int getMaxEdits(String term) {
     int length = term.codePointCount(0, term.length());
-    return length < oneEditLength ? 0 : length < twoEditsLength ? 1 : 2;
+    return length == 0 || length < oneEditLength ? 0 : length < twoEditsLength ? 1 : 2;
   }
 
   /** Returns these options with the same edit distance for terms of every length. */

@@ -145,10 +145,13 @@ public final class Suggester {
     if (!isCorrectable(term, ownFrequency)) {
       return List.of();
     }
+    // As in OpenSearch, a count must be exceeded, and a share only reached.
     long minFrequency =
         Math.max(
             options.mode() == Suggestion.Mode.POPULAR ? ownFrequency + 1 : 0,
-            (long) toDocumentCount(options.minDocumentFrequency()));
+            (long)
+                (toDocumentCount(options.minDocumentFrequency())
+                    + (options.minDocumentFrequency() >= 1 ? 1.0 : 0)));
     return SuggestionEntry.selectBest(
         frequencies.entrySet().stream()
             .map(

@@ -1,0 +1,12 @@
+# Three small differences from OpenSearch
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** `min_doc_freq: 2` suggested a word of two documents. An empty fuzzy term matched every short value. With a normalizer that removes `-`, `(AB)+-.*` found nothing.
+
+**Cause.** OpenSearch requires more than that count, and expands no empty term. Every quantifier made a literal count as optional.
+
+**Fix.** Each follows OpenSearch, at no cost. Three further differences stay. A field that the mapping excludes from `_source` is not highlighted, since the manual says
+that it is hidden. `a,-b` without a pattern gets 404, where OpenSearch ignores the exclusion, also in a deletion. A suggester on a keyword gets 400.
+
+**Test.** `ReferenceResponsesIT`: "minimum frequency and empty fuzzy term". Also `PartialTermTest`.
