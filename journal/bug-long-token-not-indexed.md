@@ -11,7 +11,7 @@ sub-field such a token. It accepts the value in a text field with `index: false`
 **Fix.** In entries of version 3, `TokenLengthChecker` refuses the same writes. Older entries keep their outcomes, since they
 were acknowledged. A move cannot refuse a document, so it drops the token as before. A restore analyses nothing.
 
-**Cost.** An update that analyses a stored document with such a token gets 400, unless it replaces the value. One more
+**Cost.** [Documents of earlier releases](bug-old-document-refuses-updates.md) need an exception. One more
 call for each token; not measured.
 
 **Test.** `TokenLengthTest`.

@@ -52,6 +52,7 @@ public final class DocumentPreparer {
   private final List<Optional<TextAnalyzer>> analyzersByOrdinal;
   private final BitSet searchableOrdinals = new BitSet();
   private final DocumentMemory memory;
+  private final boolean isIndexOfEarlierRelease;
 
   DocumentPreparer(IndexSchema schema) {
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
@@ -62,6 +63,11 @@ public final class DocumentPreparer {
       searchableOrdinals.set(field.ordinal(), field.isIndexed() || field.hasDocValues());
     }
     memory = new DocumentMemory(mapping);
+    isIndexOfEarlierRelease = !schema.analysis().hasVersion3Rules();
+  }
+
+  boolean isIndexOfEarlierRelease() {
+    return isIndexOfEarlierRelease;
   }
 
   public Mapping getMapping() {

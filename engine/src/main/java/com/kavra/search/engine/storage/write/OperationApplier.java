@@ -17,6 +17,7 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.Mapping;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,7 +176,14 @@ final class OperationApplier {
         && partition.getLateFields().mayAffect(current.getSequenceNumber())) {
       meter.addUsedBytes(current.getSourceRecordLength());
       if (store.hasUnindexedField(current, meter.getBudget().entryVersion())) {
-        return indexSource(mergePatch(current, update).json(), version);
+        try {
+          return indexUpdatedSource(
+              update, mergePatch(current, update).json(), version, /* isColumnUpdate= */ true);
+        } catch (KavraException e) {
+          if (e.getType() != ErrorType.TOO_LARGE || !mayHaveOldDocuments()) {
+            throw e;
+          }
+        }
       }
     }
     long seqNo = partition.takeSequenceNumber();
@@ -193,7 +201,75 @@ final class OperationApplier {
     SourceMerger.Result merged = mergePatch(document, update);
     return update.detectNoop() && !merged.isChanged()
         ? createNoop(document)
-        : indexSource(merged.json(), version);
+        : indexUpdatedSource(update, merged.json(), version, /* isColumnUpdate= */ false);
+  }
+
+  /**
+   * Like {@link #indexSource}, but a stored value fails no update that an earlier release accepted.
+   * As in a move, such a value stays in the source only.
+   */
+  private OperationOutcome indexUpdatedSource(
+      WriteAction.Update update, byte[] json, long version, boolean isColumnUpdate) {
+    try {
+      return indexSource(json, version);
+    } catch (KavraException e) {
+      if (e.getType().getHttpStatus() != 400
+          || !mayHaveOldDocuments()
+          || !(isColumnUpdate
+              || Arrays.stream(EntryVersion.values())
+                  .anyMatch(rules -> isValidSource(json, rules)))) {
+        throw e;
+      }
+    }
+    return write.hasPreviousEpoch
+        ? requireAppendedFields()
+        : indexValidValues(update, json, version);
+  }
+
+  private OperationOutcome indexValidValues(WriteAction.Update update, byte[] json, long version) {
+    WriteBudget budget = meter.getBudget();
+    DocumentIndexer indexer = store.getIndexer();
+    long seqNo = partition.getNextSequenceNumber();
+    try {
+      // Throws if the current rules refuse the patch itself.
+      indexer.indexDocument(operation.id(), parseSource(update.patch(), budget), budget, _ -> {});
+      indexer.indexDocument(
+          operation.id(),
+          DocumentParser.parseStored(store.getMapping(), json, budget.entryVersion()),
+          // Version 2 drops a token that is too long.
+          new WriteBudget(
+              budget.indexingBytes(),
+              budget.documentMemoryBytes(),
+              budget.heapState(),
+              EntryVersion.V2),
+          prepared -> storeDocument(prepared, version));
+    } catch (KavraException e) {
+      recordRefusal(e, json);
+      throw e;
+    }
+    return createSuccess(version, seqNo);
+  }
+
+  /** A document that is too large was expanded up to its limit. */
+  private void recordRefusal(KavraException refusal, byte[] json) {
+    meter.addUsedBytes(
+        refusal.getType() == ErrorType.TOO_LARGE ? meter.getBudget().indexingBytes() : json.length);
+  }
+
+  /** Returns whether the entry has later rules than the release that created the index. */
+  private boolean mayHaveOldDocuments() {
+    return meter.getBudget().entryVersion().isAtLeast(EntryVersion.V3)
+        && store.getPreparer().isIndexOfEarlierRelease();
+  }
+
+  private boolean isValidSource(byte[] json, EntryVersion rules) {
+    try {
+      return DocumentParser.parseLogged(store.getMapping(), json, rules)
+          .omittedFieldOrdinals()
+          .isEmpty();
+    } catch (KavraException _) {
+      return false;
+    }
   }
 
   private SourceMerger.Result mergePatch(CurrentDocument document, WriteAction.Update update) {
@@ -214,8 +290,7 @@ final class OperationApplier {
     try {
       DocumentPreparer preparer = store.getPreparer();
       if (write.hasPreviousEpoch && preparer.dependsOnAppendedFields(json, budget.entryVersion())) {
-        return requireMapping(
-            store.getMapping().extractAdditions(preparer.getPreviousMapping().getSize()));
+        return requireAppendedFields();
       }
       ParsedDocument parsed = parseSource(json, budget);
       if (isLive
@@ -229,11 +304,15 @@ final class OperationApplier {
           .indexDocument(
               operation.id(), parsed, budget, prepared -> storeDocument(prepared, version));
     } catch (KavraException e) {
-      // A document that is too large was expanded up to its limit.
-      meter.addUsedBytes(e.getType() == ErrorType.TOO_LARGE ? budget.indexingBytes() : json.length);
+      recordRefusal(e, json);
       throw e;
     }
     return createSuccess(version, seqNo);
+  }
+
+  private OperationOutcome requireAppendedFields() {
+    return requireMapping(
+        store.getMapping().extractAdditions(store.getPreparer().getPreviousMapping().getSize()));
   }
 
   private OperationOutcome requireMapping(Mapping additions) {
