@@ -12,10 +12,11 @@ reported a variant: index actions that alternate with updates that have a stale 
 the inference for the rest of the chunk. No mapping changes, so `recordPartialChange` never bounds the rounds.
 [An earlier fix](bug-repeated-probes-fail-valid-items.md) covers only consecutive updates.
 
-**Fix.** Open, not tried. The tester suggested bounding a bulk's probe rounds like its partial changes, and then adding
-the remaining fields without probes. A failing update could then add its fields.
+**Fix.** One round sends the probes and the valid writes of an id in request order. A shard defers the writes that follow a successful probe,
+and the coordinator takes them back until the update's fields are mapped. A failed probe stops nothing.
 
-**Test.** `AlternatingProbesScenarioTest.updatesWithAnUnmappedFieldFailAlone` is expected to fail. It sends 500 pairs
-and an index action with a timeout of 500 ms of simulated time. Of the 1,001 items, 447 get 503, including the last, and
-60 get 429 ("the request rewrites more document bytes than the shard can index within the timeout"). It passes with a
-timeout of 30 s. `updatesWithAMappedFieldFailAlone` maps the field first, and passes with 500 ms. The variant has no test.
+**Rejected.** Bounding the rounds, and then adding the remaining fields without probes: a failing update would add its fields.
+
+**Cost.** The log has a new tag for such a probe. The writes after a successful probe are sent twice.
+
+**Test.** `AlternatingProbesScenarioTest`, `WriteBudgetTest.successfulProbeDefersTheLaterWritesOfItsId`.

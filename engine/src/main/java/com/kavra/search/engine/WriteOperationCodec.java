@@ -12,6 +12,7 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
   private static final int CREATE = 1;
   private static final int UPDATE = 2;
   private static final int DELETE = 3;
+  private static final int DEFERRING_UPDATE = 4;
 
   private static final int NO_CONDITION = 0;
   private static final int IF_SEQ_NO = 1;
@@ -38,7 +39,7 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
     switch (action) {
       case WriteAction.Update update ->
           writer
-              .writeByte(UPDATE)
+              .writeByte(update.defersLaterWrites() ? DEFERRING_UPDATE : UPDATE)
               .writeByteArray(update.patch())
               .writeNullable(update.upsert(), BinaryWriter::writeByteArray)
               .writeBoolean(update.detectNoop());
@@ -51,11 +52,12 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
   private static WriteAction readAction(BinaryReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case UPDATE ->
+      case UPDATE, DEFERRING_UPDATE ->
           new WriteAction.Update(
               reader.readByteArray(),
               reader.readNullable(BinaryReader::readByteArray),
-              reader.readBoolean());
+              reader.readBoolean(),
+              tag == DEFERRING_UPDATE);
       case INDEX -> new WriteAction.Index(reader.readByteArray());
       case CREATE -> new WriteAction.Create(reader.readByteArray());
       case DELETE -> new WriteAction.Delete();

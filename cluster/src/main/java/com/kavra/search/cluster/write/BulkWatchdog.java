@@ -10,9 +10,7 @@ import java.util.Set;
  * the coordinator's executor. Confined to that executor.
  */
 final class BulkWatchdog {
-  /**
-   * Also the least time for which a step can still report the precise outcome of an expired bulk.
-   */
+  /** Only a bulk that expires before the next check gets a timer, so most need none. */
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final SerialExecutor executor;
@@ -24,25 +22,41 @@ final class BulkWatchdog {
   }
 
   void watchBulk(PendingBulk bulk) {
-    bulks.add(bulk);
-    var _ = bulk.getResult().thenRun(() -> bulks.remove(bulk));
-    scheduleCheck();
+    if (!tryStartTimer(bulk)) {
+      bulks.add(bulk);
+      var _ = bulk.getResult().thenRun(() -> bulks.remove(bulk));
+      scheduleCheck();
+    }
   }
 
   private void scheduleCheck() {
     if (!isCheckScheduled && !bulks.isEmpty()) {
       isCheckScheduled = true;
-      long nowNanos = executor.getMonotonicNanos();
-      executor.schedule(CHECK_INTERVAL, () -> abandonExpiredBulks(nowNanos));
+      executor.schedule(CHECK_INTERVAL, this::checkBulks);
     }
   }
 
-  private void abandonExpiredBulks(long previousCheckNanos) {
+  private void checkBulks() {
     isCheckScheduled = false;
-    bulks.stream()
-        .filter(bulk -> bulk.isExpired(previousCheckNanos))
-        .toList()
-        .forEach(PendingBulk::abandonWrites);
+    bulks.removeIf(this::tryStartTimer);
     scheduleCheck();
+  }
+
+  private boolean tryStartTimer(PendingBulk bulk) {
+    Duration remainingTime = bulk.computeRemainingTime(executor.getMonotonicNanos());
+    if (remainingTime.compareTo(CHECK_INTERVAL) > 0) {
+      return false;
+    }
+    // The steps get one tick to report a precise outcome, also if the process was paused at the
+    // deadline.
+    scheduleUnlessDone(
+        bulk,
+        remainingTime,
+        () -> scheduleUnlessDone(bulk, ShardChannel.TICK_INTERVAL, bulk::abandonWrites));
+    return true;
+  }
+
+  private void scheduleUnlessDone(PendingBulk bulk, Duration delay, Runnable task) {
+    var _ = bulk.getResult().thenRun(executor.schedule(delay, task)::cancel);
   }
 }

@@ -61,6 +61,9 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
     /** The indices with a postponed write, which the fields of later writes must not overtake. */
     private final Set<String> postponedIndices = new HashSet<>();
 
+    /** Those of them in which a postponed write may add a field that later, valid writes have. */
+    private final Set<String> indicesWithPostponedFields = new HashSet<>();
+
     Selection(ClusterMap map, WriteValidator validator) {
       this.map = map;
       this.validator = validator;
@@ -96,12 +99,12 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
               || (isShared
                   && first.postponementCount < MAX_POSTPONEMENT_COUNT
                   && !(hasIndexName(first) && hasIndexName(write)))
-              || (postponedIndices.contains(resolveIndexName(write)) && needsSchemaChange(write));
+              || (postponedIndices.contains(resolveIndexName(write)) && dependsOnFieldOrder(write));
       if (write.isPostponed) {
         if (id != null) {
           postponedIds.add(id);
         }
-        postponedIndices.add(resolveIndexName(write));
+        recordPostponedWrite(write);
         return;
       }
       if (isShared) {
@@ -112,9 +115,22 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
       }
     }
 
-    private boolean needsSchemaChange(PendingWrite write) {
+    private boolean dependsOnFieldOrder(PendingWrite write) {
       validator.validateAll(List.of(write), map);
-      return write.needsSchemaChange();
+      return write.needsSchemaChange()
+          || (write.validated != null
+              && indicesWithPostponedFields.contains(write.validated.index().name()));
+    }
+
+    private void recordPostponedWrite(PendingWrite write) {
+      String indexName = resolveIndexName(write);
+      postponedIndices.add(indexName);
+      if (map.getNameResolver().findIndices(indexName).stream()
+              .anyMatch(
+                  index -> MappingExtension.ignoresValuesWithoutTemplate(index.schema().mapping()))
+          && dependsOnFieldOrder(write)) {
+        indicesWithPostponedFields.add(indexName);
+      }
     }
 
     /** Returns the name in {@code write} unless it is an alias of exactly one index. */

@@ -3,8 +3,10 @@ package com.kavra.search.cluster.write;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.InferenceContext;
+import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
@@ -117,9 +119,7 @@ record MappingExtension(
    * later write may refuse.
    */
   @Nullable PendingWrite findInvalidatedWrite(List<PendingWrite> writes) {
-    if (extendingWrites.isEmpty()
-        || mapping.getObjects().stream()
-            .noneMatch(object -> object.dynamic() == DynamicMode.FALSE_ALLOW_TEMPLATES)) {
+    if (extendingWrites.isEmpty() || !ignoresValuesWithoutTemplate(mapping)) {
       return null;
     }
     return writes.stream()
@@ -132,6 +132,56 @@ record MappingExtension(
                     && refusesWrite(write))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether a write can add a field in which another, valid write has a value. */
+  static boolean ignoresValuesWithoutTemplate(Mapping mapping) {
+    return mapping.getObjects().stream()
+        .anyMatch(object -> object.dynamic() == DynamicMode.FALSE_ALLOW_TEMPLATES);
+  }
+
+  /**
+   * Sets {@link PendingWrite#awaitsEarlierField}, assuming that each of {@code writes} succeeds.
+   */
+  static void markDependentWrites(IndexMetadata index, List<PendingWrite> writes) {
+    Mapping base = index.schema().mapping();
+    InferenceContext inference =
+        new InferenceContext(index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+    Mapping extended = base;
+    boolean isExtended = false;
+    boolean followsPostponedWrite = false;
+    for (PendingWrite write : writes) {
+      // A postponed write starts only when this chunk has ended.
+      write.awaitsEarlierField =
+          isExtended
+              && write.validated != null
+              && (write.isPostponed || !followsPostponedWrite)
+              && dependsOnFields(write, base, extended);
+      followsPostponedWrite |= write.isPostponed;
+      if (write.needsSchemaChange()) {
+        try {
+          extended = extendMapping(extended, write, inference);
+          isExtended = true;
+        } catch (RuntimeException _) {
+          // infer reports the error.
+        }
+      }
+    }
+  }
+
+  private static boolean dependsOnFields(PendingWrite write, Mapping base, Mapping extended) {
+    try {
+      for (byte[] json : listDocuments(write.request)) {
+        int valueCount = DocumentParser.parse(base, json).values().size();
+        ParsedDocument parsed = DocumentParser.parse(extended, json);
+        if (parsed.dynamicUpdate() != null || parsed.values().size() != valueCount) {
+          return true;
+        }
+      }
+      return false;
+    } catch (KavraException _) {
+      return true;
+    }
   }
 
   private boolean refusesWrite(PendingWrite write) {

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -64,6 +65,11 @@ final class PendingBulk {
 
   Duration computeRemainingTime(long nowNanos) {
     return Duration.ofNanos(Math.max(0, deadlineNanos - nowNanos));
+  }
+
+  /** Returns {@code delay}, or the time until the deadline if that is shorter. */
+  Duration limitDelay(Duration delay) {
+    return Comparators.min(delay, computeRemainingTime(context.executor().getMonotonicNanos()));
   }
 
   /** Calls {@link ClusterMapSource#confirmLatestMap} at most once for this request. */

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.write;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.WriteAction;
@@ -44,6 +45,12 @@ final class PendingWrite {
 
   /** Whether {@link UpdateProbes} has found the document and checked the condition. */
   boolean isProbed;
+
+  /** The next write to the same id in a round of {@link UpdateProbes}. */
+  @Nullable PendingWrite nextWrite;
+
+  /** Whether this write is valid, but has a value in a field that an earlier one may yet add. */
+  boolean awaitsEarlierField;
 
   /** Set by a shard, and cleared when the definition of the index changes. */
   @Nullable RequiredMapping requiredMapping;
@@ -90,6 +97,25 @@ final class PendingWrite {
 
   Validated getValidated() {
     return requireNonNull(validated);
+  }
+
+  /**
+   * Records a shard's answer. The writes that it has deferred behind a probe are not sent again.
+   */
+  void setOutcome(WriteOutcome result) {
+    outcome = result;
+    if (request.action().defersLaterWrites() && result instanceof WriteOutcome.Success) {
+      KavraException error =
+          ErrorType.UNAVAILABLE.createException(
+              "not attempted, because an earlier update needs new fields");
+      for (PendingWrite write = nextWrite; write != null; write = write.nextWrite) {
+        write.setFailure(error);
+      }
+    }
+  }
+
+  boolean isReadyToSend() {
+    return validated != null && !awaitsEarlierField;
   }
 
   void setFailure(KavraException error) {

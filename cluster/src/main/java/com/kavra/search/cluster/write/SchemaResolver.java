@@ -122,6 +122,14 @@ final class SchemaResolver {
       if (isMapConfirmed) {
         failRefusedWrites(UnaryOperator.identity());
       }
+      List<IndexMetadata> indices = map.getNameResolver().findIndices(indexName);
+      if (indices.size() == 1
+          && MappingExtension.ignoresValuesWithoutTemplate(indices.getFirst().schema().mapping())) {
+        MappingExtension.markDependentWrites(
+            indices.getFirst(), validateIndexWrites(map, indices.getFirst()));
+      } else {
+        waiting.forEach(write -> write.awaitsEarlierField = false);
+      }
       passOnValidWrites();
       if (waiting.isEmpty()) {
         return completedFuture(null);
@@ -136,7 +144,7 @@ final class SchemaResolver {
     private void passOnValidWrites() {
       Set<String> blockedIds = new HashSet<>();
       for (PendingWrite write : waiting) {
-        if (write.outcome == null && write.validated == null && write.request.id() != null) {
+        if (write.outcome == null && !write.isReadyToSend() && write.request.id() != null) {
           blockedIds.add(write.request.id());
         }
       }
@@ -149,9 +157,7 @@ final class SchemaResolver {
       for (PendingWrite write : waiting) {
         boolean isBlocked =
             write.outcome == null
-                && (blocksAll
-                    || write.validated == null
-                    || blockedIds.contains(write.request.id()));
+                && (blocksAll || !write.isReadyToSend() || blockedIds.contains(write.request.id()));
         (isBlocked ? blocked : others).add(write);
       }
       waiting = blocked;
@@ -168,7 +174,7 @@ final class SchemaResolver {
 
     private CompletableFuture<Void> awaitRetryDelay() {
       CompletableFuture<Void> delay = new CompletableFuture<>();
-      executor.schedule(RETRY_DELAY, () -> delay.complete(null));
+      executor.schedule(bulk.limitDelay(RETRY_DELAY), () -> delay.complete(null));
       return delay;
     }
 
@@ -206,8 +212,11 @@ final class SchemaResolver {
       return completedFuture(null);
     }
 
-    private CompletableFuture<Void> addFields(ClusterMap map, IndexMetadata index) {
-      // The types of new fields must not depend on how the chunk was divided.
+    /**
+     * Returns the chunk's writes to {@code index}, since new fields must not depend on how it was
+     * divided.
+     */
+    private List<PendingWrite> validateIndexWrites(ClusterMap map, IndexMetadata index) {
       Set<PendingWrite> members = Set.copyOf(waiting);
       List<PendingWrite> indexWrites =
           bulk.streamChunk()
@@ -223,6 +232,11 @@ final class SchemaResolver {
               .filter(write -> members.contains(write) || write.needsSchemaChange())
               .toList(),
           map);
+      return indexWrites;
+    }
+
+    private CompletableFuture<Void> addFields(ClusterMap map, IndexMetadata index) {
+      List<PendingWrite> indexWrites = validateIndexWrites(map, index);
       MappingExtension extension = inferFields(index, indexWrites, maxWritesPerChange);
       PendingWrite invalidated = extension.findInvalidatedWrite(indexWrites);
       if (invalidated != null) {
@@ -247,7 +261,7 @@ final class SchemaResolver {
         }
         // An update under another name is probed by its own group.
         PendingWrite update = extension.unprobedUpdate();
-        return update != null && members.contains(update)
+        return update != null && waiting.contains(update)
             ? UpdateProbes.probeUpdates(bulk, waiting)
             : awaitRetryDelay();
       }
@@ -268,8 +282,7 @@ final class SchemaResolver {
     /** Executes {@code earlierWrite} if this group holds it back, or else waits for progress. */
     private CompletableFuture<Void> awaitEarlierWrite(PendingWrite earlierWrite) {
       return waiting.contains(earlierWrite)
-          ? bulk.executeNested(
-              waiting.stream().takeWhile(write -> write.validated != null).toList())
+          ? bulk.executeNested(waiting.stream().takeWhile(PendingWrite::isReadyToSend).toList())
           : awaitRetryDelay().acceptEither(bulk.awaitProgress(), _ -> {});
     }
 

@@ -38,7 +38,7 @@ final class ShardChannel {
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+  static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final long MIN_PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   /** A paused leader never answers, so after this long the replicas are asked for a new one. */

@@ -1,13 +1,15 @@
 package com.kavra.search.cluster.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,58 +21,92 @@ import org.jspecify.annotations.Nullable;
  * with an empty patch: it fails as the update would, and otherwise changes nothing.
  */
 final class UpdateProbes {
-  private static final WriteAction EMPTY_UPDATE =
-      new WriteAction.Update("{}".getBytes(UTF_8), null, /* detectNoop= */ true);
+  private static final byte[] EMPTY_PATCH = "{}".getBytes(UTF_8);
+
+  /**
+   * What is sent for {@code original}: its probe, or a copy that applies only if the earlier probes
+   * of its id fail.
+   */
+  private record Substitution(PendingWrite original, PendingWrite substitute, boolean isProbe) {}
 
   private UpdateProbes() {}
 
   /**
-   * Executes, for each id of {@code writes}, its valid writes up to the first that needs new
-   * fields, and then the probes of the updates that directly follow. A probe's failure becomes the
-   * update's.
+   * Executes the {@code writes} of each id in one round, up to the first that would add new fields.
+   * A probe's failure becomes the update's.
    */
   static CompletableFuture<Void> probeUpdates(PendingBulk bulk, List<PendingWrite> writes) {
+    List<PendingWrite> selectedWrites = selectWrites(writes);
+    Map<@Nullable String, PendingWrite> lastWritesById = new HashMap<>();
+    selectedWrites.forEach(write -> lastWritesById.put(write.request.id(), write));
+
     List<PendingWrite> nestedWrites = new ArrayList<>();
-    Map<WriteRequest, PendingWrite> distinctProbes = new LinkedHashMap<>();
-    Map<PendingWrite, PendingWrite> probesByUpdate = new LinkedHashMap<>();
-    Set<@Nullable String> probedIds = new HashSet<>();
-    Set<@Nullable String> blockedIds = new HashSet<>();
-    for (PendingWrite write : writes) {
+    List<Substitution> substitutions = new ArrayList<>();
+    Map<@Nullable String, Substitution> previousById = new HashMap<>();
+    for (PendingWrite write : selectedWrites) {
       WriteRequest request = write.request;
-      if (blockedIds.contains(request.id())) {
-        continue;
-      }
-      if (write.validated != null && !probedIds.contains(request.id())) {
+      Substitution previous = previousById.get(request.id());
+      boolean isProbe = write.validated == null;
+      if (previous == null && !isProbe) {
         nestedWrites.add(write);
-      } else if (write.isUnprobedUpdate()) {
-        probedIds.add(request.id());
-        PendingWrite probe =
-            distinctProbes.computeIfAbsent(
-                new WriteRequest(request.index(), request.id(), EMPTY_UPDATE, request.condition()),
-                PendingWrite::new);
-        probe.requiredIndexName = write.requiredIndexName;
-        probesByUpdate.put(write, probe);
+      } else if (previous != null
+          && previous.isProbe
+          && isProbe
+          && previous.original.request.condition().equals(request.condition())) {
+        substitutions.add(new Substitution(write, previous.substitute, isProbe));
       } else {
-        blockedIds.add(request.id());
+        boolean isLast = write.equals(lastWritesById.get(request.id()));
+        WriteAction action =
+            isProbe
+                ? new WriteAction.Update(
+                    EMPTY_PATCH, null, /* detectNoop= */ true, /* defersLaterWrites= */ !isLast)
+                : request.action();
+        PendingWrite substitute =
+            new PendingWrite(
+                new WriteRequest(
+                    request.index(), request.id(), action, request.condition(), request.indexId()));
+        substitute.requiredIndexName = write.requiredIndexName;
+        if (previous != null) {
+          previous.substitute.nextWrite = substitute;
+        }
+        nestedWrites.add(substitute);
+        substitutions.add(new Substitution(write, substitute, isProbe));
+        previousById.put(request.id(), substitutions.getLast());
       }
     }
-    nestedWrites.addAll(distinctProbes.values());
-    return bulk.executeNested(nestedWrites).thenRun(() -> recordProbes(probesByUpdate));
+    return bulk.executeNested(nestedWrites).whenComplete((_, _) -> recordOutcomes(substitutions));
   }
 
-  /** A probe says nothing about an update that follows a successful one to the same id. */
-  private static void recordProbes(Map<PendingWrite, PendingWrite> probesByUpdate) {
-    Set<@Nullable String> changingIds = new HashSet<>();
-    for (Map.Entry<PendingWrite, PendingWrite> entry : probesByUpdate.entrySet()) {
-      PendingWrite update = entry.getKey();
-      if (changingIds.contains(update.request.id())) {
+  /** Omits the writes of an id from the first that can be neither sent nor probed. */
+  private static List<PendingWrite> selectWrites(List<PendingWrite> writes) {
+    List<PendingWrite> selectedWrites = new ArrayList<>();
+    Set<@Nullable String> blockedIds = new HashSet<>();
+    for (PendingWrite write : writes) {
+      if (write.validated == null ? !write.isUnprobedUpdate() : write.awaitsEarlierField) {
+        blockedIds.add(write.request.id());
+      } else if (!blockedIds.contains(write.request.id())) {
+        selectedWrites.add(write);
+      }
+    }
+    return selectedWrites;
+  }
+
+  /** Nothing was applied after the successful probe of an id. */
+  private static void recordOutcomes(List<Substitution> substitutions) {
+    Set<@Nullable String> stoppedIds = new HashSet<>();
+    for (Substitution substitution : substitutions) {
+      PendingWrite write = substitution.original;
+      if (stoppedIds.contains(write.request.id())) {
         continue;
       }
-      update.isProbed = true;
-      if (entry.getValue().outcome instanceof WriteOutcome.Failure failure) {
-        update.outcome = failure;
-      } else {
-        changingIds.add(update.request.id());
+      WriteOutcome outcome = requireNonNull(substitution.substitute.outcome);
+      if (!substitution.isProbe) {
+        write.setOutcome(outcome);
+      } else if (!(outcome instanceof WriteOutcome.Failure failure)) {
+        write.isProbed = true;
+        stoppedIds.add(write.request.id());
+      } else if (failure.error().getType() != ErrorType.WRITE_OUTCOME_UNKNOWN) {
+        write.setOutcome(failure);
       }
     }
   }

@@ -54,7 +54,7 @@ final class WriteRouter implements ShardChannel.Listener {
   /** Routes a group, after validating it unless one cluster map has accepted all its writes. */
   void submitGroup(WriteGroup group) {
     for (PendingWrite write : group.writes()) {
-      if (write.validated == null
+      if (!write.isReadyToSend()
           || write.validatedMapVersion != group.writes().getFirst().validatedMapVersion) {
         schemaResolver.resolveGroup(group, this::routeGroup);
         return;
@@ -76,7 +76,7 @@ final class WriteRouter implements ShardChannel.Listener {
           needsFields = true;
         }
         case ItemResult.Finished(OperationOutcome outcome) ->
-            write.outcome = outcome.toWriteOutcome(validated.index().name(), validated.id());
+            write.setOutcome(outcome.toWriteOutcome(validated.index().name(), validated.id()));
         case ItemResult.Redirected redirect -> recordRedirect(write, shardId, redirect, map);
         case ItemResult.Deferred _ -> refuseNearDeadline(write, group.bulk());
       }
@@ -96,7 +96,7 @@ final class WriteRouter implements ShardChannel.Listener {
     var _ =
         context
             .mapSource()
-            .awaitNewerMap(map.getVersion(), SCHEMA_RETRY_DELAY)
+            .awaitNewerMap(map.getVersion(), group.bulk().limitDelay(SCHEMA_RETRY_DELAY))
             .thenRunAsync(
                 () -> schemaResolver.resolveGroup(group, this::routeGroup), context.executor());
   }
@@ -193,7 +193,9 @@ final class WriteRouter implements ShardChannel.Listener {
     context
         .executor()
         .schedule(
-            Duration.ofMillis(Math.min(redirectCount, MAX_REDIRECT_DELAY_MILLIS)),
+            group
+                .bulk()
+                .limitDelay(Duration.ofMillis(Math.min(redirectCount, MAX_REDIRECT_DELAY_MILLIS))),
             () -> routeGroup(group));
   }
 

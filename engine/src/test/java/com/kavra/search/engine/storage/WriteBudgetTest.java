@@ -13,6 +13,8 @@ import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,6 +63,26 @@ final class WriteBudgetTest {
 
     assertThat(harness.applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
         .containsExactly(true, false, false, true, true);
+  }
+
+  @Test
+  void successfulProbeDefersTheLaterWritesOfItsId() {
+    harness.index("a", "{\"stock\":1}");
+    harness.index("b", "{\"stock\":1}");
+    WriteOperation probe =
+        WriteOperation.create(
+            "a",
+            new WriteAction.Update(
+                new byte[] {'{', '}'}, null, /* detectNoop= */ true, /* defersLaterWrites= */ true),
+            WriteCondition.NONE);
+    List<WriteOperation> operations =
+        List.of(
+            WriteOperation.CODEC.decode(WriteOperation.CODEC.encode(probe)),
+            createUpdate("a", "{\"stock\":2}"),
+            createUpdate("b", "{\"stock\":2}"));
+
+    assertThat(harness.applyEntry(operations, EngineHarness.BUDGET))
+        .containsExactly(true, false, true);
   }
 
   @Test

@@ -4,6 +4,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a write does to its document. Every byte array is a JSON object in UTF-8. */
 public sealed interface WriteAction {
+  /** See {@link Update}. */
+  default boolean defersLaterWrites() {
+    return false;
+  }
+
   /** Creates or replaces the document. */
   record Index(byte[] source) implements WriteAction {}
 
@@ -15,9 +20,16 @@ public sealed interface WriteAction {
    *
    * @param upsert the document to create if none exists; {@code doc_as_upsert} sets it to the patch
    * @param detectNoop whether a patch that changes nothing leaves the version as it is
+   * @param defersLaterWrites whether a success defers the log entry's later writes to the id
    */
-  record Update(byte[] patch, byte @Nullable [] upsert, boolean detectNoop)
-      implements WriteAction {}
+  record Update(
+      byte[] patch, byte @Nullable [] upsert, boolean detectNoop, boolean defersLaterWrites)
+      implements WriteAction {
+    /** Creates a client's update. */
+    public Update(byte[] patch, byte @Nullable [] upsert, boolean detectNoop) {
+      this(patch, upsert, detectNoop, /* defersLaterWrites= */ false);
+    }
+  }
 
   /** Deletes the document. */
   record Delete() implements WriteAction {}

@@ -29,10 +29,12 @@ import com.kavra.search.simulation.engine.MemoryEngineFactory.Content;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -75,12 +77,14 @@ public final class MemoryEngine implements ShardEngine {
   public WriteSequence startWrites(
       List<WriteOperation> operations, long timestampMillis, WriteBudget budget) {
     return new WriteSequence() {
+      private final Set<String> deferredIds = new HashSet<>();
       private int admittedCount;
 
       // Defers writes in some entries, as the real engine does when they have large documents.
       @Override
       public boolean tryAdmit(int index, PartitionId partition) {
-        return timestampMillis % 4 != 0 || admittedCount++ == 0;
+        return !deferredIds.contains(operations.get(index).id())
+            && (timestampMillis % 4 != 0 || admittedCount++ == 0);
       }
 
       @Override
@@ -90,7 +94,12 @@ public final class MemoryEngine implements ShardEngine {
 
       @Override
       public OperationOutcome apply(int index, PartitionId partition, boolean hasPreviousEpoch) {
-        return applyWrite(partition, operations.get(index), timestampMillis);
+        WriteOperation operation = operations.get(index);
+        OperationOutcome outcome = applyWrite(partition, operation, timestampMillis);
+        if (operation.action().defersLaterWrites() && outcome instanceof OperationOutcome.Success) {
+          deferredIds.add(operation.id());
+        }
+        return outcome;
       }
 
       @Override

@@ -19,14 +19,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failing updates that alternate with deletes of their id fail alone. */
 final class AlternatingProbesScenarioTest {
   private static final String INDEX = "products";
   private static final int PAIR_COUNT = 500;
-  private static final Duration BULK_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration MAX_BULK_DURATION = Duration.ofMillis(500);
 
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 4, SimulationSettings.DEFAULT);
   private final Simulator simulator = cluster.getSimulator();
@@ -36,14 +36,11 @@ final class AlternatingProbesScenarioTest {
     cluster.waitUntilSettled();
     client = NodeClient.connectOutsideMetadataGroup(cluster);
     client.createIndex(INDEX, "{'partitions_per_generation': 1}", Listing.MAPPING);
-    // Keeps the shard's first election out of BULK_TIMEOUT.
+    // Keeps the shard's first election out of MAX_BULK_DURATION.
     client.executeBulk(createIndexRequest(INDEX, "stored", "{'value':1}"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each update takes a round of probes, so later items get 503 at the bulk's timeout",
-      withExceptions = AssertionError.class)
   void updatesWithAnUnmappedFieldFailAlone() {
     assertUpdatesFailAlone();
   }
@@ -56,6 +53,55 @@ final class AlternatingProbesScenarioTest {
     assertUpdatesFailAlone();
   }
 
+  @Test
+  void staleUpdatesThatAlternateWithIndexActionsFailAlone() {
+    List<WriteRequest> requests = new ArrayList<>();
+    List<Integer> expectedStatuses = new ArrayList<>();
+    for (int i = 0; i < PAIR_COUNT; i++) {
+      requests.add(createIndexRequest(INDEX, "a", "{'value':1}"));
+      requests.add(
+          createUpdateRequest(
+              INDEX,
+              "a",
+              "{'size':1}",
+              new WriteCondition.IfSeqNo(0, WriteCondition.PRIMARY_TERM)));
+      expectedStatuses.addAll(List.of(200, 409));
+    }
+
+    assertThat(getStatuses(executeQuickBulk(requests))).isEqualTo(expectedStatuses);
+    assertThat(client.getIndex(INDEX).schema().mapping().findField("size")).isNull();
+  }
+
+  @Test
+  void writesAfterASuccessfulProbeApplyOnceAndInOrder() {
+    List<WriteOutcome> outcomes =
+        simulator.waitFor(
+            client.startBulk(
+                createUpdateRequest(INDEX, "a", "{'code':1,'value':1}", WriteCondition.NONE),
+                createIndexRequest(INDEX, "a", "{'value':2}"),
+                createUpdateRequest(INDEX, "a", "{'size':1,'value':3}", WriteCondition.NONE),
+                createDeleteRequest(INDEX, "a"),
+                createUpdateRequest(INDEX, "a", "{'code':1,'value':4}", WriteCondition.NONE),
+                createIndexRequest(INDEX, "a", "{'value':5}")));
+
+    assertThat(getStatuses(outcomes)).containsExactly(404, 200, 200, 200, 404, 200);
+    assertThat(outcomes)
+        .map(outcome -> outcome instanceof WriteOutcome.Success success ? success.version() : 0L)
+        .containsExactly(0L, 1L, 2L, 3L, 0L, 4L);
+    assertThat(client.getIndex(INDEX).schema().mapping().findField("code")).isNull();
+  }
+
+  /**
+   * The timeout is longer than the limit, because a write that is deferred shortly before its
+   * timeout gets 429.
+   */
+  private List<WriteOutcome> executeQuickBulk(List<WriteRequest> requests) {
+    CompletableFuture<List<WriteOutcome>> bulk =
+        client.startBulk(requests.toArray(WriteRequest[]::new));
+    assertThat(simulator.runUntil(bulk::isDone, MAX_BULK_DURATION)).isTrue();
+    return bulk.join();
+  }
+
   private void assertUpdatesFailAlone() {
     List<WriteRequest> requests = new ArrayList<>();
     for (int i = 0; i < PAIR_COUNT; i++) {
@@ -64,9 +110,7 @@ final class AlternatingProbesScenarioTest {
     }
     requests.add(createIndexRequest(INDEX, "a", "{'value':1}"));
 
-    List<WriteOutcome> outcomes =
-        simulator.waitFor(
-            client.node().getClusterNode().getWriteCoordinator().write(requests, BULK_TIMEOUT));
+    List<WriteOutcome> outcomes = executeQuickBulk(requests);
 
     List<Integer> statuses = getStatuses(outcomes);
     Map<Integer, Integer> countsByStatus =

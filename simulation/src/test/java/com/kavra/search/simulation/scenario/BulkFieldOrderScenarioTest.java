@@ -23,8 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The items of a bulk request add their fields as if they were sent singly. */
 final class BulkFieldOrderScenarioTest {
@@ -110,7 +110,6 @@ final class BulkFieldOrderScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("an item that needs no field overtakes the field of an item with another id")
   void fieldRefusesAnUnmappedValueOfALaterItem() {
     mapOnlyIntegers();
 
@@ -119,6 +118,45 @@ final class BulkFieldOrderScenarioTest {
                 createIndexRequest(INDEX, "a", "{'size':42,'value':1}"),
                 createIndexRequest(INDEX, "b", "{'size':'M','value':2}")))
         .containsExactly(200, 400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void fieldRefusesAnUnmappedValueOfALaterItemUnderAnotherName(String firstId) {
+    mapOnlyIntegers();
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("live", firstId, "{'value':1}"),
+                createIndexRequest(INDEX, "a", "{'size':42,'value':2}"),
+                createIndexRequest("live", "b", "{'size':'M','value':3}")))
+        .containsExactly(200, 200, 400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stored, 200, 400", "missing, 404, 200"})
+  void unmappedValueWaitsForTheOutcomeOfAnEarlierUpdate(
+      String id, int updateStatus, int indexStatus) {
+    mapOnlyIntegers();
+
+    assertThat(
+            client.executeBulk(
+                createUpdate(id, "{'size':42,'value':2}"),
+                createIndexRequest(INDEX, "b", "{'size':'M','value':3}"),
+                createIndexRequest("live", "c", "{'size':'M','value':4}")))
+        .containsExactly(updateStatus, indexStatus, indexStatus);
+  }
+
+  @Test
+  void stalledFieldDoesNotDelayAnItemWithOtherUnmappedValues() {
+    mapOnlyIntegers();
+    cluster.getNetwork().holdMessages(message -> message.typeName().equals("controller.request"));
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest(INDEX, "a", "{'size':42,'value':1}"),
+                createIndexRequest(INDEX, "b", "{'color':'red','value':2}")))
+        .containsExactly(503, 200);
   }
 
   private void mapOnlyIntegers() {

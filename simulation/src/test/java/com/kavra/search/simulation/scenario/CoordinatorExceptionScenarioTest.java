@@ -56,7 +56,8 @@ final class CoordinatorExceptionScenarioTest {
           List.of(
               coordinator.write(requests, NodeClient.WRITE_TIMEOUT),
               coordinator.write(requests, NodeClient.WRITE_TIMEOUT));
-      simulator.runFor(NodeClient.WRITE_TIMEOUT.plusMillis(2100));
+      // A coordinator checks every timeout at intervals of 100 ms.
+      simulator.runFor(NodeClient.WRITE_TIMEOUT.plusMillis(101));
 
       assertThat(bulks).as("call %d", failingCallNumber).allMatch(CompletableFuture::isDone);
       assertThat(coordinator.getPendingBytes()).isZero();

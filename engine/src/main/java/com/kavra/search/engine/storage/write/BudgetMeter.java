@@ -34,6 +34,10 @@ public final class BudgetMeter {
     usedBytes += byteCount;
   }
 
+  void deferLaterWrites(String id) {
+    deferredIds.add(id);
+  }
+
   /** Defers the later writes to {@code id}, whose update has asked for {@code additions}. */
   void recordUnmappedFields(String id, Mapping.Size additions) {
     deferredIds.add(id);

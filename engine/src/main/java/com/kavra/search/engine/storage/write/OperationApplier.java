@@ -64,7 +64,13 @@ final class OperationApplier {
         meter.getBudget().isUnlimited() ? EntryVersion.V1 : meter.getBudget().entryVersion());
     try {
       return switch (write.operation.action()) {
-        case WriteAction.Update update -> applier.applyUpdate(update);
+        case WriteAction.Update update -> {
+          OperationOutcome outcome = applier.applyUpdate(update);
+          if (update.defersLaterWrites()) {
+            meter.deferLaterWrites(write.operation.id());
+          }
+          yield outcome;
+        }
         case WriteAction.Index index -> applier.applyIndex(index.source(), write.document);
         case WriteAction.Create create -> applier.applyCreate(create.source());
         case WriteAction.Delete _ -> applier.applyDelete(timestampMillis);
