@@ -7,7 +7,8 @@
 **Cause.** [Only validation](bug-bulk-hang-leaks-write-budget.md) ended its writes on an exception. Elsewhere the failed task held
 the last reference to them.
 
-**Fix.** `BulkWatchdog` ends a bulk 1 to 2 s after its timeout. Its unfinished writes get `write_outcome_unknown`, since any may have
+**Fix.** `BulkWatchdog` ends a bulk 100 ms after its timeout, the interval at which a coordinator checks any timeout.
+Its unfinished writes get `write_outcome_unknown`, since any may have
 been sent. An exception no longer strands the other bulks of the inbox, or marks a session as being opened.
 
 **Cost.** One entry in a set for each pending request; not measured.

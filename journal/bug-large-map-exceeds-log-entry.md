@@ -15,4 +15,4 @@ past it.
 
 **Cost.** One log round for each 4 MB.
 
-**Test.** `LargeMapTest`.
+**Test.** `LargeMapTest`. `LargeMapScenarioTest` fails if `MapCommitter` or `ControllerService` appends one entry instead.

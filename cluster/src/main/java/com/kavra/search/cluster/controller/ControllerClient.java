@@ -2,7 +2,9 @@ package com.kavra.search.cluster.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.IndexRepair;
@@ -239,9 +241,12 @@ public final class ControllerClient implements ClusterAdmin {
   }
 
   private CompletableFuture<ControllerReply.Accepted> sendRequest(ControllerRequest request) {
-    Call call = new Call(request);
-    executor.execute(() -> call.sendTo(mapSource.getMap().getMetadataGroup().leader()));
-    return call.result;
+    return executor.submit(
+        () -> {
+          Call call = new Call(request);
+          call.sendTo(mapSource.getMap().getMetadataGroup().leader());
+          return call.result;
+        });
   }
 
   /** One request, from its first attempt until this node's map shows its effect. */
@@ -268,26 +273,32 @@ public final class ControllerClient implements ClusterAdmin {
       }
       NodeId node =
           hint != null ? hint : voters.get(Math.floorMod(nextVoterIndex++, voters.size()));
+      Duration remainingTime = CHANGE_TIMEOUT.minusNanos(executor.getMonotonicNanos() - startNanos);
       Duration timeout =
-          request instanceof ControllerRequest.Retryable ? ATTEMPT_TIMEOUT : CHANGE_TIMEOUT;
+          request instanceof ControllerRequest.Retryable
+              ? ATTEMPT_TIMEOUT
+              : Comparators.max(ATTEMPT_TIMEOUT, remainingTime);
       sendAttempt(node, timeout)
           .whenCompleteAsync(
-              (reply, failure) -> {
-                if (failure != null) {
-                  handleFailure(KavraException.unwrap(failure));
-                  return;
-                }
-                switch (reply) {
-                  case ControllerReply.NotController redirect ->
-                      retryOrFail(redirect.controllerHint(), "the metadata group has no leader");
-                  case ControllerReply.Interrupted interrupted -> {
-                    mayHaveBeenDelivered = true;
-                    retryOrFail(null, interrupted.reason());
-                  }
-                  case ControllerReply.Accepted accepted -> completeWithMap(node, accepted);
-                }
-              },
+              (reply, failure) ->
+                  AsyncSteps.runStep(result, () -> handleReply(node, reply, failure)),
               executor);
+    }
+
+    void handleReply(NodeId node, ControllerReply reply, @Nullable Throwable failure) {
+      if (failure != null) {
+        handleFailure(KavraException.unwrap(failure));
+        return;
+      }
+      switch (reply) {
+        case ControllerReply.NotController redirect ->
+            retryOrFail(redirect.controllerHint(), "the metadata group has no leader");
+        case ControllerReply.Interrupted interrupted -> {
+          mayHaveBeenDelivered = true;
+          retryOrFail(null, interrupted.reason());
+        }
+        case ControllerReply.Accepted accepted -> completeWithMap(node, accepted);
+      }
     }
 
     /** A local request is timed on this executor, because the transport's timer wakes a thread. */
@@ -316,16 +327,18 @@ public final class ControllerClient implements ClusterAdmin {
 
     void completeWithMap(NodeId controller, ControllerReply.Accepted reply) {
       boolean isCurrent = mapSource.getMap().getVersion() >= reply.mapVersion();
-      (isCurrent ? completedFuture(null) : mapSource.fetchFromPeer(controller))
-          .thenRun(
-              () -> {
-                if (mapSource.getMap().getVersion() >= reply.mapVersion()) {
-                  result.complete(reply);
-                } else {
-                  mayHaveBeenDelivered = true;
-                  retryOrFail(controller, "this node cannot fetch the map that has its effect");
-                }
-              });
+      AsyncSteps.propagateFailure(
+          result,
+          (isCurrent ? completedFuture(null) : mapSource.fetchFromPeer(controller))
+              .thenRun(
+                  () -> {
+                    if (mapSource.getMap().getVersion() >= reply.mapVersion()) {
+                      result.complete(reply);
+                    } else {
+                      mayHaveBeenDelivered = true;
+                      retryOrFail(controller, "this node cannot fetch the map that has its effect");
+                    }
+                  }));
     }
 
     void handleFailure(Throwable failure) {
@@ -351,7 +364,7 @@ public final class ControllerClient implements ClusterAdmin {
       Duration timeout =
           mayHaveBeenDelivered && isChange ? Controller.REQUEST_TIMEOUT : DISCOVERY_TIMEOUT;
       if (executor.getMonotonicNanos() - startNanos < timeout.toNanos()) {
-        executor.schedule(RETRY_DELAY, () -> sendTo(hint));
+        executor.schedule(RETRY_DELAY, () -> AsyncSteps.runStep(result, () -> sendTo(hint)));
       } else {
         result.completeExceptionally(
             ErrorType.UNAVAILABLE.createException(

@@ -23,12 +23,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves this node's map to others and fetches theirs, so that maps spread without the controller
  * (I1). Public methods are thread-safe; the state is confined to the control executor.
  */
 public final class MapExchange implements ClusterMapSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MapExchange.class);
   private static final MessageType<FetchRequest, FetchResponse> FETCH_MAP =
       MessageType.ofRecords("map.fetch", FetchRequest.class, FetchResponse.class);
   private static final MessageType<Long, Download> DOWNLOAD_MAP =
@@ -162,14 +165,19 @@ public final class MapExchange implements ClusterMapSource {
 
   /** Returns whether the response was confirmed, after applying it. Never fails. */
   private CompletableFuture<Boolean> fetchUpdates(NodeId node, boolean confirm) {
-    return environment
-        .transport()
-        .send(node, FETCH_MAP, new FetchRequest(getMap().getVersion(), confirm), FETCH_TIMEOUT)
+    return completedFuture(new FetchRequest(getMap().getVersion(), confirm))
+        .thenCompose(
+            request -> environment.transport().send(node, FETCH_MAP, request, FETCH_TIMEOUT))
         .handleAsync(
             (response, failure) ->
                 failure == null ? applyResponse(node, response) : completedFuture(false),
             executor)
-        .thenCompose(confirmed -> confirmed);
+        .thenCompose(confirmed -> confirmed)
+        .exceptionally(
+            failure -> {
+              LOGGER.error("Cannot apply the cluster map of node {}", node, failure);
+              return false;
+            });
   }
 
   private CompletableFuture<Boolean> applyResponse(NodeId node, FetchResponse response) {

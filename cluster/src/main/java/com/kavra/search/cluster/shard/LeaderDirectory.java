@@ -121,8 +121,9 @@ public final class LeaderDirectory {
       if (!result.isDone() && askedRoutes.add(route)) {
         pendingCount.incrementAndGet();
         var _ =
-            relay
-                .sendRequest(route, ShardMessages.GET_LEADER, shardId, PROBE_TIMEOUT)
+            CompletableFuture.completedFuture(route)
+                .thenCompose(
+                    _ -> relay.sendRequest(route, ShardMessages.GET_LEADER, shardId, PROBE_TIMEOUT))
                 .thenAccept(view -> handleView(route, view))
                 .whenComplete((_, _) -> finishRequest());
       }

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard;
 
+import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.ownership.MoveId;
@@ -188,10 +189,15 @@ public final class ShardClient {
       MessageType<Q, LeaderReply<R>> type,
       Q request,
       Duration attemptTimeout) {
-    LeaderCall<R> call =
-        new LeaderCall<>(shard, route -> relay.sendRequest(route, type, request, attemptTimeout));
-    call.startAttempt();
-    return call.result;
+    return CompletableFuture.completedFuture(shard)
+        .thenCompose(
+            _ -> {
+              LeaderCall<R> call =
+                  new LeaderCall<>(
+                      shard, route -> relay.sendRequest(route, type, request, attemptTimeout));
+              call.startAttempt();
+              return call.result;
+            });
   }
 
   /** One operation. Only one of its steps runs at a time. */
@@ -213,18 +219,20 @@ public final class ShardClient {
         sendRequest(cached.route());
         return;
       }
-      var _ =
+      AsyncSteps.propagateFailure(
+          result,
           leaderDirectory
               .probeLeader(shard)
               .thenAccept(
                   found ->
                       found.ifPresentOrElse(
                           leader -> sendRequest(leader.route()),
-                          () -> retryOrFail("no replica is the leader")));
+                          () -> retryOrFail("no replica is the leader"))));
     }
 
     void sendRequest(LeaderRoute route) {
-      var _ =
+      AsyncSteps.propagateFailure(
+          result,
           sender
               .apply(route)
               .exceptionally(LeaderReply::fromFailure)
@@ -237,12 +245,12 @@ public final class ShardClient {
                         retryOrFail(failed.message());
                       }
                     }
-                  });
+                  }));
     }
 
     void retryOrFail(String reason) {
       if (executor.getMonotonicNanos() - deadlineNanos < 0) {
-        executor.schedule(RETRY_DELAY, this::startAttempt);
+        executor.schedule(RETRY_DELAY, () -> AsyncSteps.runStep(result, this::startAttempt));
       } else {
         result.completeExceptionally(
             ErrorType.UNAVAILABLE.createException(

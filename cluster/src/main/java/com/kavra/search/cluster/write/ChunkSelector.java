@@ -57,6 +57,7 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
     private final Set<String> postponedIds = new HashSet<>();
     private final Set<String> sharedIds = new HashSet<>();
     private final Set<String> unknownNames = new HashSet<>();
+    private final Map<String, Boolean> ignoresValuesByName = new HashMap<>();
 
     /** The indices with a postponed write, which the fields of later writes must not overtake. */
     private final Set<String> postponedIndices = new HashSet<>();
@@ -79,6 +80,8 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
           if (sharedIds.contains(write.request.id())) {
             write.requireIndex(resolveIndexName(write));
           }
+          // SchemaResolver decides this, although the write's own group may need no field.
+          write.awaitsEarlierField = ignoresValuesWithoutTemplate(write.request.index());
           writesByName.computeIfAbsent(write.getGroupName(), _ -> new ArrayList<>()).add(write);
         }
       }
@@ -125,12 +128,19 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
     private void recordPostponedWrite(PendingWrite write) {
       String indexName = resolveIndexName(write);
       postponedIndices.add(indexName);
-      if (map.getNameResolver().findIndices(indexName).stream()
-              .anyMatch(
-                  index -> MappingExtension.ignoresValuesWithoutTemplate(index.schema().mapping()))
-          && dependsOnFieldOrder(write)) {
+      if (ignoresValuesWithoutTemplate(indexName) && dependsOnFieldOrder(write)) {
         indicesWithPostponedFields.add(indexName);
       }
+    }
+
+    private boolean ignoresValuesWithoutTemplate(String name) {
+      return ignoresValuesByName.computeIfAbsent(
+          name,
+          _ ->
+              map.getNameResolver().findIndices(name).stream()
+                  .anyMatch(
+                      index ->
+                          MappingExtension.ignoresValuesWithoutTemplate(index.schema().mapping())));
     }
 
     /** Returns the name in {@code write} unless it is an alias of exactly one index. */

@@ -157,8 +157,8 @@ record MappingExtension(
               && write.validated != null
               && (write.isPostponed || !followsPostponedWrite)
               && dependsOnFields(write, base, extended);
-      followsPostponedWrite |= write.isPostponed;
       if (write.needsSchemaChange()) {
+        followsPostponedWrite |= write.isPostponed;
         try {
           extended = extendMapping(extended, write, inference);
           isExtended = true;

@@ -4,6 +4,7 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.node.NodeResources;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +42,7 @@ public final class SimulatedCluster {
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final SimulationSettings settings;
+  private final UnaryOperator<NodeResources> resourceDecorator;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<ClusterObserver> observers = new ArrayList<>();
   private final Path sharedDirectory =
@@ -48,7 +51,9 @@ public final class SimulatedCluster {
   private Object lastStatus = "none";
   private int maxLogCount = Integer.MAX_VALUE;
 
-  private SimulatedCluster(long seed, SimulationSettings settings) {
+  private SimulatedCluster(
+      long seed, SimulationSettings settings, UnaryOperator<NodeResources> resourceDecorator) {
+    this.resourceDecorator = resourceDecorator;
     this.simulator = new Simulator(seed);
     this.network = new SimulatedNetwork(simulator);
     this.settings = settings;
@@ -57,7 +62,19 @@ public final class SimulatedCluster {
 
   /** Starts {@code nodeCount} nodes, and returns once they have all joined. */
   public static SimulatedCluster start(long seed, int nodeCount, SimulationSettings settings) {
-    SimulatedCluster cluster = new SimulatedCluster(seed, settings);
+    return start(seed, nodeCount, settings, UnaryOperator.identity());
+  }
+
+  /**
+   * Like {@link #start(long, int, SimulationSettings)}, with each node's resources passed through
+   * {@code resourceDecorator}.
+   */
+  public static SimulatedCluster start(
+      long seed,
+      int nodeCount,
+      SimulationSettings settings,
+      UnaryOperator<NodeResources> resourceDecorator) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, settings, resourceDecorator);
     for (int i = 0; i < nodeCount; i++) {
       cluster.addNode();
     }
@@ -229,6 +246,10 @@ public final class SimulatedCluster {
         && map.getMetadataGroup().voters().size() >= Math.min(3, nodes.size())
         && map.getMetadataGroup().voters().stream().allMatch(map::isReachable)
         && runningNodes.stream().allMatch(it -> map.isReachable(it.getId()));
+  }
+
+  NodeResources decorateResources(NodeResources resources) {
+    return resourceDecorator.apply(resources);
   }
 
   int getMaxLogCount() {

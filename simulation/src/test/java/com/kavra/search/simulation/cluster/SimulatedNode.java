@@ -171,7 +171,7 @@ public final class SimulatedNode {
     SimulationSettings settings = cluster.getSettings();
     clusterNode =
         ClusterNode.start(
-            createResources(boot, random),
+            cluster.decorateResources(createResources(boot, random)),
             new NodeSettings(
                 description,
                 seeds,

@@ -129,8 +129,9 @@ final class BulkFieldOrderScenarioTest {
             client.executeBulk(
                 createIndexRequest("live", firstId, "{'value':1}"),
                 createIndexRequest(INDEX, "a", "{'size':42,'value':2}"),
+                createDeleteRequest(INDEX, firstId),
                 createIndexRequest("live", "b", "{'size':'M','value':3}")))
-        .containsExactly(200, 200, 400);
+        .containsExactly(200, 200, 200, 400);
   }
 
   @ParameterizedTest

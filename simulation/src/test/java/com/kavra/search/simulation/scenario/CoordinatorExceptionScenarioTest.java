@@ -18,11 +18,9 @@ import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
-import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.transport.Transport;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -102,52 +100,9 @@ final class CoordinatorExceptionScenarioTest {
         type,
         (_, method, arguments) -> {
           if (executor.isRunningTask && --remainingCallCount == 0) {
-            throw new InjectedException();
+            throw new CatchingExecutor.InjectedException();
           }
           return method.invoke(delegate, arguments);
         });
-  }
-
-  private static final class InjectedException extends RuntimeException {}
-
-  /** Continues after an injected exception, as the executors of a node do after any. */
-  private static final class CatchingExecutor implements SerialExecutor {
-    private final SerialExecutor delegate;
-    boolean isRunningTask;
-
-    CatchingExecutor(SerialExecutor delegate) {
-      this.delegate = delegate;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      delegate.execute(() -> runTask(task));
-    }
-
-    @Override
-    public ScheduledTask schedule(Duration delay, Runnable task) {
-      return delegate.schedule(delay, () -> runTask(task));
-    }
-
-    @Override
-    public long getMonotonicNanos() {
-      return delegate.getMonotonicNanos();
-    }
-
-    @Override
-    public long getEpochMillis() {
-      return delegate.getEpochMillis();
-    }
-
-    private void runTask(Runnable task) {
-      isRunningTask = true;
-      try {
-        task.run();
-      } catch (InjectedException _) {
-        // The test checks what became of the task's requests.
-      } finally {
-        isRunningTask = false;
-      }
-    }
   }
 }
