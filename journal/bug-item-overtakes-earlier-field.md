@@ -11,6 +11,9 @@ got 201 instead of 400, and its value was not indexed.
 of earlier items would refuse it or index more of its values. Other items do not wait, so a stalled field does not delay them. The items
 after a postponed one that needs a field are postponed too.
 
+**Limits.** The coordinator does not see stored values. An update of another id can still apply just before a field that would refuse its
+stored value, which is a valid order of the two. Holding back every update would let a stalled field delay them.
+
 **Cost.** In such an index, each round parses the valid items after a new field twice more.
 
 **Test.** `BulkFieldOrderScenarioTest.fieldRefusesAnUnmappedValueOfALaterItem` and the three tests after it.

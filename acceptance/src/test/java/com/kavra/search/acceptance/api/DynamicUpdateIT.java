@@ -87,6 +87,38 @@ final class DynamicUpdateIT {
   }
 
   @Test
+  void probeRoundDoesNotMapStoredFieldsBeforeThoseOfAnEarlierItem() {
+    client
+        .put(
+            "/rugs",
+            "{\"mappings\": {\"dynamic\": false, \"properties\": {\"price\": {\"type\": \"long\"}}}}")
+        .requireSuccess();
+    client.put("/rugs/_doc/1", "{\"price\": 1, \"size\": 42}").requireSuccess();
+    client.put("/rugs/_mapping", "{\"dynamic\": true}").requireSuccess();
+
+    JsonNode result =
+        client
+            .post(
+                "/rugs/_bulk",
+                """
+        {"update": {"_id": "missing"}}
+        {"doc": {"code": 1}}
+        {"index": {"_id": "2"}}
+        {"size": "M"}
+        {"update": {"_id": "1"}}
+        {"doc": {"price": 2}}
+        {"update": {"_id": "1"}}
+        {"doc": {"stock": 3}}
+        """)
+            .requireSuccess();
+
+    assertThat(result.findValues("status"))
+        .map(JsonNode::asInt)
+        .containsExactly(404, 201, 200, 200);
+    assertThat(result.findValues("_version")).map(JsonNode::asInt).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void laterFieldDoesNotRefuseTheStoredValueOfAnUpdate() {
     assertThat(updateBeforeAConflictingField("coats", 0)).isEqualTo(200);
   }

@@ -49,6 +49,12 @@ final class PendingWrite {
   /** The next write to the same id in a round of {@link UpdateProbes}. */
   @Nullable PendingWrite nextWrite;
 
+  /**
+   * Whether {@link #requireMapping} ends this write of a round of probes, which lacks the earlier
+   * writes whose fields come first.
+   */
+  boolean returnsRequiredMapping;
+
   /** Whether this write is valid, but has a value in a field that an earlier one may yet add. */
   boolean awaitsEarlierField;
 
@@ -105,12 +111,15 @@ final class PendingWrite {
   void setOutcome(WriteOutcome result) {
     outcome = result;
     if (request.action().defersLaterWrites() && result instanceof WriteOutcome.Success) {
-      KavraException error =
-          ErrorType.UNAVAILABLE.createException(
-              "not attempted, because an earlier update needs new fields");
-      for (PendingWrite write = nextWrite; write != null; write = write.nextWrite) {
-        write.setFailure(error);
-      }
+      withdrawWrites(nextWrite);
+    }
+  }
+
+  private static void withdrawWrites(@Nullable PendingWrite firstWrite) {
+    KavraException error =
+        ErrorType.UNAVAILABLE.createException("not attempted, because an update needs new fields");
+    for (PendingWrite write = firstWrite; write != null; write = write.nextWrite) {
+      write.setFailure(error);
     }
   }
 
@@ -124,9 +133,16 @@ final class PendingWrite {
 
   /** Makes this update wait until the index has the fields of {@code additions}. */
   void requireMapping(Mapping additions) {
-    requiredMapping = new RequiredMapping(getValidated().index(), additions);
+    requireMapping(new RequiredMapping(getValidated().index(), additions));
+  }
+
+  void requireMapping(RequiredMapping mapping) {
+    requiredMapping = mapping;
     validated = null;
     isProbed = true;
+    if (returnsRequiredMapping) {
+      withdrawWrites(this);
+    }
   }
 
   void setRefusal(KavraException error) {

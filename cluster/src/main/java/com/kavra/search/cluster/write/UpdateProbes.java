@@ -47,7 +47,9 @@ final class UpdateProbes {
       WriteRequest request = write.request;
       Substitution previous = previousById.get(request.id());
       boolean isProbe = write.validated == null;
-      if (previous == null && !isProbe) {
+      boolean returnsRequiredMapping =
+          !isProbe && write.isUnfinishedUpdate() && bulk.ordersFieldsAfterUpdates();
+      if (previous == null && !isProbe && !returnsRequiredMapping) {
         nestedWrites.add(write);
       } else if (previous != null
           && previous.isProbe
@@ -66,6 +68,7 @@ final class UpdateProbes {
                 new WriteRequest(
                     request.index(), request.id(), action, request.condition(), request.indexId()));
         substitute.requiredIndexName = write.requiredIndexName;
+        substitute.returnsRequiredMapping = returnsRequiredMapping;
         if (previous != null) {
           previous.substitute.nextWrite = substitute;
         }
@@ -91,7 +94,10 @@ final class UpdateProbes {
     return selectedWrites;
   }
 
-  /** Nothing was applied after the successful probe of an id. */
+  /**
+   * Nothing was applied to an id after its successful probe, or after an update that needs stored
+   * fields.
+   */
   private static void recordOutcomes(List<Substitution> substitutions) {
     Set<@Nullable String> stoppedIds = new HashSet<>();
     for (Substitution substitution : substitutions) {
@@ -100,7 +106,12 @@ final class UpdateProbes {
         continue;
       }
       WriteOutcome outcome = requireNonNull(substitution.substitute.outcome);
-      if (!substitution.isProbe) {
+      if (substitution.substitute.returnsRequiredMapping
+          && substitution.substitute.requiredMapping != null) {
+        write.validatedMapVersion = substitution.substitute.validatedMapVersion;
+        write.requireMapping(substitution.substitute.requiredMapping);
+        stoppedIds.add(write.request.id());
+      } else if (!substitution.isProbe) {
         write.setOutcome(outcome);
       } else if (!(outcome instanceof WriteOutcome.Failure failure)) {
         write.isProbed = true;
