@@ -47,7 +47,7 @@ final class ControllerExceptionScenarioTest {
       Pattern.compile(
           "com\\.kavra\\.search\\.cluster\\.(controller|NodeEnvironment|metadata\\.(?!Coalesced)|shard\\.(ShardClient|LeaderDirectory)).*");
 
-  private enum Operation {
+  enum Operation {
     CREATE_AND_DELETE,
     PUT_MAPPING,
     UPDATE_SETTINGS,
