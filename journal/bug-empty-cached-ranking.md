@@ -25,5 +25,6 @@ Each cache of release 0.3.0 was read for a value that depends on the request tha
 | Automata, date formats, fuzzy frequencies | A key with every option, in one statistics version for the last |
 | Analyzers, sizes of definitions, parsing costs | An immutable definition |
 | `TokenStreamCache` | The analyzer and the thread. `ExpansionMeter` resets its limits for each text. |
+| Keys of a `date_histogram` by span | One request. They [depended on the first value](bug-fixed-interval-daylight-saving-gap.md) in a span. |
 | Read plans, `CoverResolver`, term indexes of `TermCounts` | Inputs that each use compares again |
 | `DocumentSizes`, `CostlyShapes`, `FloodDetector`, clustering models | Earlier requests or merges. They decide memory, priority or layout, and no hit or score. |

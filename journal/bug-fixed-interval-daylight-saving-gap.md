@@ -9,4 +9,7 @@
 **Fix.** A fixed interval whose start the clocks skip begins at the transition. Calendar hours keep the old rule, as in
 OpenSearch. It has no cost.
 
+**Elsewhere.** 660 histograms around 11 transitions showed one more difference from OpenSearch 3.5. America/St_Johns set its clocks back at 00:01 in 2006, and
+the aggregator's cache of keys could count that minute in the previous day. It no longer caches a span with a transition ("clocks that return to the previous day").
+
 **Test.** `ReferenceResponsesIT`: "daylight saving gap".

@@ -419,6 +419,16 @@ minimum frequency and empty fuzzy term:
       body: {query: {fuzzy: {size: {value: '', fuzziness: 2}}}}
       expected: {hits: {hits: [{_id: '2'}]}}
 
+clocks that return to the previous day:
+  indices:
+    - definition:
+        mappings: {properties: {sold: {type: date}}}
+      documents: [{sold: ['2006-10-29T02:29:00Z', '2006-10-29T02:30:00Z']}]
+  requests:
+    - path: _search?filter_path=**.key_as_string
+      body: {aggs: {days: {date_histogram: {field: sold, calendar_interval: day, time_zone: America/St_Johns, format: dd}}}}
+      expected: {aggregations: {days: {buckets: [{key_as_string: '28'}, {key_as_string: '29'}]}}}
+
 fragment ends:
   indices:
     - definition:

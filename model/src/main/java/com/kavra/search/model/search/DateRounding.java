@@ -41,6 +41,20 @@ public record DateRounding(long length, ChronoUnit unit, ZoneId zone, long offse
         + offsetMillis;
   }
 
+  /**
+   * Returns true only if every instant from {@code firstMillis} to {@code lastMillis} rounds down
+   * to {@code startMillis}. A transition between them may set the clocks back past the start of an
+   * interval.
+   */
+  public boolean isWithinOneInterval(long firstMillis, long lastMillis, long startMillis) {
+    ZoneOffsetTransition next =
+        zone.getRules().nextTransition(Instant.ofEpochMilli(firstMillis - offsetMillis));
+    return (next == null
+            || next.getInstant().isAfter(Instant.ofEpochMilli(lastMillis - offsetMillis)))
+        && roundDown(firstMillis) == startMillis
+        && roundDown(lastMillis) == startMillis;
+  }
+
   public DateRounding withoutOffset() {
     return new DateRounding(length, unit, zone, 0);
   }

@@ -163,7 +163,7 @@ final class DateHistogramAggregator extends KeyedAggregator {
     if (keyId == UNKNOWN && keyIdsBySpan.size() < MAX_SPAN_COUNT) {
       CurrentTask.reserveMemory(SPAN_BYTES);
       boolean hasOneKey =
-          key <= (span << spanShift) && rounding.roundDown(((span + 1) << spanShift) - 1) == key;
+          rounding.isWithinOneInterval(span << spanShift, ((span + 1) << spanShift) - 1, key);
       keyIdsBySpan.put(span, hasOneKey ? roundedId : SEVERAL_KEYS);
     }
     return roundedId;
