@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
  * @param cpuNanos the CPU time of all slices; a demoted task's later slices count as expensive
  * @param completedTasks tasks that produced a result, by the class in which they ended
  * @param demotedTasks tasks that left this class because they overran it
+ * @param deferredTasks tasks that were deferred or refused as part of a flood
  */
 public record ClassMetrics(
     DurationHistogram queueDelay,
@@ -16,10 +17,12 @@ public record ClassMetrics(
     LongAdder completedTasks,
     LongAdder rejectedTasks,
     LongAdder cancelledTasks,
-    LongAdder demotedTasks) {
+    LongAdder demotedTasks,
+    LongAdder deferredTasks) {
   ClassMetrics() {
     this(
         new DurationHistogram(),
+        new LongAdder(),
         new LongAdder(),
         new LongAdder(),
         new LongAdder(),

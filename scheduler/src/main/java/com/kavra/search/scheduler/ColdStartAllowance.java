@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColdStartAllowance {
   private static final int WARM_TASK_COUNT = 8192;
+
   private static final long MAX_DURATION_NANOS = Duration.ofSeconds(15).toNanos();
   private static final int MAX_QUEUED_TASKS_PER_WORKER = 512;
 
   private final int maxQueuedCount;
   private final AtomicInteger endedTaskCount = new AtomicInteger();
+  private volatile boolean isQueueLimitExceeded;
   private volatile @Nullable Long startNanos;
 
   ColdStartAllowance(int workerCount) {
@@ -32,14 +34,20 @@ final class ColdStartAllowance {
    */
   boolean toleratesQueue(int queuedCount, long nowNanos) {
     if (queuedCount > maxQueuedCount) {
-      // This is overload, whatever the state of the code.
-      endedTaskCount.set(WARM_TASK_COUNT);
+      // From now on the LoadShedder decides.
+      isQueueLimitExceeded = true;
     }
+    if (startNanos == null) {
+      startNanos = nowNanos;
+    }
+    return isCold(nowNanos) && !isQueueLimitExceeded;
+  }
+
+  /** Returns whether the first searches are still being compiled. */
+  boolean isCold(long nowNanos) {
     Long firstNanos = startNanos;
-    if (firstNanos == null) {
-      firstNanos = nowNanos;
-      startNanos = firstNanos;
-    }
-    return endedTaskCount.get() < WARM_TASK_COUNT && nowNanos - firstNanos < MAX_DURATION_NANOS;
+
+    return endedTaskCount.get() < WARM_TASK_COUNT
+        && (firstNanos == null || nowNanos - firstNanos < MAX_DURATION_NANOS);
   }
 }

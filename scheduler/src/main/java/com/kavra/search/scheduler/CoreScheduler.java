@@ -122,6 +122,16 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public boolean toleratesSurge() {
+    return searchWorkers.toleratesSurge();
+  }
+
+  @Override
+  public long getCompilationNanos() {
+    return TaskClock.SYSTEM.getCompilationNanos();
+  }
+
+  @Override
   public long estimateQueueDelayNanos() {
     return searchWorkers.estimateQueueDelayNanos();
   }

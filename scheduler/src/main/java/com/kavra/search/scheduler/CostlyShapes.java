@@ -18,6 +18,8 @@ final class CostlyShapes {
   /** A shape may have been long only because the code or a cache was cold. */
   private static final long SCORE_VALIDITY_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
   /** The number of long tasks less that of short ones. */
   private record Score(int value, long updateNanos) {}
 
@@ -32,6 +34,12 @@ final class CostlyShapes {
 
   boolean isCostly(int shape, long nowNanos) {
     return getScore(shape, nowNanos) >= MIN_COSTLY_SCORE;
+  }
+
+  /** Returns whether no task of {@code shape} has been recorded recently. */
+  boolean needsSample(int shape, long nowNanos) {
+    Score score = scoresByShape.get(shape);
+    return score == null || nowNanos - score.updateNanos > SAMPLE_INTERVAL_NANOS;
   }
 
   private int getScore(int shape, long nowNanos) {

@@ -52,6 +52,11 @@ public final class FloodDetector {
         && getLevelNanos(shape.getAsInt(), nowNanos) > THRESHOLD_NANOS;
   }
 
+  /** Returns whether {@code shape} has flooded for longer than a few stalled slices explain. */
+  boolean isFloodSustained(int shape, long nowNanos) {
+    return getLevelNanos(shape, nowNanos) > MAX_LEVEL_NANOS / 2;
+  }
+
   private long getLevelNanos(int shape, long nowNanos) {
     return Math.max(0, emptyNanosByShape.getOrDefault(shape, nowNanos) - nowNanos);
   }

@@ -37,6 +37,19 @@ public interface Scheduler {
     return false;
   }
 
+  /**
+   * Returns whether a surge of requests is no sign of overload, because a flood is being deferred
+   * or the process is cold.
+   */
+  default boolean toleratesSurge() {
+    return false;
+  }
+
+  /** Returns the total time of the process's JIT compilations. */
+  default long getCompilationNanos() {
+    return 0;
+  }
+
   /** Returns how long a simple task would wait for a worker if it were submitted now. */
   default long estimateQueueDelayNanos() {
     return 0;

@@ -36,6 +36,14 @@ public interface SearchTask {
     return 0;
   }
 
+  /**
+   * Returns whether the task visits so many documents that a long run is not due to uncompiled
+   * code.
+   */
+  default boolean hasHighCostEstimate() {
+    return false;
+  }
+
   /** Returns the account that {@link CurrentTask} charges, or null if the task reserves nothing. */
   default @Nullable MemoryAccount getMemoryAccount() {
     return null;

@@ -7,15 +7,16 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workers that run simple searches, from three queues. See journal/scheduler.md.
+ * The workers that run simple searches, from four queues. See journal/scheduler.md.
  *
  * <ul>
  *   <li><b>New</b> tasks, in order of arrival. Nearly all end within their first slice.
  *   <li><b>Continued</b> tasks, in turn, for up to half of the time. They do not wait behind the
  *       new ones a second time.
- *   <li><b>Deferred</b> tasks, whose shape the {@link FloodDetector} reports, oldest first, for a
- *       fifth of the time and whatever the others leave. If only several shapes together flood the
- *       workers, and tasks queue, then all {@link CostlyShapes} are deferred.
+ *   <li><b>Surging</b> tasks, of moderate cost and of {@link SurgingShapes}, for a tenth of the
+ *       time and whatever the former two leave.
+ *   <li><b>Deferred</b> tasks, whose shape floods by the {@link ShapeClassifier}, for a fifth of
+ *       the time and whatever the others leave. They run oldest first, except for samples.
  * </ul>
  *
  * <p>Thread-safe.
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class SearchWorkers implements AutoCloseable {
   private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
-  private static final long LONG_SLICE_NANOS = SLICE_NANOS * 3 / 4;
+  /** One task in this many is a sample of the usual shapes. */
+  private static final int SHAPE_SAMPLING_PERIOD = 17;
 
   /**
    * After a long first slice, the CPU time of this many is measured. Only those count as a flood,
@@ -45,30 +47,32 @@ final class SearchWorkers implements AutoCloseable {
   private static final int MIN_SHEDDING_QUEUE_LENGTH = 32;
 
   private static final long MAX_DEFERRED_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_TOLERATED_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
   private static final String DEFERRED_REFUSAL_REASON =
       "the node has more slow searches of this kind than it can serve";
 
-  private static final int CAPACITY = 8192;
-  private static final int DEFERRED_CAPACITY = CAPACITY / 2;
-
-  /** The one shape of {@link #combinedFloodDetector}. */
-  private static final int ALL_SHAPES = 0;
+  private static final int CAPACITY = 16_384;
+  private static final int DEFERRED_CAPACITY = CAPACITY / 4;
 
   private final int workerCount;
   private final TaskClock clock;
   private final Consumer<TaskEntry> demotedTaskConsumer;
   private final DemotionPolicy demotionPolicy = new DemotionPolicy();
-  private final FloodDetector floodDetector;
-  private final FloodDetector combinedFloodDetector;
-  private final CostlyShapes costlyShapes = new CostlyShapes();
+  private final ShapeClassifier shapes;
 
   /** Shorter than any queue that is shed. */
   private final int minCongestedQueueLength;
 
   private final ColdStartAllowance coldStart;
   private final SecondaryQueue continuedTasks;
+
+  /** A deferred task that skips its queue, to show whether its shape is still costly. */
+  private final SecondaryQueue sampleTasks;
+
+  private final SecondaryQueue surgingTasks;
   private final SecondaryQueue deferredTasks;
   private final LoadShedder loadShedder;
+  private final LoadShedder surgingShedder;
   private final LoadShedder deferredShedder;
   private final WorkerPool pool;
 
@@ -91,13 +95,15 @@ final class SearchWorkers implements AutoCloseable {
     long nowNanos = clock.getMonotonicNanos();
     this.workerCount = workerCount;
     this.demotedTaskConsumer = demotedTaskConsumer;
-    floodDetector = new FloodDetector(workerCount, nowNanos);
-    combinedFloodDetector = new FloodDetector(workerCount, nowNanos);
+    shapes = new ShapeClassifier(workerCount, clock);
     minCongestedQueueLength = Math.max(MIN_SHEDDING_QUEUE_LENGTH / 2, 4 * workerCount);
     coldStart = new ColdStartAllowance(workerCount);
     continuedTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.5, nowNanos);
-    deferredTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.2, nowNanos);
-    loadShedder = new LoadShedder(TARGET_QUEUE_DELAY, nowNanos);
+    sampleTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.05, nowNanos);
+    surgingTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.1, nowNanos);
+    deferredTasks = new SecondaryQueue(workerCount, /* timeShare= */ 0.15, nowNanos);
+    loadShedder = new LoadShedder(TARGET_QUEUE_DELAY, clock::getCompilationNanos, nowNanos);
+    surgingShedder = new LoadShedder(TARGET_QUEUE_DELAY, clock::getCompilationNanos, nowNanos);
     deferredShedder = new LoadShedder(TARGET_QUEUE_DELAY, nowNanos);
     pool =
         new WorkerPool(
@@ -129,10 +135,17 @@ final class SearchWorkers implements AutoCloseable {
   boolean shouldShedLoad() {
     long nowNanos = clock.getMonotonicNanos();
     long delayNanos = estimateSheddableDelayNanos(countUndeferredTasks(), dequeueNanos.getMean());
-    // The queue at the start of a flood drains as soon as its shapes are known.
-    return isFlooded(nowNanos)
-        ? loadShedder.shouldRejectInFlood(delayNanos, nowNanos)
-        : loadShedder.shouldReject(delayNanos, nowNanos);
+    return loadShedder.shouldReject(delayNanos, delayNanos > 0 && toleratesSurge(), nowNanos)
+        || delayNanos > LoadShedder.MAX_COMPILATION_DELAY_NANOS;
+  }
+
+  /**
+   * The queue at the start of a flood drains as soon as its shapes are known. A cold process has no
+   * usual rate yet.
+   */
+  boolean toleratesSurge() {
+    long nowNanos = clock.getMonotonicNanos();
+    return isFlooded(nowNanos) || shapes.hasCostRisen() || coldStart.isCold(nowNanos);
   }
 
   boolean isSheddingLoad() {
@@ -152,7 +165,7 @@ final class SearchWorkers implements AutoCloseable {
   }
 
   int getDeferredCount() {
-    return deferredTasks.getSize();
+    return sampleTasks.getSize() + surgingTasks.getSize() + deferredTasks.getSize();
   }
 
   @Override
@@ -167,51 +180,53 @@ final class SearchWorkers implements AutoCloseable {
         : taskCount / workerCount * taskNanos;
   }
 
+  /** While other tasks queue, a deferred flood gets less time than its detector tolerates. */
   private boolean isFlooded(long nowNanos) {
-    return combinedFloodDetector.isFlooding(() -> ALL_SHAPES, nowNanos);
+    return shapes.hasFlood(nowNanos)
+        || getDeferredCount() >= MIN_SHEDDING_QUEUE_LENGTH
+        || deferredShedder.isShedding(nowNanos)
+        || surgingShedder.isShedding(nowNanos);
   }
 
   private boolean isCongested() {
     return getQueuedCount() >= minCongestedQueueLength;
   }
 
+  /**
+   * Interpreted code makes a light shape long too. Once deferred, it would not run often enough to
+   * be compiled.
+   */
   private boolean shouldDefer(TaskEntry entry, long nowNanos) {
-    return floodDetector.isFlooding(entry::getShape, nowNanos)
-        || (isFlooded(nowNanos)
-            && isCongested()
-            && costlyShapes.isCostly(entry.getShape(), nowNanos));
-  }
-
-  /** The first second of a flood is queued like any burst, and can be many seconds of work. */
-  private boolean isOverdue(TaskEntry deferredEntry, long nowNanos) {
-    return !deferredEntry.hasStarted()
-        && deferredShedder.isShedding(nowNanos)
-        && nowNanos - deferredEntry.getSubmitNanos() > MAX_DEFERRED_WAIT_NANOS;
-  }
-
-  private void recordLongSlice(TaskEntry entry, long sliceNanos) {
-    long nowNanos = clock.getMonotonicNanos();
-    floodDetector.recordLongSlice(entry.getShape(), sliceNanos, nowNanos);
-    combinedFloodDetector.recordLongSlice(ALL_SHAPES, sliceNanos, nowNanos);
+    return shapes.isFlooding(entry, isCongested() && isFlooded(nowNanos), nowNanos)
+        && (entry.hasHighCostEstimate() || !coldStart.isCold(nowNanos));
   }
 
   /**
-   * Reports a measured slice. A task is long by the sum of its slices, because a preempted slice
-   * ends with little CPU time.
+   * Counts the shape of a task that has not started, and returns whether it belongs in {@link
+   * #surgingTasks}.
    */
-  private void recordMeasuredSlice(TaskEntry entry, long sliceCpuNanos, long startNanos) {
-    long taskCpuNanos = entry.getMeasuredCpuNanos();
-    boolean wasLong = taskCpuNanos - sliceCpuNanos >= LONG_SLICE_NANOS;
-    boolean isLong = taskCpuNanos >= LONG_SLICE_NANOS;
-    if (isLong) {
-      // The shares of the workers are elapsed time.
-      long elapsedNanos = clock.getMonotonicNanos() - startNanos;
-      double slowdown = (double) elapsedNanos / Math.max(1, sliceCpuNanos);
-      recordLongSlice(entry, wasLong ? elapsedNanos : (long) (slowdown * (double) taskCpuNanos));
+  private boolean recordNewTask(TaskEntry entry, long nowNanos) {
+    if (!isCongested()) {
+
+      return false;
     }
-    if (!wasLong && (isLong || entry.hasSucceeded()) && isFlooded(startNanos)) {
-      costlyShapes.recordTask(entry.getShape(), isLong, startNanos);
-    }
+    shapes.recordQueuedTask(entry.getShape());
+    return shapes.isSurging(entry.getShape(), nowNanos);
+  }
+
+  private LoadShedder getShedder(SecondaryQueue queue) {
+    return queue == deferredTasks ? deferredShedder : surgingShedder;
+  }
+
+  /** The first second of a flood is queued like any burst, and can be many seconds of work. */
+  private boolean isOverdue(TaskEntry entry, SecondaryQueue queue, long nowNanos) {
+    // A shape may have been deferred only because its code was not compiled.
+    boolean isShed =
+        getShedder(queue).isShedding(nowNanos)
+            && (queue == surgingTasks || shouldDefer(entry, nowNanos));
+    return !entry.hasStarted()
+        && nowNanos - entry.getSubmitNanos()
+            > (isShed ? MAX_DEFERRED_WAIT_NANOS : MAX_TOLERATED_WAIT_NANOS);
   }
 
   private int countUndeferredTasks() {
@@ -225,6 +240,9 @@ final class SearchWorkers implements AutoCloseable {
 
     /** By worker. A race with a detached thread only changes which slices are measured. */
     private final int[] remainingMeasuredCounts = new int[workerCount];
+
+    /** By worker. A race only changes which tasks are samples. */
+    private final int[] newTaskCounts = new int[workerCount];
 
     @Override
     public boolean isAvailable(int workerIndex) {
@@ -240,26 +258,30 @@ final class SearchWorkers implements AutoCloseable {
       if (entry == null) {
         return;
       }
-      boolean isDeferred = queue == deferredTasks;
+      SecondaryQueue deferralQueue = queue == continuedTasks ? null : queue;
       if (entry.hasEnded()) {
         entry.deliverOutcome();
       } else if (entry.isSuspended()) {
         entry.resumeAfterEvent(SearchWorkers.this::enqueueTask);
       } else if (entry.isExpensive()) {
         demotedTaskConsumer.accept(entry);
-      } else if (isDeferred && isOverdue(entry, startNanos)) {
+      } else if (deferralQueue != null && isOverdue(entry, deferralQueue, startNanos)) {
         entry.rejectAsBusy(DEFERRED_REFUSAL_REASON);
-        deferredTasks.chargeStep(workerIndex, startNanos, clock.getMonotonicNanos() - startNanos);
-      } else if (!isDeferred && shouldDefer(entry, startNanos)) {
-        deferTask(entry, workerIndex, startNanos);
-        dequeueNanos.addSample(
-            Math.min(clock.getMonotonicNanos() - startNanos, MAX_STEP_SAMPLE_NANOS));
+        deferralQueue.chargeStep(workerIndex, startNanos, clock.getMonotonicNanos() - startNanos);
+      } else if (queue != deferredTasks && queue != sampleTasks && shouldDefer(entry, startNanos)) {
+        boolean isSample =
+            sampleTasks.getSize() == 0
+                && !entry.hasStarted()
+                && shapes.needsSample(entry.getShape(), startNanos);
+        deferTask(entry, isSample ? sampleTasks : deferredTasks, workerIndex, startNanos);
+      } else if (queue == null && !entry.hasStarted() && recordNewTask(entry, startNanos)) {
+        deferTask(entry, surgingTasks, workerIndex, startNanos);
       } else {
-        long elapsedNanos = runSlice(entry, isDeferred, workerIndex, startNanos);
+        long elapsedNanos = runSlice(entry, deferralQueue, workerIndex, startNanos);
         if (queue != null) {
           queue.chargeStep(workerIndex, startNanos, elapsedNanos);
         }
-        if (!isDeferred) {
+        if (deferralQueue == null) {
           stepNanos.addSample(Math.min(elapsedNanos, MAX_STEP_SAMPLE_NANOS));
           dequeueNanos.addSample(Math.min(elapsedNanos, MAX_STEP_SAMPLE_NANOS));
         }
@@ -270,7 +292,7 @@ final class SearchWorkers implements AutoCloseable {
     public void recordOverrun(int workerIndex) {
       TaskEntry entry = startingTasks.getAndSet(workerIndex, null);
       if (entry != null) {
-        recordLongSlice(entry, Long.MAX_VALUE);
+        shapes.recordOverrun(entry.getShape());
       }
     }
 
@@ -279,14 +301,27 @@ final class SearchWorkers implements AutoCloseable {
       if (deferredTasks.isDue(workerIndex, nowNanos)) {
         return deferredTasks;
       }
+      if (sampleTasks.isDue(workerIndex, nowNanos)) {
+        return sampleTasks;
+      }
+      if (surgingTasks.isDue(workerIndex, nowNanos)) {
+        return surgingTasks;
+      }
       if (pool.getQueuedCount() > 0 && !continuedTasks.isDue(workerIndex, nowNanos)) {
         return null;
       }
-      return continuedTasks.getSize() > 0 ? continuedTasks : deferredTasks;
+      if (continuedTasks.getSize() > 0) {
+        return continuedTasks;
+      }
+      if (surgingTasks.getSize() > 0) {
+        return surgingTasks;
+      }
+      return deferredTasks.getSize() > 0 ? deferredTasks : sampleTasks;
     }
 
     /** Returns the elapsed time. */
-    private long runSlice(TaskEntry entry, boolean isDeferred, int workerIndex, long startNanos) {
+    private long runSlice(
+        TaskEntry entry, @Nullable SecondaryQueue deferralQueue, int workerIndex, long startNanos) {
       boolean isFirstSlice = !entry.hasStarted();
       startingTasks.setRelease(workerIndex, isFirstSlice ? entry : null);
       boolean isMeasured =
@@ -299,11 +334,20 @@ final class SearchWorkers implements AutoCloseable {
       long sliceCpuNanos = entry.runSlice(startNanos, SLICE_NANOS);
       boolean wasReportedAsOverrun =
           isFirstSlice && !startingTasks.compareAndSet(workerIndex, entry, null);
-      if (isFirstSlice && !wasReportedAsOverrun && sliceCpuNanos >= LONG_SLICE_NANOS) {
+      if (isFirstSlice
+          && !wasReportedAsOverrun
+          && sliceCpuNanos >= ShapeClassifier.LONG_TASK_NANOS) {
         remainingMeasuredCounts[workerIndex] = MEASURED_SLICE_COUNT;
       }
       if ((isMeasured || !isFirstSlice) && !wasReportedAsOverrun) {
-        recordMeasuredSlice(entry, sliceCpuNanos, startNanos);
+        shapes.recordMeasuredSlice(entry, sliceCpuNanos, startNanos, isFlooded(startNanos));
+      }
+
+      if (isFirstSlice
+          && newTaskCounts[workerIndex]++ % SHAPE_SAMPLING_PERIOD == 0
+          && !isCongested()
+          && !isFlooded(startNanos)) {
+        shapes.recordUsualTask(entry.getShape(), sliceCpuNanos);
       }
 
       if (entry.hasEnded()) {
@@ -315,8 +359,8 @@ final class SearchWorkers implements AutoCloseable {
       } else if (demotionPolicy.shouldDemote(entry.getCpuNanos(), sliceCpuNanos, entry::getShape)) {
         demotedTaskConsumer.accept(entry);
       } else {
-        if (isDeferred) {
-          deferredTasks.addFirst(entry);
+        if (deferralQueue != null) {
+          deferralQueue.addFirst(entry);
         } else {
           continuedTasks.addLast(entry);
         }
@@ -325,16 +369,20 @@ final class SearchWorkers implements AutoCloseable {
       return clock.getMonotonicNanos() - startNanos;
     }
 
-    private void deferTask(TaskEntry entry, int workerIndex, long nowNanos) {
-      long delayNanos = estimateSheddableDelayNanos(deferredTasks.getSize(), SLICE_NANOS);
+    private void deferTask(TaskEntry entry, SecondaryQueue queue, int workerIndex, long nowNanos) {
+      entry.recordDeferral();
+      long delayNanos = estimateSheddableDelayNanos(queue.getSize(), SLICE_NANOS);
       if (!entry.hasStarted()
-          && (deferredShedder.shouldReject(delayNanos, nowNanos)
-              || getDeferredCount() >= DEFERRED_CAPACITY)) {
+          && queue != sampleTasks
+          && (getShedder(queue)
+                  .shouldReject(delayNanos, /* toleratesSurge= */ queue == surgingTasks, nowNanos)
+              || queue.getSize() >= DEFERRED_CAPACITY)) {
         entry.rejectAsBusy(DEFERRED_REFUSAL_REASON);
       } else {
-        deferredTasks.addLast(entry);
+        queue.addLast(entry);
         wakeWorkerForBacklog(workerIndex);
       }
+      dequeueNanos.addSample(Math.min(clock.getMonotonicNanos() - nowNanos, MAX_STEP_SAMPLE_NANOS));
     }
 
     private void wakeWorkerForBacklog(int workerIndex) {

@@ -1,13 +1,16 @@
 package com.kavra.search.scheduler;
 
+import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
 
 /** The times by which tasks are scheduled. */
 interface TaskClock {
   TaskClock SYSTEM =
       new TaskClock() {
         private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        private final CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
 
         @Override
         public long getMonotonicNanos() {
@@ -18,10 +21,18 @@ interface TaskClock {
         public long getThreadCpuNanos() {
           return threads.getCurrentThreadCpuTime();
         }
+
+        @Override
+        public long getCompilationNanos() {
+          return TimeUnit.MILLISECONDS.toNanos(compiler.getTotalCompilationTime());
+        }
       };
 
   long getMonotonicNanos();
 
   /** Returns the CPU time of the calling thread, with a system call. */
   long getThreadCpuNanos();
+
+  /** Returns the elapsed time of all JIT compilations that have finished. */
+  long getCompilationNanos();
 }

@@ -138,6 +138,10 @@ final class TaskEntry implements TimeSlice {
     metrics = lowerClassMetrics;
   }
 
+  void recordDeferral() {
+    metrics.deferredTasks().increment();
+  }
+
   /** Tells the task how it ended. */
   void deliverOutcome() {
     if (failure == null) {
@@ -204,6 +208,10 @@ final class TaskEntry implements TimeSlice {
       shape = knownShape;
     }
     return knownShape;
+  }
+
+  boolean hasHighCostEstimate() {
+    return task.hasHighCostEstimate();
   }
 
   long getSubmitNanos() {

@@ -13,6 +13,7 @@ final class FakeTask implements SearchTask {
   volatile KernelPriority completionPriority;
   volatile boolean cancelled;
   int shape;
+  volatile boolean hasHighCostEstimate = true;
   private final Predicate<TimeSlice> sliceBody;
 
   FakeTask(Predicate<TimeSlice> sliceBody) {
@@ -62,6 +63,11 @@ final class FakeTask implements SearchTask {
   @Override
   public void abort(Throwable cause) {
     outcome.completeExceptionally(cause);
+  }
+
+  @Override
+  public boolean hasHighCostEstimate() {
+    return hasHighCostEstimate;
   }
 
   @Override

@@ -3,7 +3,10 @@ package com.kavra.search.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadShedderTest {
   private static final long MILLISECOND = 1_000_000;
@@ -34,6 +37,25 @@ class LoadShedderTest {
     }
 
     assertThat(shedder.shouldReject(LONG_DELAY, 5_500 * MILLISECOND)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100, 1000", "2000, 100, 7000", "60000, 100, 21000", "60000, 6001, 1000"})
+  void compilationExtendsTheIntervalWithinLimits(
+      long compilationMillis, long delayMillis, long expectedMillis) {
+    AtomicLong nowNanos = new AtomicLong();
+    LoadShedder compilingShedder =
+        new LoadShedder(
+            Duration.ofMillis(20),
+            () -> Math.min(nowNanos.get(), compilationMillis * MILLISECOND),
+            0);
+
+    while (!compilingShedder.shouldReject(delayMillis * MILLISECOND, nowNanos.get())) {
+      // After 4 s the clients send the requests that the queue has held back.
+      nowNanos.addAndGet(nowNanos.get() < 4000 * MILLISECOND ? MILLISECOND : MILLISECOND / 4);
+    }
+
+    assertThat(nowNanos).hasValue(expectedMillis * MILLISECOND);
   }
 
   @Test

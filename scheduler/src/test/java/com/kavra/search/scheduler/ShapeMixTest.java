@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Generated mixes of light and costly shapes on the search workers, in simulated time (P4). */
 final class ShapeMixTest {
@@ -20,6 +21,11 @@ final class ShapeMixTest {
 
   /** Ends the {@link ColdStartAllowance}. */
   private static final int WARM_UP_SEARCH_COUNT = 8192;
+
+  private static final Traffic LIGHT =
+      new Traffic(1, /* meanMillis= */ 0.1, /* logDeviation= */ 0, /* cpuShare= */ 0.5);
+  private static final Traffic COSTLY =
+      new Traffic(2, /* meanMillis= */ 3, /* logDeviation= */ 0.1, /* cpuShare= */ 1);
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("mixes.count", 16));
@@ -50,6 +56,81 @@ final class ShapeMixTest {
           .as("refusals of %s beside %s", light, costly)
           .isZero();
       assertThat(workers.countCompletions(costly)).isPositive();
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void firstFloodThatDeoptimizesSharedCodeGetsNoLightSearchRefused(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Traffic> light =
+        generateShapes(random, random.nextInt(1, 5), 0.2, 0.45, /* cpuShare= */ 0.5);
+    List<Traffic> costly =
+        generateShapes(
+            random, (int) drawLogUniform(random, 1, 40), 2, 45, drawLogUniform(random, 0.3, 5));
+    List<Traffic> mix = Stream.concat(light.stream(), costly.stream()).toList();
+
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, random)) {
+      workers.runTraffic(light, PHASE_DURATION);
+      workers.setCompiling(true);
+      workers.setSlowdown(_ -> 2.5);
+      workers.runTraffic(mix, Duration.ofSeconds(3));
+      workers.setCompiling(false);
+      workers.setSlowdown(_ -> 1);
+      workers.runTraffic(mix, PHASE_DURATION.multipliedBy(2));
+
+      assertThat(workers.countRefusals(light)).isZero();
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void floodOfSearchesShorterThanASliceGetsNoLightSearchRefused(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    double lightShare = random.nextBoolean() ? 0.5 : random.nextDouble(0.02, 0.5);
+    List<Traffic> light = generateShapes(random, random.nextInt(1, 5), 0.15, 0.45, lightShare);
+    List<Traffic> moderate =
+        generateShapes(
+            random, (int) drawLogUniform(random, 1, 40), 0.7, 2, drawLogUniform(random, 1.2, 5));
+
+    try (SimulatedWorkers workers = new SimulatedWorkers(random.nextInt(1, 3), random)) {
+      while (workers.countCompletions(light) < WARM_UP_SEARCH_COUNT) {
+        workers.runTraffic(light, PHASE_DURATION);
+      }
+      workers.runTraffic(
+          Stream.concat(light.stream(), moderate.stream()).toList(),
+          PHASE_DURATION.multipliedBy(2));
+
+      assertThat(workers.countRefusals(light)).isZero();
+      assertThat(workers.countCompletions(moderate)).isPositive();
+    }
+  }
+
+  @Test
+  void lightShapeWithAFewStalledSlicesIsNotRefusedWithAFlood() {
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.runTraffic(List.of(LIGHT, COSTLY), PHASE_DURATION);
+      int[] stalledStepCount = {0};
+      workers.setSlowdown(traffic -> traffic.equals(LIGHT) && stalledStepCount[0]++ < 5 ? 50 : 1);
+      workers.runTraffic(List.of(LIGHT, COSTLY), Duration.ofSeconds(1));
+
+      assertThat(workers.countRefusals(List.of(LIGHT))).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coldProcessQueuesLightSearchesUntilTheirCodeIsCompiled(boolean hasFlood) {
+    Traffic light =
+        new Traffic(1, /* meanMillis= */ 0.2, /* logDeviation= */ 0.1, /* cpuShare= */ 0.1);
+
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.setCompiling(true);
+      workers.setSlowdown(_ -> workers.countCompletions(List.of(light)) < 1500 ? 20 : 2);
+      workers.runTraffic(
+          hasFlood ? List.of(light, COSTLY) : List.of(light), PHASE_DURATION.multipliedBy(3));
+
+      assertThat(workers.countRefusals(List.of(light))).isZero();
     }
   }
 

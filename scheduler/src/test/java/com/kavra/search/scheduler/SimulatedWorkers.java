@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,6 +35,9 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   private long cpuNanos;
   private double availableCpuShare = 1;
   private long arrivalNanos;
+  private long compilationNanos;
+  private boolean isCompiling;
+  private ToDoubleFunction<Traffic> slowdown = _ -> 1;
   private int maxDeferredCount;
 
   SimulatedWorkers(int workerCount, RandomGenerator random) {
@@ -46,6 +50,8 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
             this::takeOverWork,
             new OverrunMonitor(workerCount, () -> null),
             this);
+    // Waking its idle threads would take most of the test's time.
+    workers.close();
   }
 
   void runTraffic(List<Traffic> mix, Duration duration) {
@@ -58,7 +64,9 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     double totalRate = cumulativeRates[mix.size() - 1];
 
     for (long endNanos = arrivalNanos + duration.toNanos(); arrivalNanos < endNanos; ) {
-      arrivalNanos += (long) (random.nextExponential() / totalRate);
+      long gapNanos = (long) (random.nextExponential() / totalRate);
+      arrivalNanos += gapNanos;
+      compilationNanos += isCompiling ? gapNanos : 0;
       runStepsUntil(arrivalNanos);
       int position = Arrays.binarySearch(cumulativeRates, random.nextDouble(totalRate));
       submitSearch(mix.get(position < 0 ? ~position : position));
@@ -73,6 +81,17 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   /** Lets other threads preempt the workers for all but {@code share} of the time. */
   void setAvailableCpuShare(double share) {
     availableCpuShare = share;
+  }
+
+  /** Starts or stops a JIT compiler that takes a quarter of the CPU. */
+  void setCompiling(boolean isBusy) {
+    isCompiling = isBusy;
+    setAvailableCpuShare(isBusy ? 0.75 : 1);
+  }
+
+  /** Multiplies the CPU time of each step of a task by the current value of {@code newSlowdown}. */
+  void setSlowdown(ToDoubleFunction<Traffic> newSlowdown) {
+    slowdown = newSlowdown;
   }
 
   int countRefusals(List<Traffic> mix) {
@@ -103,6 +122,11 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   }
 
   @Override
+  public long getCompilationNanos() {
+    return compilationNanos;
+  }
+
+  @Override
   public void close() {
     workers.close();
   }
@@ -129,7 +153,10 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
         new FakeTask(
             slice -> {
               do {
-                long stepNanos = Math.min(WORK_STEP_NANOS, remainingNanos[0]);
+                long stepNanos =
+                    (long)
+                        (slowdown.applyAsDouble(traffic)
+                            * (double) Math.min(WORK_STEP_NANOS, remainingNanos[0]));
                 cpuNanos += stepNanos;
                 nowNanos += (long) (stepNanos / availableCpuShare);
                 remainingNanos[0] -= WORK_STEP_NANOS;
@@ -137,6 +164,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
               return remainingNanos[0] <= 0;
             });
     task.shape = traffic.shape;
+    task.hasHighCostEstimate = traffic.meanMillis >= 2;
     task.outcome.whenComplete(
         (_, failure) -> (failure == null ? completions : refusals).add(traffic));
 

@@ -1,5 +1,6 @@
 package com.kavra.search.server.http;
 
+import com.kavra.search.scheduler.Scheduler;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -9,7 +10,6 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 
 /**
  * Event loops that poll at intervals while the search workers have a queue, instead of waking for
@@ -26,15 +26,15 @@ final class BatchingEventLoopGroup extends MultiThreadIoEventLoopGroup {
       int threadCount,
       ThreadFactory threadFactory,
       IoHandlerFactory ioHandlerFactory,
-      LongSupplier queueDelayNanos) {
+      Scheduler scheduler) {
     // The superclass creates the loops before a field of this class could be set.
-    super(threadCount, threadFactory, ioHandlerFactory, queueDelayNanos);
+    super(threadCount, threadFactory, ioHandlerFactory, scheduler);
   }
 
   @Override
   protected IoEventLoop newChild(
       Executor executor, IoHandlerFactory ioHandlerFactory, Object... arguments) {
-    return new BatchingEventLoop(this, executor, ioHandlerFactory, (LongSupplier) arguments[0]);
+    return new BatchingEventLoop(this, executor, ioHandlerFactory, (Scheduler) arguments[0]);
   }
 
   /** Returns the load of {@code eventLoop}, which belongs to a group of this class. */
@@ -43,22 +43,23 @@ final class BatchingEventLoopGroup extends MultiThreadIoEventLoopGroup {
   }
 
   private static final class BatchingEventLoop extends SingleThreadIoEventLoop {
-    private final LongSupplier queueDelayNanos;
-    private final EventLoopLoad load = new EventLoopLoad(System.nanoTime());
+    private final Scheduler scheduler;
+    private final EventLoopLoad load;
 
     BatchingEventLoop(
         BatchingEventLoopGroup group,
         Executor executor,
         IoHandlerFactory ioHandlerFactory,
-        LongSupplier queueDelayNanos) {
+        Scheduler scheduler) {
       super(group, executor, ioHandlerFactory);
-      this.queueDelayNanos = queueDelayNanos;
+      this.scheduler = scheduler;
+      load = new EventLoopLoad(scheduler, System.nanoTime());
     }
 
     @Override
     protected int runIo() {
       load.finishIteration(System.nanoTime());
-      long pauseNanos = queueDelayNanos.getAsLong() - RESERVED_QUEUE_NANOS;
+      long pauseNanos = scheduler.estimateQueueDelayNanos() - RESERVED_QUEUE_NANOS;
       LockSupport.parkNanos(Math.min(pauseNanos, MAX_PAUSE_NANOS));
       return super.runIo();
     }

@@ -1,6 +1,7 @@
 package com.kavra.search.server.http;
 
 import com.kavra.search.scheduler.LoadShedder;
+import com.kavra.search.scheduler.Scheduler;
 import java.time.Duration;
 
 /**
@@ -16,14 +17,16 @@ final class EventLoopLoad {
 
   private static final int MAX_BATCH_SIZE = 64;
 
+  private final Scheduler scheduler;
   private final LoadShedder loadShedder;
   private int requestCount;
   private int admittedCount;
   private long firstRequestNanos;
   private long previousIterationNanos;
 
-  EventLoopLoad(long nowNanos) {
-    loadShedder = new LoadShedder(TARGET_DELAY, nowNanos);
+  EventLoopLoad(Scheduler scheduler, long nowNanos) {
+    this.scheduler = scheduler;
+    loadShedder = new LoadShedder(TARGET_DELAY, scheduler::getCompilationNanos, nowNanos);
   }
 
   /** Called before the loop polls its sockets. */
@@ -53,6 +56,8 @@ final class EventLoopLoad {
     }
     long currentIterationNanos =
         requestCount < MIN_OVERLOAD_REQUEST_COUNT ? 0 : nowNanos - firstRequestNanos;
-    return loadShedder.shouldReject(previousIterationNanos / 2 + currentIterationNanos, nowNanos);
+    long delayNanos = previousIterationNanos / 2 + currentIterationNanos;
+    return loadShedder.shouldReject(
+        delayNanos, delayNanos > 0 && scheduler.toleratesSurge(), nowNanos);
   }
 }

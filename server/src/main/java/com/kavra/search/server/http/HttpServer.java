@@ -60,7 +60,7 @@ public final class HttpServer implements AutoCloseable {
             Math.min(halfOfCores, MAX_EVENT_LOOP_COUNT),
             new DefaultThreadFactory("http", /* daemon= */ true),
             ioHandlerFactory,
-            scheduler::estimateQueueDelayNanos);
+            scheduler);
     largeWriteExecutor = new LargeWriteExecutor(halfOfCores);
     context =
         new ServerContext(

@@ -65,7 +65,8 @@ record NodeStatistics(
       long completedTasks,
       long rejectedTasks,
       long cancelledTasks,
-      long demotedTasks) {}
+      long demotedTasks,
+      long deferredTasks) {}
 
   /** {@code buckets} is not cumulative; bucket {@code i} ends at 2<sup>14+i</sup> nanoseconds. */
   record Histogram(long count, long totalNanos, long[] buckets) {

@@ -80,7 +80,8 @@ final class PrometheusRenderer {
         .addCounter("tasks_completed", "Shard tasks finished", usage -> usage.completedTasks())
         .addCounter("tasks_rejected", "Shard tasks without room", usage -> usage.rejectedTasks())
         .addCounter("tasks_cancelled", "Shard tasks cancelled", usage -> usage.cancelledTasks())
-        .addCounter("tasks_demoted", "Shard tasks that overran", usage -> usage.demotedTasks());
+        .addCounter("tasks_demoted", "Shard tasks that overran", usage -> usage.demotedTasks())
+        .addCounter("tasks_deferred", "Shard tasks of a flood", usage -> usage.deferredTasks());
   }
 
   private void addReads(NodeStatistics.Search search) {

@@ -131,7 +131,8 @@ public record StatisticsCollector(
         tasks.completedTasks().sum(),
         tasks.rejectedTasks().sum(),
         tasks.cancelledTasks().sum(),
-        tasks.demotedTasks().sum());
+        tasks.demotedTasks().sum(),
+        tasks.deferredTasks().sum());
   }
 
   private static Replica describeReplica(ShardReplica replica, ClusterMap map) {

@@ -9,6 +9,7 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.scheduler.ExpensiveWorkMode;
 import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SchedulerConfig;
 import com.kavra.search.server.rest.document.GetEndpoints;
 import com.kavra.search.server.rest.search.SearchEndpoints;
@@ -24,9 +25,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestAdmissionTest {
   private static final long SECOND = 1_000_000_000;
+  private static final Scheduler IDLE_SCHEDULER =
+      new InlineScheduler(MemoryBudget.createUnlimited());
 
   private final WriteShedder writeShedder = new WriteShedder(1, 0);
-  private final EventLoopLoad eventLoopLoad = new EventLoopLoad(0);
+  private EventLoopLoad eventLoopLoad = new EventLoopLoad(IDLE_SCHEDULER, 0);
   private long nowNanos;
 
   @Test
@@ -65,11 +68,25 @@ class RequestAdmissionTest {
   }
 
   @Test
+  void slowEventLoopIsNotOverloadedWhileTheCompilerIsBusy() {
+    Scheduler scheduler =
+        Reflection.newProxy(
+            Scheduler.class,
+            (_, method, _) ->
+                method.getName().equals("getCompilationNanos")
+                    ? nowNanos
+                    : method.invoke(IDLE_SCHEDULER));
+    eventLoopLoad = new EventLoopLoad(scheduler, nowNanos);
+
+    assertThat(countRefusedRequests(1000, SECOND / 10)).isZero();
+  }
+
+  @Test
   void slowEventLoopOfAColdProcessAdmitsSearches() {
     RequestHead head = createHead("/listings/_search");
     // Ends in a long iteration of an overloaded loop, at the present time.
     nowNanos = System.nanoTime() - 3 * SECOND;
-    EventLoopLoad load = new EventLoopLoad(nowNanos);
+    EventLoopLoad load = new EventLoopLoad(IDLE_SCHEDULER, nowNanos);
     try (CoreScheduler scheduler =
         CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
       RequestAdmission admission =

@@ -60,6 +60,12 @@ final class Watchdog {
 
   private static final int LOST_TICKS = 256;
 
+  /**
+   * A tick visits every read in about 0.4 µs, so thousands of queued reads would starve their
+   * workers.
+   */
+  private static final long MIN_TICK_NANOS_PER_READ = 8_000;
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   private final Transport transport;
@@ -69,6 +75,7 @@ final class Watchdog {
   private final List<ReadScope> scopes = new ArrayList<>();
   private final StragglerDetector stragglerDetector = new StragglerDetector();
   private boolean isBetweenTicks;
+  private volatile int scopeCount;
   private volatile long tickNanos = MIN_TICK_NANOS;
 
   /** What the watchdog remembers about one sub-request. */
@@ -106,7 +113,9 @@ final class Watchdog {
 
   private void scheduleTick() {
     if (!tickScheduled.get() && tickScheduled.compareAndSet(false, true)) {
-      executor.schedule(Duration.ofNanos(tickNanos / 2), this::runHalfTick);
+      long intervalNanos =
+          Math.clamp(scopeCount * MIN_TICK_NANOS_PER_READ, tickNanos, MAX_TICK_NANOS);
+      executor.schedule(Duration.ofNanos(intervalNanos / 2), this::runHalfTick);
     }
   }
 
@@ -126,6 +135,7 @@ final class Watchdog {
       scopes.add(scope);
     }
     scopes.removeIf(ReadScope::isClosed);
+    scopeCount = scopes.size();
     scopes.forEach(scope -> stragglerDetector.inspectScope(scope, executor.getMonotonicNanos()));
     isBetweenTicks = !isBetweenTicks;
     if (!isBetweenTicks) {

@@ -29,6 +29,9 @@ record SearchedIndex(
   /** Visiting this many documents takes a small part of a time slice. */
   private static final long COST_CLASS_UNIT = 1 << 14;
 
+  /** The cost class of 65,536 documents. */
+  static final int MIN_HIGH_COST_CLASS = 2;
+
   static int countShards(List<SearchedIndex> indices) {
     int shardCount = 0;
     for (SearchedIndex index : indices) {
@@ -56,7 +59,11 @@ record SearchedIndex(
 
   /** Returns a number that rises by one for each factor of four in the estimated cost. */
   int computeCostClass() {
-    return (Long.SIZE + 1 - Long.numberOfLeadingZeros(estimateCost() / COST_CLASS_UNIT)) / 2;
+    // A node that has not searched the index assumes that it is large.
+    long cost =
+        compiled.estimateCost(
+            statistics.values(), documentCount == 0 ? MAX_CHEAP_COST : documentCount);
+    return (Long.SIZE + 1 - Long.numberOfLeadingZeros(cost / COST_CLASS_UNIT)) / 2;
   }
 
   boolean isExpensive() {

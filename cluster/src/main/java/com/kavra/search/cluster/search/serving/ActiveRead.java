@@ -50,6 +50,7 @@ public final class ActiveRead {
   private volatile long barrierNanos;
   private volatile int lastFinishedViewIndex;
   private volatile IntSupplier shapeFunction = () -> 0;
+  private volatile boolean hasHighCostEstimate;
   private final long deadlineNanos;
   private volatile long expiryNanos;
   private volatile boolean hasAllViews;
@@ -117,6 +118,11 @@ public final class ActiveRead {
   /** Sets the {@linkplain SearchTask#computeShape shape} of the read's tasks. */
   public void setShapeFunction(IntSupplier newShapeFunction) {
     shapeFunction = newShapeFunction;
+  }
+
+  /** Sets {@link SearchTask#hasHighCostEstimate} for the read's tasks. */
+  public void setHighCostEstimate(boolean isHigh) {
+    hasHighCostEstimate = isHigh;
   }
 
   /** Runs the task that {@code taskFactory} creates, on the worker that {@code view} prefers. */
@@ -260,6 +266,11 @@ public final class ActiveRead {
     @Override
     public int computeShape() {
       return shapeFunction.getAsInt();
+    }
+
+    @Override
+    public boolean hasHighCostEstimate() {
+      return hasHighCostEstimate;
     }
 
     @Override

@@ -1,7 +1,9 @@
 package com.kavra.search.cluster.search.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.search.fanout.ReadNode.Finding;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
@@ -11,6 +13,8 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -210,6 +214,34 @@ class FanOutTest {
     cluster.nodes.get(0).barrierDelay = Duration.ofSeconds(1);
 
     assertThat(readAndCheck(cluster.nodes.get(0))).isLessThan(LATENCY_TARGET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 500", "5000, 50", "16000, 31"})
+  void watchdogVisitsManyReadsLessOften(int readCount, int expectedVisitCount) {
+    SerialExecutor executor = cluster.simulator.startProcess("watchdog").createSerialExecutor();
+    int[] timerCount = {0};
+    SerialExecutor countingExecutor =
+        Reflection.newProxy(
+            SerialExecutor.class,
+            (_, method, arguments) -> {
+              timerCount[0] += method.getName().equals("schedule") ? 1 : 0;
+              return method.invoke(executor, arguments);
+            });
+    Watchdog watchdog = new Watchdog(coordinator.transport, countingExecutor);
+    ReadScope scope =
+        new ReadScope(
+            coordinator.dispatcher,
+            new CompletableFuture<>(),
+            TIMEOUT,
+            MemoryBudget.createUnlimited().openAccount());
+    for (int i = 0; i < readCount; i++) {
+      watchdog.watchScope(scope);
+    }
+
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(timerCount[0]).isCloseTo(expectedVisitCount, withinPercentage(10));
   }
 
   @Test
