@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.snapshot;
 
+import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.JobReference;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
@@ -50,24 +51,27 @@ record JobRun(SnapshotContext context, JobReference reference, BooleanSupplier i
           ErrorType.SNAPSHOT_FAILED.createException("the job was aborted"));
       return;
     }
-    executor
-        .submit(attempt)
-        .whenCompleteAsync(
-            (value, failure) -> {
-              if (failure != null) {
-                result.completeExceptionally(failure);
-              } else if (value.isPresent()) {
-                result.complete(value.get());
-              } else {
-                long delayNanos =
-                    Math.clamp(
-                        (executor.getMonotonicNanos() - startNanos) / 16,
-                        MIN_POLL_NANOS,
-                        MAX_POLL_NANOS);
-                executor.schedule(
-                    Duration.ofNanos(delayNanos), () -> runAttempt(attempt, result, startNanos));
-              }
-            },
-            executor);
+    AsyncSteps.propagateFailure(
+        result,
+        executor
+            .submit(attempt)
+            .thenAcceptAsync(
+                value -> {
+                  if (value.isPresent()) {
+                    result.complete(value.get());
+                  } else {
+                    long delayNanos =
+                        Math.clamp(
+                            (executor.getMonotonicNanos() - startNanos) / 16,
+                            MIN_POLL_NANOS,
+                            MAX_POLL_NANOS);
+                    executor.schedule(
+                        Duration.ofNanos(delayNanos),
+                        () ->
+                            AsyncSteps.runStep(
+                                result, () -> runAttempt(attempt, result, startNanos)));
+                  }
+                },
+                executor));
   }
 }

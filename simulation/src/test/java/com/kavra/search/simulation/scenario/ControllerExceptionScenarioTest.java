@@ -8,10 +8,13 @@ import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.node.NodeResources;
 import com.kavra.search.cluster.node.SerialExecutorFactory;
+import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -45,7 +48,7 @@ final class ControllerExceptionScenarioTest {
       Set.of("send", "getMonotonicNanos", "getEpochMillis");
   private static final Pattern STEP_CLASS =
       Pattern.compile(
-          "com\\.kavra\\.search\\.cluster\\.(controller|NodeEnvironment|metadata\\.(?!Coalesced)|shard\\.(ShardClient|LeaderDirectory)).*");
+          "com\\.kavra\\.search\\.cluster\\.(controller|snapshot|search|NodeEnvironment|metadata\\.(?!Coalesced)|shard\\.(ShardClient|LeaderDirectory)).*");
 
   enum Operation {
     CREATE_AND_DELETE,
@@ -55,7 +58,9 @@ final class ControllerExceptionScenarioTest {
     ROLL_OVER,
     MOVE,
     DRAIN,
-    FETCH_STATUS
+    FETCH_STATUS,
+    SNAPSHOT,
+    SEARCH
   }
 
   private final Set<List<String>> failedSteps = new HashSet<>();
@@ -131,11 +136,32 @@ final class ControllerExceptionScenarioTest {
               List.of(
                   () -> admin.drainNodes(List.of(client.node().getName())),
                   () -> admin.cancelDrain(List.of(client.node().getName())));
+          case SNAPSHOT -> {
+            RepositoryInfo repository = SnapshotScenario.REPOSITORY;
+            SnapshotAdmin snapshots = client.node().getClusterNode().getSnapshotAdmin();
+            yield List.of(
+                () -> client.node().getClusterNode().getRepositoryAdmin().putRepository(repository),
+                () ->
+                    snapshots
+                        .startSnapshot(repository, name, List.of(client.getIndex(INDEX)), null)
+                        .thenCompose(snapshots::awaitJob));
+          }
+          case SEARCH ->
+              List.of(
+                  () -> client.startSearch(INDEX),
+                  () ->
+                      client
+                          .node()
+                          .getClusterNode()
+                          .getSearchService()
+                          .getDocuments(List.of(new GetRequest(INDEX, "a"))));
           case FETCH_STATUS -> List.of(admin::fetchStatus);
         };
     List<Integer> statuses = new ArrayList<>();
     for (Supplier<CompletableFuture<?>> request : requests) {
-      CompletableFuture<?> response = request.get();
+      CompletableFuture<?> response =
+          CompletableFuture.completedFuture(request)
+              .thenCompose(supplier -> supplier.get().thenAccept(_ -> {}));
       assertThat(simulator.runUntil(response::isDone, REQUEST_TIMEOUT))
           .as("the request has ended")
           .isTrue();
