@@ -57,6 +57,8 @@ final class ApplyBudget {
       waitingRequests.put(groupId, new Request(runBytes, grantAction));
       return false;
     }
+    // The limit may have grown since the group began to wait.
+    waitingRequests.remove(groupId);
     addReservation(groupId, runBytes);
     return true;
   }

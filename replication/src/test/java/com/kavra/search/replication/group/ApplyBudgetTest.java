@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
 import com.kavra.search.scheduler.SharedHeap;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,9 +48,7 @@ final class ApplyBudgetTest {
 
   @Test
   void fullHeapLeavesAnEighthOfTheLimit() throws IOException {
-    try (var _ =
-        SharedHeap.PROCESS.registerHolders(
-            new SharedHeap.Holders(Runtime.getRuntime()::maxMemory, () -> 0, () -> 0, _ -> {}))) {
+    try (var _ = fillHeap()) {
       assertThat(tryReserve("first", MEBIBYTE / 8)).isTrue();
       assertThat(tryReserve("second", MEBIBYTE / 8)).isFalse();
 
@@ -57,6 +56,20 @@ final class ApplyBudgetTest {
 
       assertThat(grantedGroups).containsExactly("second");
     }
+  }
+
+  @Test
+  void waitingReplicaThatReservesAfterTheLimitHasGrownIsCountedOnce() throws IOException {
+    try (var _ = fillHeap()) {
+      tryReserve("first", MEBIBYTE / 8);
+      assertThat(tryReserve("second", MEBIBYTE / 8)).isFalse();
+    }
+    assertThat(tryReserve("second", MEBIBYTE / 8)).isTrue();
+
+    budget.release(new GroupId("first"));
+    budget.release(new GroupId("second"));
+
+    assertThat(budget.estimateHeapBytes()).isZero();
   }
 
   @Test
@@ -93,6 +106,11 @@ final class ApplyBudgetTest {
     followerBudget.release(otherGroup);
     group.simulator.runFor(Duration.ofSeconds(1));
     assertThat(follower.stateMachine.getPublishedValues()).containsExactly(0L);
+  }
+
+  private static Closeable fillHeap() {
+    return SharedHeap.PROCESS.registerHolders(
+        new SharedHeap.Holders(Runtime.getRuntime()::maxMemory, () -> 0, () -> 0, _ -> {}));
   }
 
   private boolean tryReserve(String groupName, long runBytes) {
