@@ -48,6 +48,32 @@ final class ScarceDiskMergeTest {
     }
   }
 
+  @Test
+  void deadDocumentsAreRemovedWithLessFreeSpaceThanTheirColumns(@TempDir Path directory)
+      throws IOException {
+    EngineSettings settings =
+        new EngineSettings(
+            DOCUMENT_COUNT, 128 << 20, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30);
+    try (EngineHarness harness =
+        new EngineHarness(ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes), settings)) {
+      for (int number = 0; number < DOCUMENT_COUNT; number++) {
+        harness.index(Integer.toString(number), "{\"sizes\":[%s7]}".formatted("7,".repeat(99)));
+      }
+      harness.attach(harness.export(EngineHarness.PARTITION));
+      long columnBytes = harness.getEngine().getStatistics().columnBytes();
+      freeDiskBytes = columnBytes * 3 / 4;
+      harness.reopen(harness.writeCheckpoint());
+
+      for (int number = DOCUMENT_COUNT / 10; number < DOCUMENT_COUNT; number++) {
+        harness.apply(EngineHarness.createDelete(Integer.toString(number)));
+      }
+      harness.getEngine().runPeriodicChecks(System.nanoTime());
+      harness.runAllTasks();
+
+      assertThat(harness.getEngine().getStatistics().columnBytes()).isLessThan(columnBytes / 3);
+    }
+  }
+
   private static String createSource(int seed) {
     byte[] attachment = new byte[3_000];
     new SplittableRandom(seed).nextBytes(attachment);

@@ -103,6 +103,8 @@ public final class MergeScheduler {
   private long failureNanos;
 
   /** Measured in the background, because the writer thread does no file I/O. */
+  private volatile long measuredDiskBytes;
+
   private volatile long freeDiskBytes;
 
   public MergeScheduler(
@@ -233,12 +235,40 @@ public final class MergeScheduler {
     if (!merge.isEmpty() || !mergeBudget.permitsLargeRewrite()) {
       return merge;
     }
-    return policy.findRewrite(
+    List<Candidate<OpenLeaf>> rewrite = findRewrite(candidates, workload, limit.diskBytes());
+    List<Candidate<OpenLeaf>> wasteful =
         candidates.stream()
-            .map(candidate -> limitSourceCopies(candidate, limit.diskBytes()))
-            .toList(),
+            .filter(candidate -> candidate.deadShare() > context.settings().maxDeadShare())
+            .toList();
+    return !rewrite.isEmpty() || wasteful.isEmpty()
+        ? rewrite
+        : findRewrite(
+            wasteful, workload, mergeBudget.getAvailable(computeRewriteDiskBytes()).diskBytes());
+  }
+
+  /**
+   * Returns the free space for a rewrite that frees more. It leaves out only this engine's next
+   * checkpoint without the dead documents, whose columns would otherwise prevent their own removal.
+   */
+  private long computeRewriteDiskBytes() {
+    long checkpointBytes = 0;
+    for (OpenLeaf leaf : leaves.getLeaves()) {
+      checkpointBytes +=
+          leaf.isBuffered()
+              ? leaf.getMemoryBytes()
+              : leaf.getMemoryBytes()
+                  / leaf.getContent().getDocumentCount()
+                  * leaf.getCurrentCount();
+    }
+    return Math.max(freeDiskBytes, measuredDiskBytes - checkpointBytes);
+  }
+
+  private List<Candidate<OpenLeaf>> findRewrite(
+      List<Candidate<OpenLeaf>> candidates, Workload workload, long maxDiskBytes) {
+    return policy.findRewrite(
+        candidates.stream().map(candidate -> limitSourceCopies(candidate, maxDiskBytes)).toList(),
         workload,
-        new Cost(limit.diskBytes(), context.memory().getMaxRewriteBytes()),
+        new Cost(maxDiskBytes, context.memory().getMaxRewriteBytes()),
         context.memory().hasReachedColumnLimit(RECLAIMING_COLUMN_SHARE));
   }
 
@@ -278,7 +308,10 @@ public final class MergeScheduler {
     }
     List<Candidate<OpenLeaf>> merge = findMerge(workloadDetector.getWorkload());
     Cost cost = merge.stream().map(Candidate::mergeCost).reduce(Cost.NONE, Cost::add);
-    if (merge.isEmpty() || !mergeBudget.tryReserve(cost, merge.size() == 1, freeDiskBytes)) {
+    boolean isRewrite = merge.size() == 1;
+    if (merge.isEmpty()
+        || !mergeBudget.tryReserve(
+            cost, isRewrite, isRewrite ? computeRewriteDiskBytes() : freeDiskBytes)) {
       return false;
     }
     start(
@@ -432,8 +465,7 @@ public final class MergeScheduler {
 
   /** Leaves out the space for the next checkpoints, which are what frees a merge's inputs. */
   private void measureFreeDisk() {
-    freeDiskBytes =
-        Math.max(
-            0, context.workingDirectory().readFreeBytes() - context.memory().getUnflushedBytes());
+    measuredDiskBytes = context.workingDirectory().readFreeBytes();
+    freeDiskBytes = Math.max(0, measuredDiskBytes - context.memory().getUnflushedBytes());
   }
 }
