@@ -10,7 +10,6 @@ import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,15 +17,30 @@ final class VoterPlannerTest {
   @Test
   void voterChangesWithoutAMajorityLeaveTheirJoinerToOtherShards() {
     PlacementModel model = new PlacementModel(1);
+    NodeId joiner = addJoinerWithStalledCopies(model);
+    ShardInfo intact = model.getMap().getShards(model.getIndex().id()).get(1);
+    model.apply(
+        List.of(new MapChange.PutShard(intact.withPlannedVoters(appendVoter(intact, joiner)))));
+
+    model.apply(VoterPlanner.startVoterChanges(model.getMap(), model));
+
+    assertThat(model.getMap().getShard(intact.id()).membership().nextVoters()).contains(joiner);
+  }
+
+  private static List<NodeId> appendVoter(ShardInfo shard, NodeId joiner) {
+    return Stream.concat(shard.getVoters().stream(), Stream.of(joiner)).toList();
+  }
+
+  /** Returns a node that is joining two shards whose voters are lost. */
+  private static NodeId addJoinerWithStalledCopies(PlacementModel model) {
     model.addNodes(6, 1);
     model.createIndex("{\"number_of_shards\": 2}", 1);
     ShardInfo lost = model.getMap().getShards(model.getIndex().id()).getFirst();
-    ShardInfo intact = model.getMap().getShards(model.getIndex().id()).getLast();
+
     model.addNodes(1, 1);
     NodeId joiner = model.getActiveNodes().getLast().id();
-    Function<ShardInfo, List<NodeId>> addJoiner =
-        shard -> Stream.concat(shard.getVoters().stream(), Stream.of(joiner)).toList();
-    GroupMembership stalled = lost.membership().withNextVoters(addJoiner.apply(lost));
+
+    GroupMembership stalled = lost.membership().withNextVoters(appendVoter(lost, joiner));
     model.apply(
         List.of(
             new MapChange.PutShard(lost.withMembership(stalled)),
@@ -36,13 +50,24 @@ final class VoterPlannerTest {
                     lost.indexId(),
                     ShardState.ACTIVE,
                     stalled,
-                    lost.plannedVoters())),
-            new MapChange.PutShard(intact.withPlannedVoters(addJoiner.apply(intact)))));
+                    lost.plannedVoters()))));
     model.setState(lost.getVoters().stream().map(model.getMap()::getNode).toList(), NodeState.LOST);
+    return joiner;
+  }
 
-    model.apply(VoterPlanner.startVoterChanges(model.getMap(), model));
+  @Test
+  void copiesOfShardsWithoutAMajorityDelayNoSearchReplica() {
+    PlacementModel model = new PlacementModel(1);
+    NodeId joiner = addJoinerWithStalledCopies(model);
+    ShardInfo intact = model.getMap().getShards(model.getIndex().id()).get(1);
+    model.apply(
+        List.of(
+            new MapChange.PutShard(intact.withPlannedHosts(intact.getVoters(), List.of(joiner)))));
 
-    assertThat(model.getMap().getShard(intact.id()).membership().nextVoters()).contains(joiner);
+    model.apply(SearchReplicaPlanner.planChanges(model.getMap(), model));
+
+    assertThat(model.getMap().getShard(intact.id()).membership().searchReplicas().hosts())
+        .containsExactly(joiner);
   }
 
   @Test

@@ -3,9 +3,12 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.kavra.search.model.ShardId;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
@@ -36,21 +39,28 @@ final class InterruptedRecoveryTest {
     assertRecovered(client, recoveryCase);
   }
 
+  @Test
+  void peersElectNoSecondLeaderDuringASlowRecovery() {
+    NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 1);
+    ShardId shard = client.planRecovery().groups().getFirst().shard().id();
+    startRecoveryAndHoldItsRecord(client);
+
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(5));
+
+    assertThat(client.cluster().getNodes())
+        .map(node -> node.findReplica(shard))
+        .filteredOn(Objects::nonNull)
+        .map(replica -> replica.getGroup().getStatus().leader())
+        .filteredOn(Objects::nonNull)
+        .hasSize(1);
+  }
+
   /** The restarted peers form their old majority, and reach a higher term than the survivor. */
   @Test
   void repeatedRecoveryKeepsTheSurvivorOfTheFirst() {
     NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
     SimulatedCluster cluster = client.cluster();
-    var records =
-        cluster
-            .getNetwork()
-            .holdMessages(message -> message.body().toString().contains("RecoveredGroup"));
-    client
-        .node()
-        .getClusterNode()
-        .getRecoveryAdmin()
-        .recoverGroups(client.planRecovery().computeConfirmationCode());
-    cluster.getSimulator().waitUntil(() -> records.getHeldCount() > 0);
+    Hold records = startRecoveryAndHoldItsRecord(client);
     cluster.getNodes().forEach(SimulatedNode::restart);
     records.stopHolding();
     cluster.getSimulator().runFor(Duration.ofSeconds(15));
@@ -133,6 +143,21 @@ final class InterruptedRecoveryTest {
         .getSimulator()
         .waitUntil(() -> recovery.isDone() || stepCount.get() >= maxStepCount);
     return stepCount.get();
+  }
+
+  private static Hold startRecoveryAndHoldItsRecord(NodeClient client) {
+    Hold records =
+        client
+            .cluster()
+            .getNetwork()
+            .holdMessages(message -> message.body().toString().contains("RecoveredGroup"));
+    client
+        .node()
+        .getClusterNode()
+        .getRecoveryAdmin()
+        .recoverGroups(client.planRecovery().computeConfirmationCode());
+    client.cluster().getSimulator().waitUntil(() -> records.getHeldCount() > 0);
+    return records;
   }
 
   private static void assertRecovered(NodeClient client, RecoveryCase recoveryCase) {

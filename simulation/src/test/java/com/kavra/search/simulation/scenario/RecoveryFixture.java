@@ -303,7 +303,7 @@ final class RecoveryFixture {
   }
 
   /** Returns the intact images of the damaged files. */
-  private static List<DiskImage> damageLogs(List<SimulatedNode> nodes, GroupId groupId) {
+  static List<DiskImage> damageLogs(List<SimulatedNode> nodes, GroupId groupId) {
     List<Path> votes =
         nodes.stream().map(node -> getDirectory(node, groupId).resolve("log/log/vote")).toList();
     List<DiskImage> intactVotes = votes.stream().map(DiskImage::capture).toList();

@@ -521,6 +521,24 @@ final class RecoveryScenarioTest {
   }
 
   @Test
+  void shardOfAnIndexThatIsBeingDeletedNeedsNoRecovery() {
+    startCluster(6);
+    NodeClient client = NodeClient.connectToController(cluster);
+    ShardReplica local = client.node().getReplicas().getFirst();
+    cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.body() instanceof ShardMessages.CommandRequest request
+                    && !request.shardId().equals(local.getShardId()));
+    client.getAdmin().deleteIndices(INDEX_NAME);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(local.getStateMachine().getMetadata().isIndexDeleted()).isTrue();
+    assertThat(client.planRecovery().groups()).isEmpty();
+  }
+
+  @Test
   void expelledNodesKeepTheirData() {
     recoverBesideAServingMajority();
 
