@@ -39,6 +39,9 @@ final class PlacementModel implements ReplicaStates {
 
   long maxGroupBytes = MAX_GROUP_BYTES;
 
+  /** The groups that every node has failed to join. */
+  final Set<GroupId> groupsWithFailedJoins = new HashSet<>();
+
   /** The nodes on which no replica becomes usable. */
   final Set<NodeId> failingNodes = new HashSet<>();
 
@@ -79,7 +82,7 @@ final class PlacementModel implements ReplicaStates {
 
   @Override
   public boolean hasFailedToJoin(NodeId nodeId, GroupId groupId) {
-    return false;
+    return groupsWithFailedJoins.contains(groupId);
   }
 
   @Override

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -12,6 +13,8 @@ import com.kavra.search.model.cluster.ShardState;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class VoterPlannerTest {
   @Test
@@ -68,6 +71,44 @@ final class VoterPlannerTest {
 
     assertThat(model.getMap().getShard(intact.id()).membership().searchReplicas().hosts())
         .containsExactly(joiner);
+  }
+
+  /**
+   * Three shards plan a voter on one node, which has failed to join the first {@code failedCount}.
+   */
+  @ParameterizedTest
+  @CsvSource({"2, 102", "3, 100"})
+  void retriedCopiesFollowFirstAttemptsOneAtATime(int failedCount, int expectedShardNumber) {
+    PlacementModel model = new PlacementModel(1);
+    model.addNodes(3, 1);
+    model.createIndex("{}", 1);
+    ShardInfo template = model.getMap().getShards().iterator().next();
+    model.addNodes(1, 1);
+    List<NodeId> plannedVoters = appendVoter(template, model.getActiveNodes().getLast().id());
+    GroupMembership afterFailedChange =
+        template.membership().withNextVoters(plannedVoters).withVoters(template.getVoters());
+    for (int i = 0; i < 3; i++) {
+      ShardId id = new ShardId(100 + i);
+      model.apply(
+          List.of(
+              new MapChange.PutShard(
+                  new ShardInfo(
+                      id,
+                      template.indexId(),
+                      ShardState.ACTIVE,
+                      afterFailedChange,
+                      plannedVoters))));
+      if (i < failedCount) {
+        model.groupsWithFailedJoins.add(ShardService.toGroupId(id));
+      }
+    }
+
+    model.apply(VoterPlanner.startVoterChanges(model.getMap(), model));
+
+    assertThat(model.getMap().getShards())
+        .filteredOn(shard -> shard.membership().isChanging())
+        .map(ShardInfo::id)
+        .containsExactly(new ShardId(expectedShardNumber));
   }
 
   @Test

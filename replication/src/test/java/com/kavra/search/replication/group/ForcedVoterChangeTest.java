@@ -15,16 +15,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ForcedVoterChangeTest {
-  /** The omitted voter's log has an election and writes that the survivor missed. */
+  /** The omitted voter's log has elections and writes that the survivor missed. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void omittedVoterThatRejoinsWithItsLogHasOnlyTheWritesOfTheSurvivor(long seed)
+  @ValueSource(ints = {1, 2, 3})
+  void omittedVoterThatRejoinsWithItsLogHasOnlyTheWritesOfTheSurvivor(int missedElectionCount)
       throws IOException {
     SimulatedGroup group =
-        new SimulatedGroup(seed, 3, 3, ReplicationSettings.DEFAULT.readBarrierMode());
+        new SimulatedGroup(/* seed= */ 1, 3, 3, ReplicationSettings.DEFAULT.readBarrierMode());
     Simulator simulator = group.simulator;
     SimulatedGroup.Node survivor = group.waitUntilSettled();
     survivor.process.crash();
+    for (int election = 1; election < missedElectionCount; election++) {
+      SimulatedGroup.Node leader = group.waitUntilSettled();
+      leader.process.crash();
+      leader.start();
+    }
     SimulatedGroup.Node omitted = group.waitUntilSettled();
     LongStream.range(100, 130).forEach(value -> simulator.waitFor(omitted.append(value)));
     group.nodes.forEach(node -> node.process.crash());

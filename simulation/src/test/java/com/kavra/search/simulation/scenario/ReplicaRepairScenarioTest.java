@@ -105,6 +105,8 @@ final class ReplicaRepairScenarioTest {
                 node ->
                     scenario.simulator.waitFor(
                         node.findReplica(scenario.target).getGroup().writeCheckpoint()));
+    // The damaged replicas must decide from their own files.
+    scenario.holdMessages("group.has_files");
     writeCheckpoints.run();
     scenario.startMove(scenario.target);
     scenario.simulator.waitUntil(() -> scenario.getPhase(scenario.source) == PartitionPhase.MOVED);

@@ -112,6 +112,11 @@ final class RestoreScenarioTest {
         () -> cluster.getNewestMap().getIndices().stream().allMatch(IndexMetadata::open));
     cluster.getNodes().forEach(SimulatedNode::crash);
     victim.ensureRunning();
+    assertThat(victim.getMap().getIndices())
+        .allMatch(
+            index ->
+                victim.getMap().getNewestDefinition(index.id()).open()
+                    && !victim.getMap().getRouting(index.id()).getGenerations().isEmpty());
     simulator.runFor(Duration.ofSeconds(5));
 
     NodeClient client = new NodeClient(cluster, victim);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -121,11 +122,18 @@ final class RollbackScenarioTest {
         .isEqualTo(Math.max(10, laterWriteCount));
   }
 
-  @Test
-  void joinersReplayADivergenceThatARecoveryHasEnded() {
-    startCluster(SimulationSettings.DEFAULT.withReplication(ReplicationSettings.DEFAULT));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinersReplayADivergenceThatARecoveryHasEnded(boolean hasLargeEntries) {
+    startCluster(
+        SimulationSettings.DEFAULT
+            .withDiskBytes(32 << 20)
+            .withReplication(ReplicationSettings.DEFAULT));
     rollBackAndStartTwoNodes(restored.getDataDirectory());
     writeDocuments(outdated, 20);
+    if (hasLargeEntries) {
+      electLeaderAndWriteLargeEntries();
+    }
     intact.ensureRunning();
     simulator.runFor(Duration.ofSeconds(15));
     assertThat(canServeReads(intact)).isFalse();
@@ -146,6 +154,20 @@ final class RollbackScenarioTest {
         .as("a joiner has stopped")
         .isFalse();
     assertThat(joiners).allMatch(this::canServeReads);
+  }
+
+  /** The record of this election and that of a recovery reach a joiner in different messages. */
+  private void electLeaderAndWriteLargeEntries() {
+    List.of(restored, outdated).forEach(SimulatedNode::restart);
+    simulator.runFor(Duration.ofSeconds(10));
+    WriteRequest write =
+        NodeClient.createIndexRequest(
+            SimulatedCluster.INDEX_NAME,
+            "large",
+            "{'title':'%s','value':0}".formatted("x".repeat(500_000)));
+    for (int i = 0; i < 6; i++) {
+      assertThat(new NodeClient(cluster, outdated).executeBulk(write)).containsExactly(200);
+    }
   }
 
   /** Returns the term of the writes that the rollback removes. */

@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
@@ -107,6 +108,8 @@ final class SingleCopyFaultScenarioTest {
     simulator.runFor(Duration.ofSeconds(10));
 
     assertListedForRecovery();
+    new NodeClient(cluster, client).runRecovery();
+    assertThat(cluster.getNewestMap().isShardAbandoned(shard)).isTrue();
   }
 
   @ParameterizedTest
@@ -137,6 +140,10 @@ final class SingleCopyFaultScenarioTest {
     }
     // The joiner supplies a checkpoint without a recovery.
     if (!lostPart.equals("checkpoints")) {
+      assertThat(nodeClient.planRecovery().groups())
+          .filteredOn(group -> group.shard().id().equals(shard))
+          .flatMap(RecoveryPlan.LostGroup::survivors)
+          .hasSize(1);
       nodeClient.runRecovery();
     }
 
