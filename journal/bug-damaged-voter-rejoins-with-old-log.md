@@ -7,7 +7,8 @@
 **Cause.** The planner added the omitted node again before it had deleted its replica. It installed the new checkpoint under its old log.
 The survivor had reused a term of that log, so the old entries seemed to match.
 
-**Fix.** A forced change of voters skips 2^24 terms.
+**Fix.** A forced change of voters skips a random number of terms between 2^24 and 2^25. With a fixed number, two recoveries from different
+survivors used the same terms.
 
 Without writes, such a shard then stayed at one copy for 60 s, because the old log required a later checkpoint than the survivor had. The recovery
 now also closes the omitted replicas, so that they are deleted before their nodes join again.

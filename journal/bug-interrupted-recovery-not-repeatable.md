@@ -8,7 +8,8 @@ recover, and searches got 503. With one copy, health was green.
 **Cause.** The plan listed only groups without a majority. It therefore omitted a suspended shard whose voters all answer. By reading, it also
 omitted the repair of the map after the metadata group's recovery, and the checks after an abandoned shard is reopened.
 
-**Fix.** The map has a mark from the first step of a recovery to the last (`StartRecovery`, `FinishRecovery`), and a marked map always has a plan.
+**Fix.** The map has a mark from the first step of a recovery to the last (`StartRecovery`, `FinishRecovery`), and a marked map always has a plan
+and yellow health.
 The plan also lists a shard whose leader is suspended, or whose log has a forced change of voters that the map lacks.
 
 The long test found one more case. After a restart of every node, the survivor's peers elected a leader in a higher term, and the second run chose

@@ -3,6 +3,7 @@
 **Found by** an independent tester (a model).
 
 **How it showed.** A damaged checkpoint was replaced while the shard took writes. Health stayed yellow, also after a restart.
+A crash just after a lagging replica had stored a peer's checkpoint had the same effect.
 
 **Cause.** The log ended before the new checkpoint. Ratis keeps the open segment, and refuses an entry after that gap.
 

@@ -104,6 +104,7 @@ final class StatusBuilder {
     return voters.size() >= VoterPlanner.planMetadataVoters(map).size()
             && areHealthy(voters, MetadataReplica.GROUP_ID)
             && !hasOverdueChange
+            && !map.hasUnfinishedRecovery()
             && !context.reports().hasUnusableReplica()
         ? Health.GREEN
         : Health.YELLOW;

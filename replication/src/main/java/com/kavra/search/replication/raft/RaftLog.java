@@ -22,7 +22,8 @@ import java.util.function.LongFunction;
 final class RaftLog implements ReplicatedLog {
   /**
    * Exceeds the elections that a survivor can have missed. A replica that a recovery omits may
-   * rejoin with its log, whose entries must not have the terms of new ones.
+   * rejoin with its log, whose entries must not have the terms of new ones. A random addition
+   * separates the terms of two survivors, if a recovery is repeated without the first.
    */
   private static final long FORCED_TERM_INCREMENT = 1 << 24;
 
@@ -148,7 +149,12 @@ final class RaftLog implements ReplicatedLog {
   public long forceSoleVoter(LongFunction<List<byte[]>> createPayloads) {
     synchronized (store) {
       NodeId localNode = member.getContext().getLocalNode();
-      long term = member.getTerm() + FORCED_TERM_INCREMENT;
+      long term =
+          member.getTerm()
+              + member
+                  .getContext()
+                  .random()
+                  .nextLong(FORCED_TERM_INCREMENT, 2 * FORCED_TERM_INCREMENT);
       long index = store.getOutline().getLastIndex() + 1;
       List<LogEntry> entries = new ArrayList<>();
       entries.add(new LogEntry.Configuration(term, index, List.of(localNode)));

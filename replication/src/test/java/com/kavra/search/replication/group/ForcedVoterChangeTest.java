@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,7 +23,6 @@ final class ForcedVoterChangeTest {
       throws IOException {
     SimulatedGroup group =
         new SimulatedGroup(/* seed= */ 1, 3, 3, ReplicationSettings.DEFAULT.readBarrierMode());
-    Simulator simulator = group.simulator;
     SimulatedGroup.Node survivor = group.waitUntilSettled();
     survivor.process.crash();
     for (int election = 1; election < missedElectionCount; election++) {
@@ -31,6 +31,29 @@ final class ForcedVoterChangeTest {
       leader.start();
     }
     SimulatedGroup.Node omitted = group.waitUntilSettled();
+
+    assertOmittedVoterRejoins(group, survivor, omitted);
+  }
+
+  @Test
+  void survivorOfAnInterruptedRecoveryRejoinsWithItsLog() throws IOException {
+    SimulatedGroup group =
+        new SimulatedGroup(/* seed= */ 1, 3, 3, ReplicationSettings.DEFAULT.readBarrierMode());
+    group.waitUntilSettled();
+    SimulatedGroup.Node omitted = group.nodes.getFirst();
+    group.nodes.subList(1, 3).forEach(node -> node.process.crash());
+    group.simulator.waitFor(
+        omitted.getGroup().forceSoleVoter(/* changeNumber= */ 1, List.of(), List.of()));
+    group.waitUntilSettled();
+
+    assertOmittedVoterRejoins(group, /* survivor= */ group.nodes.getLast(), omitted);
+  }
+
+  /** {@code omitted} leads, and its next writes are lost by a recovery from {@code survivor}. */
+  private static void assertOmittedVoterRejoins(
+      SimulatedGroup group, SimulatedGroup.Node survivor, SimulatedGroup.Node omitted)
+      throws IOException {
+    Simulator simulator = group.simulator;
     LongStream.range(100, 130).forEach(value -> simulator.waitFor(omitted.append(value)));
     group.nodes.forEach(node -> node.process.crash());
 

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,22 @@ final class RatisRecoveryTest {
     Files.createDirectory(lockFile);
 
     assertThatThrownBy(this::openGroup).hasCauseInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void joinerThatHasNotCaughtUpRefusesToVote() throws IOException {
+    DurableFiles.deleteRecursively(logDirectory);
+    ReplicatedGroup<Integer> joiner = openGroup(List.of());
+    var request =
+        new TransportRpc.Request<>(
+            new GroupId("list"),
+            /* admissionIndex= */ 0,
+            RequestVoteRequestProto.getDefaultInstance());
+
+    assertThatThrownBy(
+            () -> host.transport().send(new NodeId(0), TransportRpc.VOTE, request).join())
+        .hasMessageContaining("is no voter yet");
+    joiner.close().join();
   }
 
   @Test

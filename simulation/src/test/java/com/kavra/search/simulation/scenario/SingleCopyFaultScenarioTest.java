@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
@@ -167,6 +168,29 @@ final class SingleCopyFaultScenarioTest {
     assertThat(nodeClient.countDocuments(SimulatedCluster.INDEX_NAME)).isEqualTo(expectedCount);
     nodeClient.fillIndex(SimulatedCluster.INDEX_NAME, 20);
     simulator.waitFor(nodeClient.getAdmin().deleteIndices(SimulatedCluster.INDEX_NAME));
+  }
+
+  @Test
+  void healthIsYellowUntilAnInterruptedRecoveryIsRepeated() {
+    NodeClient nodeClient = new NodeClient(cluster, client);
+    nodeClient.fillIndex(SimulatedCluster.INDEX_NAME, 20);
+    importPartitionAndCrash(/* hasSourceDropped= */ true).damageFiles("").restore();
+    host.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(10));
+    client
+        .getClusterNode()
+        .getRecoveryAdmin()
+        .recoverGroups(nodeClient.planRecovery().computeConfirmationCode());
+    simulator.waitUntil(
+        () -> host.findReplica(shard).getStateMachine().getMetadata().isIndexDeleted());
+
+    client.restart();
+    simulator.runFor(Duration.ofSeconds(15));
+
+    assertThat(simulator.waitFor(nodeClient.getAdmin().fetchStatus()).health())
+        .isEqualTo(Health.YELLOW);
+    nodeClient.runRecovery();
+    cluster.waitUntilSettled();
   }
 
   @ParameterizedTest
