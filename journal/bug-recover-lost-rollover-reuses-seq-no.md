@@ -10,6 +10,9 @@ write got 200.
 **Fix.** `CreatePartitions` carries the number of recoveries of the map, and a later generation skips 2^30 numbers for each, modulo 8. The shard's
 own count would not do, because another shard may get the partition. Older entries lack the number and replay as before.
 
-**Cost.** One more field in a format-3 command.
+**Regression.** Another tester found that a second recovery then reused numbers: a survivor that lacked the new partition also started it at 2^30.
+`ResumeShard` now skips a further random count below 2^29.
 
-**Test.** `RecoveryScenarioTest.sequenceNumbersOfALostGenerationAreNotUsedAgain`.
+**Cost.** One more field in each of two format-3 commands.
+
+**Test.** `RecoveryScenarioTest.sequenceNumbersOfALostGenerationAreNotUsedAgain` and `secondRecoveryDoesNotRepeatTheSequenceNumbersOfTheFirst`.

@@ -251,7 +251,8 @@ final class IndexRecovery {
                   ? completedFuture(null)
                   : groups.continueGroup(
                       requireNonNull(survivors.get(shardId)),
-                      ShardRepair.createCommands(map, shard, importsToAbort));
+                      ShardRepair.createCommands(
+                          map, shard, importsToAbort, groups.environment().random()));
             });
   }
 

@@ -16,12 +16,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /**
  * Builds the records that bring a shard, whose log may end anywhere, in line with the cluster map.
  */
 final class ShardRepair {
   private static final int RECOVERY_COUNT_BITS = 10;
+  private static final int MAX_RANDOM_SKIP_COUNT = 1 << 29;
 
   private ShardRepair() {}
 
@@ -30,7 +32,7 @@ final class ShardRepair {
    * target's log then decides, as in any abort (I10).
    */
   static List<ShardCommand> createCommands(
-      ClusterMap map, ShardInfo shard, List<MoveInfo> importsToAbort) {
+      ClusterMap map, ShardInfo shard, List<MoveInfo> importsToAbort, RandomGenerator random) {
     List<MoveInfo> moves =
         map.getMoves().stream().filter(move -> move.involvesShard(shard.id())).toList();
     List<ShardCommand> commands = new ArrayList<>();
@@ -55,7 +57,8 @@ final class ShardRepair {
         new ShardCommand.ResumeShard(
             (ClusterMap.getLineage(map.getVersion()) << RECOVERY_COUNT_BITS)
                 + shard.membership().getRecoveryCount()
-                + 1));
+                + 1,
+            random.nextInt(MAX_RANDOM_SKIP_COUNT)));
     if (isBeingDeleted(map, shard)) {
       commands.add(new ShardCommand.DeleteIndex());
     }

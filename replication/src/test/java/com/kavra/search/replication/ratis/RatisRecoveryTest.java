@@ -22,6 +22,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -151,7 +152,10 @@ final class RatisRecoveryTest {
             RequestVoteRequestProto.getDefaultInstance());
 
     assertThatThrownBy(
-            () -> host.transport().send(new NodeId(0), TransportRpc.VOTE, request).join())
+            () ->
+                host.transport()
+                    .send(new NodeId(0), TransportRpc.VOTE, request, Duration.ofSeconds(30))
+                    .join())
         .hasMessageContaining("is no voter yet");
     joiner.close().join();
   }

@@ -2,6 +2,7 @@ package com.kavra.search.simulation.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
@@ -447,6 +448,39 @@ final class RecoveryScenarioTest {
     runRecovery(survivor);
 
     assertThat(rollOverAndWrite(survivor)).isEqualTo(lostNumber + (1 << 30));
+  }
+
+  /**
+   * The second survivor lacks the partition, and so the numbers that the first recovery skipped.
+   */
+  @Test
+  void secondRecoveryDoesNotRepeatTheSequenceNumbersOfTheFirst() {
+    startCluster(3);
+    SimulatedNode node = cluster.findController().orElseThrow();
+    getOtherNodes(node).forEach(SimulatedNode::crash);
+    runRecovery(node);
+    cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(15));
+    cluster.waitUntilSettled();
+    SimulatedNode survivor = getOtherNodes(node).getFirst();
+    cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.typeName().startsWith("raft.")
+                    && List.of(message.fromHost(), message.toHost()).contains(survivor.getName())
+                    && message.body().toString().contains("shard-"));
+    simulator.runFor(Duration.ofSeconds(5));
+    simulator.waitFor(getAdmin(node).rollOverIndex(INDEX_NAME));
+    List<String> ids = List.of("new");
+    long lostNumber =
+        ((WriteOutcome.Success) sendWrites(node, ids, INDEX_ACTION).getFirst()).seqNo();
+    getOtherNodes(survivor).forEach(SimulatedNode::crash);
+
+    runRecovery(survivor);
+
+    assertThat(((WriteOutcome.Success) sendWrites(survivor, ids, INDEX_ACTION).getFirst()).seqNo())
+        .isNotCloseTo(lostNumber, within(1000L));
   }
 
   /** Returns the {@code _seq_no} of the first write to a new generation. */

@@ -120,8 +120,11 @@ public sealed interface ShardCommand {
    * have used. Like {@link ResetPartitions}, it is appended only with forced voters.
    *
    * @param recoveryNumber positive, and different in each recovery of the shard
+   * @param randomSkipCount further numbers to skip. A survivor that lacks a partition does not know
+   *     how many earlier recoveries skipped there.
    */
-  record ResumeShard(long recoveryNumber) implements RecoveryCommand {}
+  record ResumeShard(long recoveryNumber, @JsonSetter(nulls = Nulls.AS_EMPTY) int randomSkipCount)
+      implements RecoveryCommand {}
 
   /** A step of a move in the source's log. Results in {@link CommandResult.SourceState}. */
   sealed interface SourceCommand extends ShardCommand {

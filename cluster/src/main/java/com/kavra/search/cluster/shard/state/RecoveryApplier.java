@@ -52,7 +52,7 @@ final class RecoveryApplier {
             .getPartitions()
             .getState(move.partition())
             .isInPhase(PartitionPhase.FENCED, move.epoch())) {
-          skipSequenceNumbers(move.partition());
+          skipSequenceNumbers(move.partition(), MAX_LOST_CHANGE_COUNT);
         }
         yield new CommandResult.Done();
       }
@@ -65,13 +65,15 @@ final class RecoveryApplier {
         }
         yield new CommandResult.Done();
       }
-      case ShardCommand.ResumeShard(long recoveryNumber) -> {
+      case ShardCommand.ResumeShard(long recoveryNumber, int randomSkipCount) -> {
         metadata.resumeAfterRecovery(recoveryNumber);
         Maps.filterValues(
                 metadata.getPartitions().getStates(),
                 state -> state.phase().isOwned() || state.phase() == PartitionPhase.FENCED)
             .keySet()
-            .forEach(this::skipSequenceNumbers);
+            .forEach(
+                partition ->
+                    skipSequenceNumbers(partition, MAX_LOST_CHANGE_COUNT + randomSkipCount));
         yield new CommandResult.Done();
       }
     };
@@ -107,11 +109,11 @@ final class RecoveryApplier {
     }
   }
 
-  private void skipSequenceNumbers(PartitionId partition) {
+  private void skipSequenceNumbers(PartitionId partition, long count) {
     engine.advanceSequenceNumber(
         partition,
         Math.max(engine.getNextSequenceNumber(partition), partition.getFirstSequenceNumber())
-            + MAX_LOST_CHANGE_COUNT);
+            + count);
   }
 
   private CommandResult describeShard() {
