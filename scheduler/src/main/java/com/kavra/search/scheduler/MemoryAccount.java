@@ -3,6 +3,7 @@ package com.kavra.search.scheduler;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ public final class MemoryAccount implements AutoCloseable {
 
   /** If this account is for shared work, that of the request which runs it. */
   private final @Nullable MemoryAccount requestAccount;
+
+  /** What the running and the finished shared work of this request holds. */
+  private final AtomicLong sharedWorkBytes = new AtomicLong();
 
   @GuardedBy("this")
   private long reservedBytes;
@@ -51,10 +55,11 @@ public final class MemoryAccount implements AutoCloseable {
         budget.acquire(missingBytes, reservedBytes + byteCount);
       } catch (KavraException e) {
         if (requestAccount != null && e.getType() == ErrorType.BUSY) {
-          requestAccount.checkSharedWorkFitsAlone(roundUpToGranule(reservedBytes + byteCount));
+          requestAccount.checkSharedWorkFitsAlone(missingBytes);
         }
         throw e;
       }
+      recordGrowth(missingBytes);
     }
     reservedBytes += byteCount;
   }
@@ -80,15 +85,20 @@ public final class MemoryAccount implements AutoCloseable {
       return;
     }
     if (sharedResultAccount == null) {
-      sharedResultAccount = budget.openSharedWorkAccount();
+      sharedResultAccount = budget.openSharedWorkAccount(this);
     }
     sharedResultAccount.reserveUnconditionally(byteCount);
   }
 
-  private synchronized void checkSharedWorkFitsAlone(long runningBytes) {
-    long resultBytes = sharedResultAccount == null ? 0 : sharedResultAccount.getReservedBytes();
+  private void recordGrowth(long byteCount) {
+    if (requestAccount != null) {
+      requestAccount.sharedWorkBytes.addAndGet(byteCount);
+    }
+  }
+
+  private synchronized void checkSharedWorkFitsAlone(long missingBytes) {
     budget.checkSharedWorkFitsAlone(
-        roundUpToGranule(resultBytes) + runningBytes, roundUpToGranule(reservedBytes));
+        sharedWorkBytes.get() + missingBytes, roundUpToGranule(reservedBytes));
   }
 
   MemoryBudget getBudget() {
@@ -113,6 +123,7 @@ public final class MemoryAccount implements AutoCloseable {
     long growthBytes = computeGrowthBytes(newReservedBytes);
     if (growthBytes != 0) {
       budget.addUsedBytes(growthBytes);
+      recordGrowth(growthBytes);
     }
     reservedBytes = newReservedBytes;
   }

@@ -53,7 +53,8 @@ final class SharedHeapTest {
   void searchWhoseOwnFieldDataExceedsTheBudgetGets413() {
     dataBytes = 0;
     MemoryAccount search = budget.openAccount();
-    search.retainSharedResult(380 * MEBIBYTE);
+    search.retainSharedResult(370 * MEBIBYTE);
+    budget.openSharedWorkAccount(search).reserve(10 * MEBIBYTE);
 
     assertThat(catchBuildError(budget.openAccount(), 5).getType()).isEqualTo(ErrorType.BUSY);
     assertThat(catchBuildError(search, 5))
