@@ -18,4 +18,11 @@ public record FollowerProgress(
     long reachedMemoryLimitBytes,
     boolean isHardMemoryLimitReached,
     long freeHeapBytes,
-    long maxHeapBytes) {}
+    long maxHeapBytes) {
+
+  /** Returns this report for a follower that gets no entries, whose free heap limits no write. */
+  public FollowerProgress withoutMemoryLimits() {
+    return new FollowerProgress(
+        node, appliedIndex, 0, isBacklogStalled, 0, false, Long.MAX_VALUE, maxHeapBytes);
+  }
+}

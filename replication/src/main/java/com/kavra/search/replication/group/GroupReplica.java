@@ -61,6 +61,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private volatile GroupStatus status;
   private boolean isReplayPrepared;
   private int pausedTickCount;
+  private boolean hasFollowerReachedMemoryLimit;
 
   GroupReplica(
       GroupContext context,
@@ -495,7 +496,12 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       return;
     }
     checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
-    leadership.recordProgress(progress);
+    boolean isAtLimit = progress.reachedMemoryLimitBytes() > 0;
+    // Spares the log's lock in a group that has never reached the limit.
+    hasFollowerReachedMemoryLimit |= isAtLimit;
+    boolean isPaused =
+        hasFollowerReachedMemoryLimit && log.setFollowerAtMemoryLimit(progress.node(), isAtLimit);
+    leadership.recordProgress(isPaused ? progress.withoutMemoryLimits() : progress);
   }
 
   private void runTick() {

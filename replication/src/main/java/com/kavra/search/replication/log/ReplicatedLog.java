@@ -121,6 +121,15 @@ public interface ReplicatedLog {
    */
   boolean hasDiskReserve();
 
+  /**
+   * On the leader, records whether {@code follower} is at its memory limit. Returns whether it gets
+   * no entries, because it also lacks the disk space to free memory, and a majority does without
+   * it.
+   */
+  default boolean setFollowerAtMemoryLimit(NodeId follower, boolean isAtLimit) {
+    return false;
+  }
+
   /** Returns whether the next checkpoints will soon no longer fit this member's disk. */
   default boolean isCheckpointSpaceScarce() {
     return false;

@@ -14,8 +14,10 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -51,6 +53,7 @@ final class Leader implements Role {
   private final Map<NodeId, Replicator> replicators = new TreeMap<>();
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
   private final LearnerReplicators learners;
+  private final Set<NodeId> followersAtMemoryLimit = new HashSet<>();
   private long round;
 
   private @Nullable VoterChange voterChange;
@@ -122,8 +125,26 @@ final class Leader implements Role {
    */
   private boolean shouldPause(Replicator replicator) {
     return member.getVoters().contains(replicator.getFollower())
-        ? replicator.getDiskSpace() == DiskSpace.EXHAUSTED && hasMajorityWith(DiskSpace.LOW)
+        ? (replicator.getDiskSpace() == DiskSpace.EXHAUSTED && hasMajorityWith(DiskSpace.LOW))
+            || isSpareAndCannotFreeMemory(replicator)
         : replicator.getDiskSpace() != DiskSpace.SUFFICIENT;
+  }
+
+  /** See {@code ReplicatedLog#setFollowerAtMemoryLimit}. */
+  boolean setFollowerAtMemoryLimit(NodeId follower, boolean isAtLimit) {
+    if (isAtLimit) {
+      followersAtMemoryLimit.add(follower);
+    } else {
+      followersAtMemoryLimit.remove(follower);
+    }
+    Replicator replicator = replicators.get(follower);
+    return replicator != null && isSpareAndCannotFreeMemory(replicator);
+  }
+
+  private boolean isSpareAndCannotFreeMemory(Replicator replicator) {
+    return replicator.getDiskSpace() != DiskSpace.SUFFICIENT
+        && followersAtMemoryLimit.contains(replicator.getFollower())
+        && hasMajorityWith(DiskSpace.SUFFICIENT);
   }
 
   /** Returns whether a majority of the voters responds and has at least {@code space}. */

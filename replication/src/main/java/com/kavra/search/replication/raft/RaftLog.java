@@ -189,6 +189,13 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean setFollowerAtMemoryLimit(NodeId follower, boolean isAtLimit) {
+    synchronized (store) {
+      return member.setFollowerAtMemoryLimit(follower, isAtLimit);
+    }
+  }
+
+  @Override
   public boolean isCheckpointSpaceScarce() {
     synchronized (store) {
       return store.isCheckpointSpaceScarce();

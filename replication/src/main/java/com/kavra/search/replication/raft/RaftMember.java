@@ -172,6 +172,10 @@ final class RaftMember implements LogStore.Listener {
         "node " + context.getLocalNode() + " does not lead " + context.groupId());
   }
 
+  boolean setFollowerAtMemoryLimit(NodeId follower, boolean isAtLimit) {
+    return role instanceof Leader leader && leader.setFollowerAtMemoryLimit(follower, isAtLimit);
+  }
+
   boolean isMajority(Predicate<NodeId> isCounted) {
     List<NodeId> voters = getVoters();
     return voters.stream().filter(isCounted).count() > voters.size() / 2;

@@ -65,6 +65,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public boolean setFollowerAtMemoryLimit(NodeId follower, boolean isAtLimit) {
+    return log.setFollowerAtMemoryLimit(follower, isAtLimit);
+  }
+
+  @Override
   public long getDurableCommitIndex() {
     return log.getDurableCommitIndex();
   }

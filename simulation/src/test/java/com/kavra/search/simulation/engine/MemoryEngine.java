@@ -230,6 +230,11 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
+  public long getReachedColumnLimitBytes() {
+    return isColumnLimitOverrun() ? 1 : 0;
+  }
+
+  @Override
   public boolean isColumnLimitOverrun() {
     return maxDocumentCount != Long.MAX_VALUE
         && partitions.keySet().stream()

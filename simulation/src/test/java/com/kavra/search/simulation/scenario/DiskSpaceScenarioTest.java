@@ -11,6 +11,7 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.engine.MemoryEngine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,6 +62,39 @@ final class DiskSpaceScenarioTest {
     assertThat(replica.getGroup().getStatus().failure()).isNull();
     follower.getMachine().freeDisk();
     scenario.checkSettledState();
+  }
+
+  @Test
+  void columnLimitOfAFollowerThatCannotMergeCountsOnlyWhileTheMajorityNeedsIt() {
+    SimulatedNode follower = scenario.getVoters().getFirst();
+    ShardReplica replica = follower.findReplica(scenario.getShard().id());
+    ((MemoryEngine) replica.getStateMachine().getEngine()).setMaxDocumentCount(0);
+    scenario.runSeconds(3);
+    assertThat(isColumnLimitReported()).isTrue();
+
+    follower.getMachine().fillDisk(14 << 10);
+    scenario.runSeconds(4);
+    long appliedIndex = replica.getGroup().getAppliedIndex();
+    scenario.writeDocuments(3);
+    assertThat(isColumnLimitReported()).isFalse();
+    assertThat(replica.getGroup().getAppliedIndex()).isEqualTo(appliedIndex);
+
+    scenario.getVoters().get(1).crash();
+    scenario.runSeconds(8);
+    assertThat(simulator.waitFor(scenario.workload.deleteDocument(scenario.getLeader(), "id-0")))
+        .isInstanceOf(WriteOutcome.Success.class);
+    assertThat(replica.getGroup().getAppliedIndex()).isGreaterThan(appliedIndex);
+    assertThat(isColumnLimitReported()).isTrue();
+  }
+
+  private boolean isColumnLimitReported() {
+    return scenario
+        .getLeader()
+        .findReplica(scenario.getShard().id())
+        .getGroup()
+        .getFollowerProgress()
+        .stream()
+        .anyMatch(progress -> progress.reachedMemoryLimitBytes() > 0);
   }
 
   @Test
