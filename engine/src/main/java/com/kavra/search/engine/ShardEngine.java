@@ -99,6 +99,12 @@ public interface ShardEngine extends AutoCloseable {
   default void setMetadataBytes(long byteCount) {}
 
   /**
+   * While the index is deleted, its buffer does not count towards the limit that refuses the writes
+   * of other indices.
+   */
+  default void setIndexDeleted(boolean isDeleted) {}
+
+  /**
    * Returns this shard's share of that limit, or {@code Long.MAX_VALUE} while the node is below it.
    */
   default long getMetadataShareBytes() {

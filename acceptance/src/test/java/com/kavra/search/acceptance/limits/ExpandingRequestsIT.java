@@ -141,8 +141,6 @@ class ExpandingRequestsIT {
     client.post("/_kavra/indexing/resume", "").requireSuccess();
 
     assertThat(countMatches("{'term': {'rank': 1}}")).isEqualTo(appliedCount);
-    // The buffer limit is for the node, so this backlog would refuse the writes of the next test.
-    cluster.waitUntilFlushed();
   }
 
   @Test

@@ -71,22 +71,6 @@ final class LimitedCluster implements AutoCloseable {
     }
   }
 
-  /** Waits until no node has a chunk that waits for its flush. */
-  void waitUntilFlushed() {
-    for (LocalNode node : cluster.getLocalCluster().getNodes()) {
-      await()
-          .atMost(Duration.ofMinutes(2))
-          .until(
-              () ->
-                  node.getClient()
-                          .get("/_kavra/stats")
-                          .requireSuccess()
-                          .requiredAt("/indexing/lag_millis")
-                          .asLong()
-                      == 0);
-    }
-  }
-
   @Override
   public void close() {
     cluster.close();

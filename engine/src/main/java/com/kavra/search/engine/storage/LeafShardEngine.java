@@ -258,6 +258,11 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
+  public void setIndexDeleted(boolean isDeleted) {
+    leaves.setIndexDeleted(isDeleted);
+  }
+
+  @Override
   public long getMetadataShareBytes() {
     return context.memory().getMetadataShareBytes();
   }

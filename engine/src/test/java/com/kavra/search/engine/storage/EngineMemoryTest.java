@@ -66,6 +66,20 @@ final class EngineMemoryTest {
   }
 
   @Test
+  void backlogOfADeletedIndexDoesNotFillTheBufferOfOthers() throws IOException {
+    ShardEngine otherEngine = openEngine(null);
+    ShardEngine engine = openEngine(null);
+    for (int number = 0; !otherEngine.isBufferFull(); number++) {
+      assertThat(number).isLessThan(20_000);
+      applyWrite(engine, EngineHarness.createIndex(Integer.toString(number), TEXT_SOURCE));
+    }
+
+    engine.setIndexDeleted(true);
+
+    assertThat(otherEngine.isBufferFull()).isFalse();
+  }
+
+  @Test
   void growingChunksOfManyEnginesShareOneLimit() throws IOException {
     factory = createFactory(HEAP_BYTES, 4 * CHUNK_BYTES);
     for (int number = 0; number < 30; number++) {

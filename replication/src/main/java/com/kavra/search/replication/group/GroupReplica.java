@@ -481,7 +481,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     appliedLog.publish(recoveryCheck.isRecovered(appliedLog));
     if (appliedLog.mayBeLogVoter(context.getLocalNode())) {
-      leadership.reportProgress(backlogPolicy);
+      leadership.reportProgress(backlogPolicy, this::isRunning);
     }
     barrier.onPublished();
     leadership.runIfLeader(GroupLeader::tryAppendElection);
@@ -515,7 +515,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       return;
     }
     context.executor().schedule(TICK_INTERVAL, this::runTick);
-    leadership.reportProgress(backlogPolicy);
+    leadership.reportProgress(backlogPolicy, this::isRunning);
     backlogPolicy.probeDiskIfBacklogged();
     log.setUnflushedBytes(stateMachine.getUnflushedBytes());
     requestCheckpointIfPaused();

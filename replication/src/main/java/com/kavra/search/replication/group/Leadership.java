@@ -8,6 +8,7 @@ import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.group.GroupMessages.ProgressReport;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.ReplicatedLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Leadership<R> {
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(10);
+
   private final GroupContext context;
   private final ReplicatedLog log;
   private final AppliedLog appliedLog;
@@ -32,6 +35,7 @@ final class Leadership<R> {
   private final AcknowledgementTracker tracker;
   private final LagThrottle lagThrottle;
 
+  private boolean isPollingBacklog;
   private long term;
   private @Nullable NodeId leaderNode;
   private @Nullable GroupLeader<R> leader;
@@ -136,7 +140,7 @@ final class Leadership<R> {
   }
 
   /** Sends the published index and the backlog to the leader, if another node leads. */
-  void reportProgress(BacklogPolicy backlogPolicy) {
+  void reportProgress(BacklogPolicy backlogPolicy, BooleanSupplier isRunning) {
     if (leaderNode != null && leader == null) {
       ProgressReport report =
           new ProgressReport(
@@ -150,7 +154,33 @@ final class Leadership<R> {
               backlogPolicy.stateMachine().getFreeHeapBytes(),
               MAX_HEAP_BYTES);
       context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
+      if (report.backlogBytes() > 0 && !isPollingBacklog) {
+        pollBacklog(backlogPolicy, isRunning);
+      }
     }
+  }
+
+  /**
+   * A leader that refuses writes sends no entry, so only the next tick would report the backlog's
+   * end.
+   */
+  private void pollBacklog(BacklogPolicy backlogPolicy, BooleanSupplier isRunning) {
+    isPollingBacklog = true;
+    context
+        .executor()
+        .schedule(
+            BACKLOG_POLL_INTERVAL,
+            () -> {
+              isPollingBacklog = false;
+              if (!isRunning.getAsBoolean()) {
+                return;
+              }
+              if (backlogPolicy.getReportedBacklogBytes() > 0) {
+                pollBacklog(backlogPolicy, isRunning);
+              } else {
+                reportProgress(backlogPolicy, isRunning);
+              }
+            });
   }
 
   void recordProgress(FollowerProgress progress) {

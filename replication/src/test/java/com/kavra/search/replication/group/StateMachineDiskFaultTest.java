@@ -66,6 +66,22 @@ final class StateMachineDiskFaultTest {
     assertThat(follower.stateMachine.getPublishedValues()).containsExactly(1L);
   }
 
+  @Test
+  void leaderLearnsOfTheEndOfABacklogBeforeTheNextTick() {
+    follower.stateMachine.backlogBytes = 1;
+    simulator.waitUntil(
+        () ->
+            leader.getGroup().getFollowerProgress().stream()
+                .anyMatch(progress -> progress.backlogBytes() > 0));
+
+    follower.stateMachine.backlogBytes = 0;
+    simulator.runFor(Duration.ofMillis(50));
+
+    assertThat(leader.getGroup().getFollowerProgress())
+        .extracting(FollowerProgress::backlogBytes)
+        .containsExactly(0L, 0L);
+  }
+
   private static void stallBacklog(SimulatedGroup.Node node) {
     node.stateMachine.backlogBytes = 1;
     node.stateMachine.isBacklogStalled = true;

@@ -282,6 +282,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
             metadata.getPartitions(),
             getEngine().createSnapshot()));
     getEngine().setMetadataBytes(metadata.getSessionBytes() + metadata.computeMoveBytes());
+    getEngine().setIndexDeleted(metadata.isIndexDeleted());
     publishAction.run();
     if (isControlStateChanged) {
       isControlStateChanged = false;

@@ -53,6 +53,7 @@ public final class LeafSet {
   private long uncheckedBytes;
   private long growingBytes;
   private long frozenBytes;
+  private boolean isIndexDeleted;
   private long growingSinceNanos;
 
   /**
@@ -261,8 +262,17 @@ public final class LeafSet {
   private void updateAccount() {
     long totalBytes = growingLeaf == null ? 0 : growingBytes;
     long normalBytes = Math.min(totalBytes, context.settings().chunkBytes());
-    account.setGrowingBytes(normalBytes);
-    account.setBacklogBytes(frozenBytes + totalBytes - normalBytes);
+    long backlogBytes = isIndexDeleted ? 0 : frozenBytes + totalBytes - normalBytes;
+    account.setGrowingBytes(frozenBytes + totalBytes - backlogBytes);
+    account.setBacklogBytes(backlogBytes);
+  }
+
+  /** The chunks of a deleted index are no backlog, because its replicas are about to close. */
+  public void setIndexDeleted(boolean isDeleted) {
+    if (isDeleted != isIndexDeleted) {
+      isIndexDeleted = isDeleted;
+      updateAccount();
+    }
   }
 
   /** Adds a leaf that no longer grows, and takes over the caller's reference. */
