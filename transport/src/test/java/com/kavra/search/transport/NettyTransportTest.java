@@ -250,6 +250,42 @@ final class NettyTransportTest {
   }
 
   @Test
+  void readsOverTlsResumeAfterLargeFramesHavePausedThem(@TempDir Path directory) throws Exception {
+    CompletableFuture<Void> decodingEnd = new CompletableFuture<>();
+    Codec<String> blockingCodec =
+        Codec.of(
+            BinaryWriter::writeString,
+            reader -> {
+              decodingEnd.join();
+              return reader.readString().strip();
+            });
+    MessageType<String, String> large = new MessageType<>("large", TEXT, blockingCodec);
+    X509Bundle authority = createAuthority();
+    NettyTransport server = startServer(issueCertificate(directory, authority, authority));
+    server.register(large, (_, text) -> completedFuture(text + " ".repeat(1 << 20)));
+    server.register(ECHO, (_, text) -> completedFuture(text));
+    NettyTransport client = startClient(issueCertificate(directory, authority, authority));
+
+    List<CompletableFuture<String>> responses = new ArrayList<>();
+    try {
+      long maxPendingFrameCount = (Runtime.getRuntime().maxMemory() / 128) >> 20;
+      for (int i = 0; i < maxPendingFrameCount + 8; i++) {
+        responses.add(client.send(SERVER, large, "" + i, TIMEOUT));
+        if (i < maxPendingFrameCount) {
+          client.send(SERVER, ECHO, "", TIMEOUT).join();
+        }
+      }
+      assertFailsWith(client.send(SERVER, ECHO, "", Duration.ofMillis(300)), Reason.TIMEOUT);
+    } finally {
+      decodingEnd.complete(null);
+    }
+
+    for (int i = 0; i < responses.size(); i++) {
+      assertThat(responses.get(i).join()).isEqualTo("" + i);
+    }
+  }
+
+  @Test
   void namesTheAddressWhenThePortIsInUse() throws IOException {
     startServer(null);
     assertThatThrownBy(() -> startServer(null))

@@ -114,6 +114,7 @@ public final class ClusterNode {
             mapSource,
             admin,
             resources.executors().createExecutor("write-coordinator"),
+            resources.executors().createExecutor("slow-write-coordinator"),
             createRandom.get(),
             settings.write(),
             settings.shard().sessionIdleTimeout());

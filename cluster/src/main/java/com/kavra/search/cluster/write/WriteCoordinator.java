@@ -6,6 +6,9 @@ import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.document.ParsingCost;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.scheduler.HeapReservation;
@@ -24,7 +27,8 @@ import java.util.random.RandomGenerator;
  * good, or out of time with an unknown outcome (I4).
  *
  * <p>Thread-safe. Documents are validated and encoded on the calling thread. Routing, batching and
- * retries run on one executor.
+ * retries run on one executor. That also validates writes again around a schema change, which can
+ * take seconds under a costly mapping, so such writes have a second one.
  */
 public final class WriteCoordinator {
   /** How long a write is retried unless the client says otherwise. */
@@ -36,12 +40,18 @@ public final class WriteCoordinator {
    */
   private static final int IN_FLIGHT_COPY_COUNT = 2;
 
+  /** A larger request counts as this size, so that the mapping decides whether it is slow. */
+  private static final long MAX_COSTED_REQUEST_BYTES = 16 << 10;
+
+  /** The state that is confined to one executor. */
+  private record Pipeline(PendingBulk.Context bulkContext, BulkInbox inbox) {}
+
   private final ClusterMapSource mapSource;
   private final SerialExecutor executor;
 
   private final WriteValidator validator;
-  private final PendingBulk.Context bulkContext;
-  private final BulkInbox inbox;
+  private final Pipeline ordinaryPipeline;
+  private final Pipeline slowPipeline;
   private final WriteAdmission admission;
   private final AdmissionQueue admissionQueue;
   private final LongAdder rejectedWriteCount = new LongAdder();
@@ -54,6 +64,7 @@ public final class WriteCoordinator {
       ClusterMapSource mapSource,
       ClusterAdmin admin,
       SerialExecutor executor,
+      SerialExecutor slowWriteExecutor,
       RandomGenerator random,
       WriteSettings settings,
       Duration sessionIdleTimeout) {
@@ -62,17 +73,23 @@ public final class WriteCoordinator {
 
     admission = new WriteAdmission(settings.maxPendingBytes(), executor.getMonotonicNanos());
     admissionQueue = new AdmissionQueue(admission, executor);
-    inbox = new BulkInbox(executor, settings.batchDelay());
+
     validator = new WriteValidator(new DocumentIdGenerator(random));
-    WriteRouter router =
-        new WriteRouter(
-            new ChannelContext(shardClient, mapSource, executor, sessionIdleTimeout),
-            new SchemaResolver(validator, mapSource, admin, executor));
-    bulkContext =
-        new PendingBulk.Context(
-            new ChunkSelector(settings.maxChunkBytes(), mapSource, validator),
-            router::submitGroup,
-            executor);
+    Function<SerialExecutor, Pipeline> pipelineFactory =
+        owner -> {
+          WriteRouter router =
+              new WriteRouter(
+                  new ChannelContext(shardClient, mapSource, owner, sessionIdleTimeout),
+                  new SchemaResolver(validator, mapSource, admin, owner));
+          PendingBulk.Context bulkContext =
+              new PendingBulk.Context(
+                  new ChunkSelector(settings.maxChunkBytes(), mapSource, validator),
+                  router::submitGroup,
+                  owner);
+          return new Pipeline(bulkContext, new BulkInbox(owner, settings.batchDelay()));
+        };
+    ordinaryPipeline = pipelineFactory.apply(executor);
+    slowPipeline = pipelineFactory.apply(slowWriteExecutor);
   }
 
   /**
@@ -118,12 +135,18 @@ public final class WriteCoordinator {
       releaseAdmission.accept(0);
       throw e;
     }
-    PendingBulk bulk = new PendingBulk(writes, startNanos + timeout.toNanos(), bulkContext);
+    Pipeline pipeline =
+        isSlowToValidate(
+                mapSource.getMap(), requests, Math.min(sizeBytes, MAX_COSTED_REQUEST_BYTES))
+            ? slowPipeline
+            : ordinaryPipeline;
+    PendingBulk bulk =
+        new PendingBulk(writes, startNanos + timeout.toNanos(), pipeline.bulkContext());
     return admitted
         .handle(
             (_, refusal) ->
                 refusal == null
-                    ? startBulk(bulk)
+                    ? startBulk(pipeline, bulk)
                     : rejectWrites(requests.size(), KavraException.from(refusal)))
         .thenCompose(Function.identity())
         .whenComplete(
@@ -133,8 +156,29 @@ public final class WriteCoordinator {
             });
   }
 
-  private CompletableFuture<List<WriteOutcome>> startBulk(PendingBulk bulk) {
-    inbox.addBulk(bulk);
+  /**
+   * Returns whether a mapping of {@code requests} makes {@code byteCount} bytes too slow to parse
+   * on a shared thread.
+   */
+  public static boolean isSlowToValidate(
+      ClusterMap map, List<WriteRequest> requests, long byteCount) {
+    String checkedName = null;
+    for (WriteRequest request : requests) {
+      if (!request.index().equals(checkedName)) {
+        checkedName = request.index();
+        List<IndexMetadata> indices = map.getNameResolver().findIndices(checkedName);
+        if (indices.size() == 1
+            && ParsingCost.isSlow(indices.getFirst().schema().mapping(), byteCount)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static CompletableFuture<List<WriteOutcome>> startBulk(
+      Pipeline pipeline, PendingBulk bulk) {
+    pipeline.inbox().addBulk(bulk);
     return bulk.getResult();
   }
 

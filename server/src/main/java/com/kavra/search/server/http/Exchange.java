@@ -132,7 +132,7 @@ final class Exchange {
                   memoryAccount,
                   server.scheduler(),
                   isOffloaded && isReadOnly() ? createOffloader() : null,
-                  isOffloaded ? Runnable::run : server.largeWriteExecutor()));
+                  isOffloaded ? Runnable::run : server.slowWriteExecutor()));
     } catch (RuntimeException | StackOverflowError e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -218,7 +218,12 @@ final class Exchange {
 
   private ReadOffloader createOffloader() {
     int shape = Objects.hash(head.endpoint().template(), Long.numberOfLeadingZeros(patternBytes));
-    return new ReadOffloader(server.scheduler(), memoryAccount, cancellation, shape);
+    return new ReadOffloader(
+        server.scheduler(),
+        memoryAccount,
+        cancellation,
+        shape,
+        isMonitoring() ? server.monitoringExecutor() : null);
   }
 
   private RestResponse describeFailure(Throwable failure) {

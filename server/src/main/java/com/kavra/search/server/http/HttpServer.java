@@ -23,6 +23,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -42,6 +44,10 @@ public final class HttpServer implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final LargeWriteExecutor largeWriteExecutor;
+  private final LargeWriteExecutor slowWriteExecutor;
+  private final ExecutorService monitoringExecutor =
+      Executors.newSingleThreadExecutor(
+          new DefaultThreadFactory("http-monitoring", /* daemon= */ true));
   private final ServerContext context;
   private final ChannelGroup connections;
   private final Channel listener;
@@ -62,6 +68,7 @@ public final class HttpServer implements AutoCloseable {
             ioHandlerFactory,
             scheduler);
     largeWriteExecutor = new LargeWriteExecutor(halfOfCores);
+    slowWriteExecutor = new LargeWriteExecutor(halfOfCores);
     context =
         new ServerContext(
             config,
@@ -69,6 +76,8 @@ public final class HttpServer implements AutoCloseable {
             scheduler.getMemoryBudget(),
             scheduler,
             largeWriteExecutor,
+            slowWriteExecutor::executeOrRefuse,
+            monitoringExecutor,
             new RequestAdmission(scheduler, largeWriteExecutor, responseCounts),
             new AtomicBoolean(),
             responseCounts);
@@ -110,6 +119,8 @@ public final class HttpServer implements AutoCloseable {
     acceptor.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     largeWriteExecutor.close();
+    slowWriteExecutor.close();
+    monitoringExecutor.shutdownNow();
   }
 
   private Channel bind(InetSocketAddress address) throws IOException {

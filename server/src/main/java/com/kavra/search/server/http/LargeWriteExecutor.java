@@ -43,6 +43,14 @@ final class LargeWriteExecutor implements Executor, AutoCloseable {
     threads.execute(new QueuedWork(work, System.nanoTime()));
   }
 
+  /** Like {@link #execute}, but throws a 429 if {@link #isOverloaded}. */
+  void executeOrRefuse(Runnable work) {
+    if (isOverloaded(System.nanoTime())) {
+      throw RequestAdmission.createRefusal();
+    }
+    execute(work);
+  }
+
   /** Returns whether writes arrive faster than they are parsed. */
   boolean isOverloaded(long nowNanos) {
     return threads.getQueue().size() >= MIN_OVERLOAD_QUEUE_LENGTH

@@ -7,6 +7,7 @@ import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,22 @@ import org.jspecify.annotations.Nullable;
  * rendering, on the search workers. A step loses its worker if it overruns. Thread-safe.
  *
  * @param shape the {@linkplain SearchTask#computeShape shape} of the steps
+ * @param dedicatedExecutor if not null, runs the steps in place of the workers
  */
 record ReadOffloader(
-    Scheduler scheduler, MemoryAccount memoryAccount, Cancellation cancellation, int shape) {
+    Scheduler scheduler,
+    MemoryAccount memoryAccount,
+    Cancellation cancellation,
+    int shape,
+    @Nullable Executor dedicatedExecutor) {
 
   /** Calls {@code step} in a task of its own. */
   <T> CompletableFuture<T> submitStep(Supplier<T> step) {
+    if (dedicatedExecutor != null) {
+      CompletableFuture<T> result = CompletableFuture.supplyAsync(step, dedicatedExecutor);
+      cancellation.add(result);
+      return result;
+    }
     Task<T> task = new Task<>(this, step);
     scheduler.submit(task, SearchClass.SIMPLE, System.identityHashCode(memoryAccount));
     return task.result;

@@ -8,6 +8,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * What all connections of a server share.
  *
+ * @param slowWriteExecutor validates writes under a costly mapping
+ * @param monitoringExecutor runs the long steps of monitoring requests, which the search workers
+ *     could delay or refuse
  * @param isDraining once true, each connection closes after its last response
  */
 record ServerContext(
@@ -16,6 +19,8 @@ record ServerContext(
     MemoryBudget budget,
     Scheduler scheduler,
     Executor largeWriteExecutor,
+    Executor slowWriteExecutor,
+    Executor monitoringExecutor,
     RequestAdmission admission,
     AtomicBoolean isDraining,
     ResponseCounts responseCounts) {}

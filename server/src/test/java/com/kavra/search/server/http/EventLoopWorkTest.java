@@ -98,6 +98,23 @@ final class EventLoopWorkTest {
         .contains("validated on [%s]".formatted(expectedThreadName));
   }
 
+  @Test
+  void monitoringWithManyNamesDoesNotDependOnTheWorkers() throws IOException {
+    router.register(
+        Route.of(Role.SEARCH, "GET", "/{index}").asMonitoring(),
+        request -> {
+          String handlerThreadName = getThreadName();
+          return request
+              .applyInPart(
+                  CompletableFuture.completedFuture(""),
+                  _ -> handlerThreadName + " " + getThreadName())
+              .thenApply(RestResponse::ofValue);
+        });
+
+    assertThat(sendRequest(formatHead("GET /a,b,c,d,e,f")))
+        .isEqualTo("\"http-monitoring http-monitoring\"");
+  }
+
   private String sendRequest(String request) throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (CoreScheduler scheduler =

@@ -242,6 +242,7 @@ final class BulkOrderScenarioTest {
         mapSource,
         NodeClient.connectToController(cluster).getAdmin(),
         executor,
+        executor,
         random,
         WriteSettings.DEFAULT,
         ShardSettings.DEFAULT.sessionIdleTimeout());

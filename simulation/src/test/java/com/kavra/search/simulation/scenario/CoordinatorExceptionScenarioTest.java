@@ -90,6 +90,7 @@ final class CoordinatorExceptionScenarioTest {
         mapSource,
         injectException(ClusterAdmin.class, controller.getAdmin(), executor),
         executor,
+        executor,
         simulator.getRandom(),
         WriteSettings.DEFAULT,
         ShardSettings.DEFAULT.sessionIdleTimeout());

@@ -2,9 +2,6 @@ package com.kavra.search.server.rest.document;
 
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.cluster.IndexNameResolver;
-import com.kavra.search.model.document.ParsingCost;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.server.http.RestRequest;
@@ -153,25 +150,9 @@ public final class WriteEndpoints {
 
   private CompletableFuture<List<WriteOutcome>> startWrites(
       RestRequest request, List<WriteRequest> writes, Duration timeout) {
-    return isSlowToValidate(writes, request.getBody().length)
+    return WriteCoordinator.isSlowToValidate(mapSupplier.get(), writes, request.getBody().length)
         ? request.startSlowWrite(() -> coordinator.write(writes, timeout))
         : coordinator.write(writes, timeout);
-  }
-
-  private boolean isSlowToValidate(List<WriteRequest> writes, int bodyBytes) {
-    IndexNameResolver names = mapSupplier.get().getNameResolver();
-    String checkedName = null;
-    for (WriteRequest write : writes) {
-      if (!write.index().equals(checkedName)) {
-        checkedName = write.index();
-        List<IndexMetadata> indices = names.findIndices(checkedName);
-        if (indices.size() == 1
-            && ParsingCost.isSlow(indices.getFirst().schema().mapping(), bodyBytes)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   /** Returns an outcome for each item, given those of the valid items. */

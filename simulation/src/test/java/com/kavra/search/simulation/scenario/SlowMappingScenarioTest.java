@@ -1,0 +1,81 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.getStatuses;
+import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.cluster.shard.ShardSettings;
+import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.cluster.write.WriteSettings;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.replication.simulated.SimulatedProcess;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Validation under a costly mapping takes seconds, during which its executor runs nothing else. */
+final class SlowMappingScenarioTest {
+  private static final String INDEX = SimulatedCluster.INDEX_NAME;
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
+  private final Simulator simulator = cluster.getSimulator();
+
+  @Test
+  void writeToAnotherIndexDoesNotWaitForCostlyTemplates() {
+    cluster.createIndex(3, 3);
+    NodeClient client = NodeClient.connectToController(cluster);
+    String template =
+        "{'all': {'match_pattern': 'regex', 'match': '%s', 'mapping': {}}}"
+            .formatted("(a|b)?".repeat(100));
+    String mapping = "{'dynamic_templates': %s}".formatted(Collections.nCopies(100, template));
+    simulator.waitFor(client.getAdmin().putMapping(INDEX, parseJson(mapping)));
+    SimulatedProcess slowProcess = simulator.startProcess("slow-writes");
+    WriteCoordinator coordinator = startCoordinator(client, slowProcess.createSerialExecutor());
+
+    slowProcess.pause();
+    var slowWrite =
+        coordinator.write(
+            List.of(createIndexRequest(INDEX, "1", "{'ab':1}")), NodeClient.WRITE_TIMEOUT);
+    var otherWrite =
+        coordinator.write(
+            List.of(createIndexRequest("other", "1", "{'ab':1}")), NodeClient.WRITE_TIMEOUT);
+
+    assertThat(getStatuses(simulator.waitFor(otherWrite))).containsExactly(200);
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(slowWrite).isNotDone();
+    slowProcess.resume();
+    assertThat(getStatuses(simulator.waitFor(slowWrite))).containsExactly(200);
+  }
+
+  private WriteCoordinator startCoordinator(NodeClient client, SerialExecutor slowWriteExecutor) {
+    NodeId nodeId = NodeId.generate(simulator.getRandom());
+    SimulatedProcess process = simulator.startProcess("coordinator");
+    Transport transport = cluster.getNetwork().startTransport(process, nodeId, "coordinator");
+    cluster
+        .getNodes()
+        .forEach(
+            node ->
+                transport.setAddress(node.getId(), SimulatedNetwork.getAddress(node.getName())));
+    ClusterMapSource mapSource = client.node().getClusterNode().getMapSource();
+    SerialExecutor executor = process.createSerialExecutor();
+    return new WriteCoordinator(
+        new ShardClient(transport, mapSource, executor),
+        mapSource,
+        client.getAdmin(),
+        executor,
+        slowWriteExecutor,
+        simulator.getRandom(),
+        WriteSettings.DEFAULT,
+        ShardSettings.DEFAULT.sessionIdleTimeout());
+  }
+}
