@@ -55,7 +55,7 @@ their limits (`SharedHeap.computeLimitBytes`). Batches get what the shared limit
 
 ## Other holders
 
-Send queues (`SendBudget`) hold H/4, and one frame and 64 KB more for each connection. Once a connection is open, that is direct memory.
+Send queues (`SendBudget`) hold H/4, or up to 3H/8 if peers stall one after another, and one frame and 64 KB more for each connection. Once a connection is open, that is direct memory.
 Free buffer pages are held weakly, and date formats softly.
 Log recovery holds one record twice for each 512 MB of heap, and merges decompress one large record at a time. A thread keeps
 68 KB for decompressing sources, and the batch arrays of its deepest search.

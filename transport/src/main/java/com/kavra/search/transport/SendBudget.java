@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The frames that all send queues of a node hold. A queue may hold more than an equal share only
- * while the node is under its limit. Thread-safe.
+ * while the node is under its limit. Earlier queues keep their excess, so that share falls to 0 at
+ * 1.5 times the limit. Thread-safe.
  */
 final class SendBudget {
   /** Shorter queues are not counted, so that ordinary messages write no shared counter. */
@@ -38,7 +39,8 @@ final class SendBudget {
           previousBytes >= queueLimitBytes
               || (previousBytes > UNCOUNTED_BYTES
                   && countedBytes.get() > nodeLimitBytes
-                  && previousBytes * countedQueueCount.get() >= nodeLimitBytes);
+                  && previousBytes * countedQueueCount.get()
+                      >= 3 * nodeLimitBytes - 2 * countedBytes.get());
       if (isFull) {
         releaseBytes(byteCount);
       }

@@ -10,6 +10,21 @@ final class SendBudgetTest {
   private static final int FRAME_BYTES = 1 << 20;
 
   @Test
+  void peersThatStallOneAfterAnotherHoldAtMostOneAndAHalfTimesTheLimit() {
+    SendBudget budget = new SendBudget(32 << 20, 64 << 20);
+    long countedBytes = 0;
+    for (int peer = 0; peer < 160; peer++) {
+      SendBudget.Account account = budget.openAccount();
+      assertThat(account.tryAddBytes(64 << 10)).isTrue();
+      while (account.tryAddBytes(1024)) {
+        countedBytes += 1024;
+      }
+    }
+
+    assertThat(countedBytes >> 20).isBetween(64L, 96L);
+  }
+
+  @Test
   void queuesToStalledPeersShareOneLimitAndLeaveAnEmptyQueueUsable() {
     SendBudget budget = new SendBudget(32 << 20, 64 << 20);
     List<SendBudget.Account> accounts = Stream.generate(budget::openAccount).limit(16).toList();
