@@ -2,6 +2,7 @@ package com.kavra.search.cluster.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardClient;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -51,7 +53,10 @@ public final class WriteCoordinator {
 
   private final WriteValidator validator;
   private final Pipeline ordinaryPipeline;
-  private final Pipeline slowPipeline;
+
+  /** Most nodes never need it. */
+  private final Supplier<Pipeline> slowPipeline;
+
   private final WriteAdmission admission;
   private final AdmissionQueue admissionQueue;
   private final LongAdder rejectedWriteCount = new LongAdder();
@@ -89,7 +94,7 @@ public final class WriteCoordinator {
           return new Pipeline(bulkContext, new BulkInbox(owner, settings.batchDelay()));
         };
     ordinaryPipeline = pipelineFactory.apply(executor);
-    slowPipeline = pipelineFactory.apply(slowWriteExecutor);
+    slowPipeline = Suppliers.memoize(() -> pipelineFactory.apply(slowWriteExecutor));
   }
 
   /**
@@ -138,7 +143,7 @@ public final class WriteCoordinator {
     Pipeline pipeline =
         isSlowToValidate(
                 mapSource.getMap(), requests, Math.min(sizeBytes, MAX_COSTED_REQUEST_BYTES))
-            ? slowPipeline
+            ? slowPipeline.get()
             : ordinaryPipeline;
     PendingBulk bulk =
         new PendingBulk(writes, startNanos + timeout.toNanos(), pipeline.bulkContext());

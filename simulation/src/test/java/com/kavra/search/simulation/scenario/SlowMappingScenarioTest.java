@@ -5,12 +5,14 @@ import static com.kavra.search.simulation.scenario.NodeClient.getStatuses;
 import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
@@ -29,6 +31,7 @@ final class SlowMappingScenarioTest {
 
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
   private final Simulator simulator = cluster.getSimulator();
+  private int slowTaskCount;
 
   @Test
   void writeToAnotherIndexDoesNotWaitForCostlyTemplates() {
@@ -39,25 +42,27 @@ final class SlowMappingScenarioTest {
             .formatted("(a|b)?".repeat(100));
     String mapping = "{'dynamic_templates': %s}".formatted(Collections.nCopies(100, template));
     simulator.waitFor(client.getAdmin().putMapping(INDEX, parseJson(mapping)));
-    SimulatedProcess slowProcess = simulator.startProcess("slow-writes");
-    WriteCoordinator coordinator = startCoordinator(client, slowProcess.createSerialExecutor());
 
-    slowProcess.pause();
+    WriteCoordinator coordinator = startCoordinator(client);
+
     var slowWrite =
         coordinator.write(
-            List.of(createIndexRequest(INDEX, "1", "{'ab':1}")), NodeClient.WRITE_TIMEOUT);
+            List.of(createIndexRequest(INDEX, "1", "{'ab':1}")), WriteCoordinator.DEFAULT_TIMEOUT);
     var otherWrite =
         coordinator.write(
-            List.of(createIndexRequest("other", "1", "{'ab':1}")), NodeClient.WRITE_TIMEOUT);
+            List.of(createIndexRequest("other", "1", "{'ab':1}")),
+            WriteCoordinator.DEFAULT_TIMEOUT);
 
     assertThat(getStatuses(simulator.waitFor(otherWrite))).containsExactly(200);
     simulator.runFor(Duration.ofSeconds(1));
     assertThat(slowWrite).isNotDone();
-    slowProcess.resume();
-    assertThat(getStatuses(simulator.waitFor(slowWrite))).containsExactly(200);
+
+    assertThat(simulator.waitFor(slowWrite))
+        .singleElement()
+        .isInstanceOf(WriteOutcome.Success.class);
   }
 
-  private WriteCoordinator startCoordinator(NodeClient client, SerialExecutor slowWriteExecutor) {
+  private WriteCoordinator startCoordinator(NodeClient client) {
     NodeId nodeId = NodeId.generate(simulator.getRandom());
     SimulatedProcess process = simulator.startProcess("coordinator");
     Transport transport = cluster.getNetwork().startTransport(process, nodeId, "coordinator");
@@ -68,6 +73,16 @@ final class SlowMappingScenarioTest {
                 transport.setAddress(node.getId(), SimulatedNetwork.getAddress(node.getName())));
     ClusterMapSource mapSource = client.node().getClusterNode().getMapSource();
     SerialExecutor executor = process.createSerialExecutor();
+    // The task that starts a slow write takes 5 s.
+    SerialExecutor slowWriteExecutor =
+        Reflection.newProxy(
+            SerialExecutor.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("schedule") && slowTaskCount++ == 0) {
+                arguments[0] = Duration.ofSeconds(5);
+              }
+              return method.invoke(executor, arguments);
+            });
     return new WriteCoordinator(
         new ShardClient(transport, mapSource, executor),
         mapSource,
