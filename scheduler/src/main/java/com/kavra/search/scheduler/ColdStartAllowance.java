@@ -37,7 +37,7 @@ final class ColdStartAllowance {
       // From now on the LoadShedder decides.
       isQueueLimitExceeded = true;
     }
-    if (startNanos == null) {
+    if (startNanos == null && endedTaskCount.get() < WARM_TASK_COUNT) {
       startNanos = nowNanos;
     }
     return isCold(nowNanos) && !isQueueLimitExceeded;
@@ -45,9 +45,13 @@ final class ColdStartAllowance {
 
   /** Returns whether the first searches are still being compiled. */
   boolean isCold(long nowNanos) {
-    Long firstNanos = startNanos;
-
     return endedTaskCount.get() < WARM_TASK_COUNT
-        && (firstNanos == null || nowNanos - firstNanos < MAX_DURATION_NANOS);
+        && (startNanos == null || hadColdQueueRecently(nowNanos));
+  }
+
+  /** Such a queue holds clients back, which distorts the usual rate for a while. */
+  boolean hadColdQueueRecently(long nowNanos) {
+    Long firstNanos = startNanos;
+    return firstNanos != null && nowNanos - firstNanos < MAX_DURATION_NANOS;
   }
 }

@@ -145,7 +145,10 @@ final class SearchWorkers implements AutoCloseable {
    */
   boolean toleratesSurge() {
     long nowNanos = clock.getMonotonicNanos();
-    return isFlooded(nowNanos) || shapes.hasCostRisen() || coldStart.isCold(nowNanos);
+    return isFlooded(nowNanos)
+        || shapes.hasCostRisen()
+        || coldStart.isCold(nowNanos)
+        || coldStart.hadColdQueueRecently(nowNanos);
   }
 
   boolean isSheddingLoad() {

@@ -26,6 +26,15 @@ final class ColdStartAllowanceTest {
   }
 
   @Test
+  void coldQueueIsRememberedAfterTheCodeIsWarm() {
+    assertThat(allowance.toleratesQueue(500, 0)).isTrue();
+    IntStream.range(0, 8192).forEach(_ -> allowance.recordEndedTask());
+
+    assertThat(allowance.hadColdQueueRecently(Duration.ofSeconds(14).toNanos())).isTrue();
+    assertThat(allowance.hadColdQueueRecently(Duration.ofSeconds(15).toNanos())).isFalse();
+  }
+
+  @Test
   void endsAtTheFirstOverload() {
     assertThat(allowance.toleratesQueue(1025, 0)).isFalse();
     assertThat(allowance.toleratesQueue(32, 0)).isFalse();
