@@ -7,8 +7,11 @@ So were rows with ditto marks in the last column.
 
 **Cause.** The check rebuilt the lines from trimmed cells, and required the header's exact width of every line.
 
-**Fix.** `CsvDialect` counts the cells of each line before trimming. The importer asks if the first line, the last, and half of all have a width that it accepts.
+**Fix.** `CsvDialect` counts the cells of each line before trimming. The importer asks if the last line has the full width, and the first and half of all have one that it accepts.
+A file that quotes its header and its first row is not checked.
 
-**Cost.** More files with line breaks in cells need `--quotes`, above all with `--short-rows`.
+**Failed attempt.** Accepting a narrower last line refused ordinary cells of two lines below a padded header or with `--short-rows`, as a second tester (a model) found.
 
-**Test.** `ImportDamagedFileTest.storesNothingAndNamesTheCause`.
+**Cost.** More files with line breaks in cells need `--quotes`.
+
+**Test.** `ImportDamagedFileTest.storesNothingAndNamesTheCause` and `cellWithALineBreakNeedsNoOption`.

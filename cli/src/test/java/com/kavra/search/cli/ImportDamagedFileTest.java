@@ -29,6 +29,18 @@ final class ImportDamagedFileTest extends ImportTestCase {
   private static final String PRICES = "id,price\n1,19.99\n2,29.99\n";
   private static final String FIRST_ROW = "{\"id\":\"1\",\"price\":19.99}";
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,v,w,,,\n1,Table,\"Oak\nSeats six\",,,\n",
+        "id,v,w,x\n1,\"Oak\nSeats six\",5,1\n",
+        "\"id\",\"v\"\n\"1\",\"Oak.\n\nRed, blue.\"\n"
+      })
+  void cellWithALineBreakNeedsNoOption(String content) throws IOException {
+    assertThat(runImport(writeFile("a.csv", content), "--short-rows")).isZero();
+    assertThat(server.getDocuments()).containsOnlyKeys("1");
+  }
+
   @Test
   void quotedParagraphsAreOneCell() throws IOException {
     assertThat(

@@ -34,6 +34,31 @@ final class ImportMappingTest extends ImportTestCase {
     assertThat(server.getDocuments().values()).hasSameElementsAs(MIXED_ROWS.lines().toList());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1772582400, 0", "\"04/03/2026\", 0", "\"TBD\", 1"})
+  void testsValuesAgainstTheDateFormatOfATemplate(String value, int expectedUpdateCount)
+      throws IOException {
+    server.setMapping(
+        """
+        {"dynamic_templates": [{"t": {"match_mapping_type": "date",
+          "mapping": {"type": "date", "format": "yyyy-MM-dd||dd/MM/yyyy||epoch_second"}}}]}""");
+
+    assertThat(runImport(writeFile("a.jsonl", "{\"id\":1,\"v\":[\"2026-01-02\"," + value + "]}")))
+        .isZero();
+
+    assertThat(server.getMappingUpdates()).hasSize(expectedUpdateCount);
+  }
+
+  @Test
+  void acceptsAStoredPatternThatANewTemplateMayNotHave() throws IOException {
+    server.setMapping(
+        """
+        {"dynamic_templates": [{"t": {"match_pattern": "regex", "match": "a[^[]+", "mapping": {"type": "keyword"}}}]}""");
+
+    assertThat(runImport(writeFile("a.csv", "id,area\n1,7\n"))).isZero();
+    assertThat(server.getDocuments()).containsEntry("1", "{\"id\":\"1\",\"area\":\"7\"}");
+  }
+
   @Test
   void keepsTheDateFormatOfATemplate() throws IOException {
     server.setMapping(

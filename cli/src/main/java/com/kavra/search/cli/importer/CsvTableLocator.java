@@ -47,11 +47,14 @@ final class CsvTableLocator {
         return scanWithoutQuoting(table, e, createObserver, observeLine);
       }
     }
+    boolean mayHaveStrayQuotes = csv.hasQuoting() == null && !quotesPlainCells(table);
     T observer = createObserver.apply(table);
     table.forEachLine(
         _ -> {},
         line -> {
-          checkJoinedRows(table, line);
+          if (mayHaveStrayQuotes) {
+            checkJoinedRows(table, line);
+          }
           observeLine.accept(observer, line);
         });
     return observer;
@@ -83,17 +86,28 @@ final class CsvTableLocator {
     return observer;
   }
 
+  /** Returns whether quotes enclose every cell of the header, and a cell of the next line. */
+  private boolean quotesPlainCells(CsvTable table) throws IOException {
+    List<Line> lines =
+        readSample(new CsvDialect(table.dialect().delimiter(), false)).stream()
+            .filter(line -> line.number() >= table.header().number())
+            .toList();
+    return lines.size() > 1
+        && lines.getFirst().cells().stream().allMatch(CsvDialect::isQuoted)
+        && lines.get(1).cells().stream().anyMatch(CsvDialect::isQuoted);
+  }
+
   /** Two stray quotes are valid CSV, and make one cell of the complete rows between them. */
   private void checkJoinedRows(CsvTable table, Line line) {
     List<Integer> counts = line.joinedCellCounts();
-    if (csv.hasQuoting() != null || !line.hasDelimiter() || counts.size() < 2) {
+    if (!line.hasDelimiter() || counts.size() < 2) {
       return;
     }
     int minCount = csv.allowsShortRows() ? 2 : table.header().cells().size();
     int maxCount = Math.max(table.header().cellCount(), line.cellCount());
     Predicate<Integer> isComplete = count -> count >= minCount && count <= maxCount;
     if (isComplete.test(counts.getFirst())
-        && isComplete.test(counts.getLast())
+        && (counts.getLast() == line.cellCount() || counts.getLast() == table.header().cellCount())
         && 2 * counts.stream().filter(isComplete).count() >= counts.size()) {
       throw new CommandException(
           getLocation(line)

@@ -38,7 +38,7 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
     JsonNode json = response.requireSuccess().iterator().next().required("mappings");
     // An existing field may have a date pattern that a new mapping must not. Only its type matters.
     removeDateFormats(json.path("properties"));
-    return new IndexMapping(client, indexPath, MappingParser.parse(json));
+    return new IndexMapping(client, indexPath, MappingParser.parseWithStoredOptions(json));
   }
 
   /**

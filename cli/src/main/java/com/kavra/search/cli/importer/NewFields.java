@@ -31,7 +31,7 @@ final class NewFields {
     if (!value.isNull()
         && (fieldsByPath.size() < MAX_OBSERVED_PATH_COUNT || fieldsByPath.containsKey(path))) {
       fieldsByPath
-          .computeIfAbsent(path, _ -> new ObservedField(mapping.mapping().getOptions(), value))
+          .computeIfAbsent(path, _ -> new ObservedField(mapping, path, value))
           .observeValue(value);
     }
   }

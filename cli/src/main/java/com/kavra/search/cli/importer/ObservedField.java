@@ -5,6 +5,7 @@ import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.MappingOptions;
 import java.math.BigDecimal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
@@ -19,6 +20,10 @@ final class ObservedField {
   private final MappingOptions options;
   private final JsonNode firstValue;
   private final FieldMapping firstField;
+
+  /** The field of the first value, if a template gives it a date format of its own. */
+  private final @Nullable FieldMapping templateDateField;
+
   private boolean isMixed;
   private boolean hasFractions;
   private boolean hasOverflow;
@@ -26,9 +31,17 @@ final class ObservedField {
   private boolean fitsFloat = true;
   private boolean fitsDouble = true;
 
-  ObservedField(MappingOptions options, JsonNode firstValue) {
-    this.options = options;
+  ObservedField(IndexMapping mapping, String path, JsonNode firstValue) {
+    this.options = mapping.mapping().getOptions();
     this.firstField = Scalar.fromNode(firstValue).inferField(options);
+    FieldMapping date =
+        firstField.type() == FieldType.DATE ? mapping.predictField(path, firstValue) : null;
+    this.templateDateField =
+        date != null
+                && date.type() == FieldType.DATE
+                && !Objects.equals(date.options().getFormat(), firstField.options().getFormat())
+            ? date
+            : null;
     // Any text infers the same field, and the first one may be large.
     this.firstValue = firstField.type() == FieldType.TEXT ? StringNode.valueOf("") : firstValue;
   }
@@ -46,7 +59,11 @@ final class ObservedField {
     hasOverflow = hasOverflow || !scalar.isInRangeOf(inferredField);
     isMixed |= hasOverflow || !inferredField.equals(firstField);
     hasFractions |= scalar.token() == JsonToken.VALUE_NUMBER_FLOAT;
-    fitsFirstField = fitsFirstField && canEncode(firstField, scalar);
+    fitsFirstField =
+        fitsFirstField
+            && (templateDateField == null
+                ? canEncode(firstField, scalar)
+                : scalar.isValidFor(templateDateField));
     if (isNumber(firstField)) {
       fitsDouble = fitsDouble && canEncode(DOUBLE_FIELD, scalar);
       fitsFloat =

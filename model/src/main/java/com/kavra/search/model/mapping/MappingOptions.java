@@ -39,9 +39,18 @@ public final class MappingOptions {
             true, listPatterns(parameters, "includes"), listPatterns(parameters, "excludes"));
   }
 
+  /** Extracts the options of an existing index, without the checks of a request. */
+  static MappingOptions parseStored(ObjectNode root) {
+    return new MappingOptions(selectParameters(root));
+  }
+
+  private static ObjectNode selectParameters(ObjectNode root) {
+    return Json.MAPPER.createObjectNode().setAll(root).retain(KEYS);
+  }
+
   /** Extracts the options from the root of a mapping, or throws a 400. */
   static MappingOptions parse(ObjectNode root) {
-    ObjectNode parameters = Json.MAPPER.createObjectNode().setAll(root).retain(KEYS);
+    ObjectNode parameters = selectParameters(root);
     parameters.forEachEntry(
         (key, value) -> {
           boolean isSupported =

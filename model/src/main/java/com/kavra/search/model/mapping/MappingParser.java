@@ -30,9 +30,19 @@ public final class MappingParser {
 
   /** Parses the value of {@code mappings}. */
   public static Mapping parse(JsonNode definition) {
+    return parseRoot(definition, MappingOptions::parse);
+  }
+
+  /** Like {@link #parse}, but accepts the templates that an earlier release has stored. */
+  public static Mapping parseWithStoredOptions(JsonNode definition) {
+    return parseRoot(definition, MappingOptions::parseStored);
+  }
+
+  private static Mapping parseRoot(
+      JsonNode definition, Function<ObjectNode, MappingOptions> optionsParser) {
     MappingParser parser = new MappingParser(/* isTypeInferred= */ false);
     parser.parseObject("", definition);
-    parser.builder.addOptions(MappingOptions.parse((ObjectNode) definition));
+    parser.builder.addOptions(optionsParser.apply((ObjectNode) definition));
     return parser.builder.build();
   }
 
