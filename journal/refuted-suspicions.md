@@ -6,3 +6,4 @@
 | An extension of a node's result changes the order of hits whose documents were fetched | Read `PartialResult` and `ResultPhases` | Both results are prefixes of one total order over the same snapshots. |
 | A first token with a position increment of 0 makes `ElementTerms` read past its column | `_analyze` of 12,594 random chains of stacking and removing filters | No chain produced such a token. |
 | A lack of file descriptors loses writes or leaves replicas closed | Three nodes under load. The limit fell to the number of open files for 20 s: on one node, on another, then on all. | Requests got 500 or 503 only while all three were affected. Health became green each time, and all 82,729 acknowledged documents were found, also after SIGKILL. One run. |
+| Shared field data accumulates over the batches of a long `_delete_by_query` | Read `ActiveRead` | Each read has an account of its own, which ends with it. |

@@ -2,6 +2,7 @@ package com.kavra.search.server.rest.search;
 
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.WriteAction;
@@ -84,7 +85,7 @@ final class QueryDeletion {
             .thenCompose(
                 page -> {
                   account.release(account.getReservedBytes() - reservedBytes);
-                  return deletePage(cursor, page, retryCount);
+                  return deleteHits(cursor, page, page.response().hits(), retryCount);
                 })
             .exceptionally(
                 failure -> {
@@ -108,12 +109,13 @@ final class QueryDeletion {
     }
   }
 
-  private CompletableFuture<Void> deletePage(
-      ScrollCursor cursor, ScrollCursor.Page page, int retryCount) {
+  /** Deletes {@code hits}, which are the rest of {@code page}. */
+  private CompletableFuture<Void> deleteHits(
+      ScrollCursor cursor, ScrollCursor.Page page, List<SearchResponse.Hit> hits, int retryCount) {
     totalCount =
         Math.max(totalCount, Math.min(page.next().totalHitCount(), options.maxDocumentCount()));
     List<WriteRequest> deletes =
-        page.response().hits().stream()
+        hits.stream()
             .limit(options.maxDocumentCount() - deletedCount)
             .map(
                 hit ->
@@ -128,17 +130,23 @@ final class QueryDeletion {
     batchCount += deletes.isEmpty() ? 0 : 1;
     return writes
         .write(deletes, options.timeout())
-        .thenAccept(
+        .thenComposeAsync(
             outcomes -> {
               boolean needsRetry = recordOutcomes(deletes, outcomes, retryCount);
-              if (deletes.isEmpty() || !failures.isEmpty()) {
+              if (deletes.isEmpty()
+                  || deletedCount == options.maxDocumentCount()
+                  || !failures.isEmpty()) {
                 response.complete(renderResponse());
               } else if (needsRetry) {
                 bulkRetryCount++;
                 runBatch(cursor, retryCount + 1);
+              } else if (deletes.size() < hits.size()) {
+                return deleteHits(
+                    cursor, page, hits.subList(deletes.size(), hits.size()), retryCount);
               } else {
                 runBatch(page.next(), 0);
               }
+              return CompletableFuture.completedFuture(null);
             });
   }
 

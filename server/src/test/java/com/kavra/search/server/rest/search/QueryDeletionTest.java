@@ -51,6 +51,7 @@ final class QueryDeletionTest {
   private final Queue<List<SearchResponse.Hit>> pages = new ArrayDeque<>();
   private final Map<String, ErrorType> errorsById = new HashMap<>();
   private final List<String> deletedIds = new ArrayList<>();
+  private long maxDocumentCount = Long.MAX_VALUE;
 
   @ParameterizedTest
   @CsvSource({"false, 409, a", "true, 200, a c"})
@@ -62,6 +63,17 @@ final class QueryDeletionTest {
 
     assertThat(deleteMatches(proceeds).status()).isEqualTo(expectedStatus);
     assertThat(String.join(" ", deletedIds)).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void conflictDoesNotCountTowardsMaxDocs() {
+    addPage(INDEX.id(), "a", "b");
+    addPage(INDEX.id(), "c", "d");
+    errorsById.put("c", ErrorType.VERSION_CONFLICT);
+    maxDocumentCount = 3;
+
+    assertThat(deleteMatches(/* proceeds= */ true).status()).isEqualTo(200);
+    assertThat(deletedIds).containsExactly("a", "b", "d");
   }
 
   @Test
@@ -121,7 +133,7 @@ final class QueryDeletionTest {
     return new QueryDeletion(
             new PageCoordinator(),
             (requests, _) -> completedFuture(requests.stream().map(this::applyDelete).toList()),
-            new QueryDeletion.Options(search, Long.MAX_VALUE, proceeds, Duration.ofSeconds(1)),
+            new QueryDeletion.Options(search, maxDocumentCount, proceeds, Duration.ofSeconds(1)),
             new MemoryBudget(1 << 30).openAccount(),
             INDEX::name)
         .start()
