@@ -30,6 +30,18 @@ public final class JsonCursor {
   private static final JsonFactory FACTORY =
       Json.REQUEST_FACTORY.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
+  private static final JsonFactory DERIVED_FACTORY =
+      FACTORY
+          .rebuild()
+          .streamReadConstraints(
+              FACTORY
+                  .streamReadConstraints()
+                  .rebuild()
+                  .maxTokenCount(2 * FACTORY.streamReadConstraints().getMaxTokenCount())
+                  .maxNestingDepth(FACTORY.streamReadConstraints().getMaxNestingDepth() + 8)
+                  .build())
+          .build();
+
   private static final int MAX_QUOTED_LENGTH = 200;
 
   private final JsonParser parser;
@@ -49,8 +61,20 @@ public final class JsonCursor {
 
   /** Reads the one JSON value in {@code length} bytes from {@code offset}. */
   public static <T> T parse(byte[] bytes, int offset, int length, Function<JsonCursor, T> reader) {
+    return parse(FACTORY, bytes, offset, length, reader);
+  }
+
+  /**
+   * Like {@link #parse}, with room for what a node has added to a request that is at the limits.
+   */
+  public static <T> T parseDerived(byte[] json, Function<JsonCursor, T> reader) {
+    return parse(DERIVED_FACTORY, json, 0, json.length, reader);
+  }
+
+  private static <T> T parse(
+      JsonFactory factory, byte[] bytes, int offset, int length, Function<JsonCursor, T> reader) {
     try (JsonParser parser =
-        FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
+        factory.createParser(ObjectReadContext.empty(), bytes, offset, length)) {
       if (parser.nextToken() == null) {
         throw createError("expected a JSON object, but found no content");
       }

@@ -19,7 +19,8 @@ public final class RequestTrees {
     return JsonCursor.parse(json, RequestTrees::readObject);
   }
 
-  private static ObjectNode readObject(JsonCursor cursor) {
+  /** Like {@link #parseObject}, for the object on which {@code cursor} stands. */
+  public static ObjectNode readObject(JsonCursor cursor) {
     ObjectNode object = NODES.objectNode();
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       object.set(key, readValue(cursor));

@@ -22,13 +22,13 @@ public record ParsedSearch(
     List<Suggestion> suggestions) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
-    return SearchRequestParser.parseSearch(json, /* acceptsDerived= */ false);
+    return SearchRequestParser.parseSearch(json, /* isDerived= */ false);
   }
 
   /** Parses a search that wraps the queries of a client's search, which may be at the limits. */
   public static ParsedSearch parseDerived(ObjectNode body) {
     ObjectNode marked = Json.MAPPER.createObjectNode().put(SearchRequestParser.DERIVED_KEY, true);
     return SearchRequestParser.parseSearch(
-        Json.MAPPER.writeValueAsBytes(marked.setAll(body)), /* acceptsDerived= */ true);
+        Json.MAPPER.writeValueAsBytes(marked.setAll(body)), /* isDerived= */ true);
   }
 }

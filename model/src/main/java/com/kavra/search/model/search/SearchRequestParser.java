@@ -3,6 +3,7 @@ package com.kavra.search.model.search;
 import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import static com.kavra.search.model.ErrorType.TOO_LARGE;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.kavra.search.model.codec.JsonCursor;
@@ -14,9 +15,11 @@ import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the body of a search. A field outside the supported subset is an error that names it. */
@@ -27,6 +30,7 @@ public final class SearchRequestParser {
   /** The first key of a derived search. Clients cannot send it. */
   static final String DERIVED_KEY = "_derived";
 
+  private static final byte[] DERIVED_PREFIX = ("{\"" + DERIVED_KEY + "\":true").getBytes(UTF_8);
   private static final int DEFAULT_INNER_SIZE = 3;
   private static final int MAX_INNER_WINDOW = 100;
   private static final Set<String> HIT_OPTIONS =
@@ -78,20 +82,22 @@ public final class SearchRequestParser {
 
   /** Parses a JSON object, and throws a 4xx {@code KavraException} if it is not a valid search. */
   public static SearchRequest parse(byte[] json) {
-    return parseSearch(json, /* acceptsDerived= */ true).request();
+    return parseSearch(json, Arrays.mismatch(json, DERIVED_PREFIX) == DERIVED_PREFIX.length)
+        .request();
   }
 
-  static ParsedSearch parseSearch(byte[] json, boolean acceptsDerived) {
-    checkBodySize(json.length);
-    return JsonCursor.parse(
-        json,
+  static ParsedSearch parseSearch(byte[] json, boolean isDerived) {
+    // A derived search may be twice as large.
+    checkBodySize(isDerived ? json.length - MAX_BODY_BYTES : json.length);
+    Function<JsonCursor, ParsedSearch> reader =
         cursor -> {
           SearchRequestParser parser = new SearchRequestParser(cursor, new QueryParser(cursor));
-          SearchRequest request = parser.readRequest(acceptsDerived);
+          SearchRequest request = parser.readRequest(isDerived);
           request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
           return new ParsedSearch(
               request, json, parser.aggregationMetadata, parser.isProfiled, parser.suggestions);
-        });
+        };
+    return isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);
   }
 
   /** Reads the options of {@code top_hits} or {@code inner_hits}, as a search without a query. */
@@ -122,11 +128,10 @@ public final class SearchRequestParser {
     }
   }
 
-  private SearchRequest readRequest(boolean acceptsDerived) {
+  private SearchRequest readRequest(boolean isDerived) {
+    this.isDerived = isDerived;
     String key = cursor.firstField();
-    if (acceptsDerived && DERIVED_KEY.equals(key)) {
-      cursor.readConstant("true");
-      isDerived = true;
+    if (isDerived) {
       queryParser.allowDerivedClauses();
       key = cursor.nextField();
     }

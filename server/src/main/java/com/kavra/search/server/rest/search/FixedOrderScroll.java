@@ -28,6 +28,9 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
   /** The most values of an {@code ids} query. */
   private static final int MAX_ID_COUNT = 65_536;
 
+  /** The ids of one search fit in a derived body, even if every character is escaped. */
+  private static final int MAX_ID_CHAR_COUNT = 600_000;
+
   private static final int MIN_SPARE_HIT_COUNT = 1000;
 
   /** Returns whether an update or a change of statistics can reorder the hits of {@code sort}. */
@@ -84,7 +87,10 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
     int pageSize = search.request().size();
     int indexCount = Ints.max(1, cursor.indices().indices().size(), searches.getIndices().size());
     // An id can have a hit in each index.
-    int keyCount = Math.min(keys.size(), Math.clamp(pageSize / indexCount, 1, MAX_ID_COUNT));
+    int maxKeyCount = Math.min(keys.size(), Math.clamp(pageSize / indexCount, 1, MAX_ID_COUNT));
+    int maxIdLength =
+        keys.subList(0, maxKeyCount).stream().mapToInt(key -> key.id().length()).max().orElse(1);
+    int keyCount = Math.min(maxKeyCount, MAX_ID_CHAR_COUNT / maxIdLength);
     return searches
         .runSearch(cursor.createBodyForKeys(keys.subList(0, keyCount), indexCount))
         .thenCompose(

@@ -6,7 +6,6 @@ import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
@@ -103,7 +102,7 @@ record ScrollCursor(
   }
 
   CompletableFuture<Page> fetchPage(SearchSequence searches) {
-    ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(body));
+    ParsedSearch search = ParsedSearch.parseDerived(body);
     return FixedOrderScroll.isNeeded(search.request().sort())
         ? new FixedOrderScroll(this, search, searches).fetchPage()
         : new IdOrderScroll(this, search, searches).fetchPage();
@@ -120,7 +119,6 @@ record ScrollCursor(
   ObjectNode createBodyForKeys(List<HitKey> keys, int indexCount) {
     ObjectNode restricted = createNextBody().put("size", keys.size() * indexCount);
     JsonNode query = restricted.remove("query");
-
     ArrayNode ids = restricted.withArray("/query/bool/filter/ids/values");
     keys.forEach(key -> ids.add(key.id));
     Optional.ofNullable(query)

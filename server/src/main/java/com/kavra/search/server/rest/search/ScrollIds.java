@@ -8,6 +8,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequestParser;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Converts between a {@link ScrollCursor} and the scroll id that a client holds. */
 final class ScrollIds {
@@ -76,15 +78,16 @@ final class ScrollIds {
 
   private static ScrollCursor readCursor(BinaryReader reader, MemoryAccount account) {
     PinnedIndices indices = PinnedIndices.readFrom(reader);
-    byte[] body = reader.readByteArray();
-    account.reserve(Json.estimateParsedBytes(body));
-    int keyCount = ParsedSearch.parse(body).request().sort().size();
+    byte[] json = reader.readByteArray();
+    account.reserve(Json.estimateParsedBytes(json));
+    ObjectNode body = JsonCursor.parseDerived(json, RequestTrees::readObject);
+    int keyCount = ParsedSearch.parseDerived(body).request().sort().size();
     List<Integer> shownKeyIndexes =
         reader.readList(_ -> Objects.checkIndex(reader.readVarInt(), keyCount));
     checkArgument(keyCount >= Math.max(1, shownKeyIndexes.size()), "the cursor lacks sort keys");
     return new ScrollCursor(
         indices,
-        RequestTrees.parseObject(body),
+        body,
         shownKeyIndexes,
         reader.readLong(),
         reader.readList(

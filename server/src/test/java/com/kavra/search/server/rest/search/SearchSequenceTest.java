@@ -19,6 +19,7 @@ import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.rest.common.IndexSelector;
 import com.kavra.search.server.rest.search.ScrollCursor.HitKey;
@@ -40,6 +41,7 @@ final class SearchSequenceTest {
   private final List<Long> searchedIndexIds = new ArrayList<>();
   private IntToLongFunction indexIdBySearchNumber = _ -> 1;
   private IntUnaryOperator hitCountBySearchNumber = _ -> 20;
+  private String idPrefix = "";
 
   @Test
   void firstPageStartsAgainOnTheIndexThatTakesOverTheName() {
@@ -138,6 +140,39 @@ final class SearchSequenceTest {
         .isEqualTo(20);
   }
 
+  @Test
+  void scrollAcceptsAQueryAtTheLimitsOfJson() {
+    String ids = "{\"ids\":{\"values\":" + Collections.nCopies(59_988, 1) + "}}";
+    List<String> queries =
+        List.of(
+            "{\"term\":{\"a\":\"" + "x".repeat(SearchRequestParser.MAX_BODY_BYTES - 50) + "\"}}",
+            "{\"bool\":{\"should\":" + Collections.nCopies(5, ids) + "}}",
+            "{\"function_score\":{\"functions\":[{\"weight\":2,\"filter\":".repeat(24)
+                + "{\"match_all\":{}}"
+                + "}]}}".repeat(24));
+
+    assertThat(
+            queries.stream()
+                .map(query -> fetchFirstPage("{\"sort\":\"price\",\"query\":" + query + "}").next())
+                .map(cursor -> ScrollIds.encodeCursor(cursor, /* isFirstId= */ true))
+                .map(
+                    id ->
+                        ScrollIds.decodeCursor(id, MemoryBudget.createUnlimited().openAccount())
+                            .totalHitCount()))
+        .containsExactly(20L, 20L, 20L);
+  }
+
+  @Test
+  void sortedPageHoldsMoreIdBytesThanASearchBody() {
+    hitCountBySearchNumber = _ -> 10_000;
+    idPrefix = "\t".repeat(500);
+
+    ScrollCursor.Page page = fetchFirstPage("{\"sort\":\"price\",\"size\":10000}");
+
+    assertThat(page.next().totalHitCount()).isEqualTo(10_000);
+    assertThat(page.next().remainingHits()).isEmpty();
+  }
+
   private ScrollCursor.Page fetchFirstSortedPage() {
     return fetchFirstPage("{\"sort\":\"price\"}");
   }
@@ -170,7 +205,7 @@ final class SearchSequenceTest {
                     new SearchResponse.Hit(
                         index.name(),
                         rank,
-                        new FetchedDocument(Integer.toString(number), 1, 0, null, Map.of())))
+                        new FetchedDocument(idPrefix + number, 1, 0, null, Map.of())))
             .toList();
     return new SearchResponse(
         indices, 1, new TotalHits(hitCount, true), Float.NaN, hits, List.of(), Map.of(), null);
