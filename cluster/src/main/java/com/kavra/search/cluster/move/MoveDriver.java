@@ -10,6 +10,7 @@ import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.MoveStatus;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ChangeBatch;
@@ -77,6 +78,7 @@ final class MoveDriver {
   private final long term;
   private final CatchUpControl catchUp = new CatchUpControl();
   private @Nullable PartitionExport export;
+  private @Nullable String catchUpFailure;
   private ShardLocation lastTargetVoters;
   private int smallBacklogCount;
   private long copiedBytes;
@@ -155,7 +157,7 @@ final class MoveDriver {
           : status;
     }
     MovePhase phase = loggedPhase == MovePhase.EXPORTING ? MovePhase.CATCHING_UP : loggedPhase;
-    return new MoveStatus(phase, copiedBytes, copiedBytes, pendingChangeCount, 0, null);
+    return new MoveStatus(phase, copiedBytes, copiedBytes, pendingChangeCount, 0, catchUpFailure);
   }
 
   private void chooseStep(TargetState state) {
@@ -259,18 +261,25 @@ final class MoveDriver {
         "the target has _seq_no %s, but this replica only %s",
         state.nextSequenceNumber(),
         endSequenceNumber);
-    catchUp.recordAnswer(
-        endSequenceNumber,
-        state.nextSequenceNumber(),
-        source.getWriterExecutor().getMonotonicNanos());
+    // Delaying writes does not help a target that refuses changes.
+    if (catchUpFailure == null) {
+      catchUp.recordAnswer(
+          endSequenceNumber,
+          state.nextSequenceNumber(),
+          source.getWriterExecutor().getMonotonicNanos());
+    }
     ChangeBatch changes = collectChanges(state, endSequenceNumber);
     boolean isCaughtUp = changes.endSequenceNumber() == endSequenceNumber;
-    if (!isFenceQuorumApplied && ((isCaughtUp && wasCaughtUp) || recordSmallBacklog(state))) {
+    if (!isFenceQuorumApplied
+        && ((isCaughtUp && wasCaughtUp)
+            || getPartitionState().phase() == PartitionPhase.FENCED
+            || recordSmallBacklog(state))) {
       fencePartition(state);
       return;
     }
     wasCaughtUp = isCaughtUp;
-    if (changes.encodedStates().length > MAX_PART_BYTES) {
+    // Parts need no disk reserve on the target, for which a fenced partition must not wait.
+    if (changes.encodedStates().length > MAX_PART_BYTES || (isFenceQuorumApplied && !isCaughtUp)) {
       sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
     } else if (isCaughtUp && isFenceQuorumApplied) {
       sendToTarget(new ShardCommand.Activate(move, changes, getPartitionState().nextGeneration()));
@@ -298,7 +307,7 @@ final class MoveDriver {
                 new ShardCommand.ApplyChangePart(move, part, partIndex, partCount, checksum),
                 TargetState.class),
         partIndex + 1 == partCount
-            ? this::chooseStep
+            ? this::continueAfterChanges
             : _ -> sendPart(changes, checksum, partIndex + 1));
   }
 
@@ -362,8 +371,16 @@ final class MoveDriver {
   private void sendToTarget(ShardCommand.TargetCommand command) {
     if (isCurrent()) {
       continueAfter(
-          context.shardClient().execute(target, command, TargetState.class), this::chooseStep);
+          context.shardClient().execute(target, command, TargetState.class),
+          command instanceof ShardCommand.ApplyChanges
+              ? this::continueAfterChanges
+              : this::chooseStep);
     }
+  }
+
+  private void continueAfterChanges(TargetState state) {
+    catchUpFailure = null;
+    chooseStep(state);
   }
 
   private <T> void continueAfter(CompletableFuture<T> operation, Consumer<T> nextStep) {
@@ -384,13 +401,16 @@ final class MoveDriver {
                         move,
                         source.getShardId(),
                         KavraException.unwrap(failure).toString());
-                    source.scheduleWhileOpen(RETRY_DELAY, this::restartAfterFailure);
+                    source.scheduleWhileOpen(RETRY_DELAY, () -> restartAfterFailure(failure));
                   }
                 });
   }
 
   /** The target may stay unavailable, so this move must not hold what others need. */
-  private void restartAfterFailure() {
+  private void restartAfterFailure(Throwable failure) {
+    if (isImported) {
+      catchUpFailure = KavraException.unwrap(failure).getMessage();
+    }
     if (outgoing.isAbortRequested()) {
       discardExport();
     } else if (export != null) {
