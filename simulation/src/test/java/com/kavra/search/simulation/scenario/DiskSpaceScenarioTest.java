@@ -133,6 +133,9 @@ final class DiskSpaceScenarioTest {
   void deletesAreCheckpointedEarlyWithoutTheReserve() {
     cluster.getNodes().forEach(node -> node.getMachine().fillDisk(3800));
     scenario.runSeconds(15);
+    // A checkpoint during that time may have freed its log.
+    cluster.getNodes().forEach(node -> node.getMachine().fillDisk(3800));
+    scenario.runSeconds(2);
     Path initialCheckpoint = findNewestCheckpoint();
 
     for (int number = 0; number < 3; number++) {
