@@ -13,7 +13,7 @@ and yellow health.
 The plan also lists a shard whose leader is suspended, or whose log has a forced change of voters that the map lacks.
 
 The long test found one more case. After a restart of every node, the survivor's peers elected a leader in a higher term, and the second run chose
-that one and hung. A replica whose log has only itself as a voter now comes first.
+that one and hung. [Those peers now stay closed](bug-repeated-recovery-prefers-stale-survivor.md).
 
 **Cost.** Two new kinds of map change in format 3, and one more change of the map for each recovery.
 

@@ -114,11 +114,6 @@ public interface ReplicatedGroup<R> {
    */
   boolean isAdmitted();
 
-  /**
-   * Returns whether the end of the log has this replica as its only voter. Needs the built-in log.
-   */
-  boolean isSoleVoter();
-
   /** Returns the number of the last voter change that the state machine has published. */
   long getVoterChangeNumber();
 

@@ -157,6 +157,10 @@ public final class DataDirectory {
     return initialMembership.createdGroups();
   }
 
+  List<GroupId> getInitiallyClosedGroups() {
+    return initialMembership.closedGroups();
+  }
+
   Path getGroupDirectory(GroupId groupId) {
     return root.resolve(MEMBER).resolve(GROUPS).resolve(groupId.name());
   }
@@ -197,9 +201,11 @@ public final class DataDirectory {
   }
 
   /** Works on a full disk too, because a replica is deleted only after this file says so. */
-  void writeMembership(ClusterMap map, List<GroupId> createdGroups) throws IOException {
+  void writeMembership(ClusterMap map, List<GroupId> createdGroups, List<GroupId> closedGroups)
+      throws IOException {
     StateFile<StoredMembership> file = getMembershipFile(root.resolve(MEMBER));
-    StoredMembership membership = new StoredMembership(getNodeId(), map.toUpdate(), createdGroups);
+    StoredMembership membership =
+        new StoredMembership(getNodeId(), map.toUpdate(), createdGroups, closedGroups);
     Path reservedSpace = root.resolve(MEMBER).resolve(RESERVED_SPACE);
     try {
       file.replace(membership);
@@ -295,7 +301,8 @@ public final class DataDirectory {
       getEpochFile(staging, fileNumber)
           .overwrite(new StoredEpochs(DiskHistory.INITIAL, List.of(), List.of()));
     }
-    getMembershipFile(staging).replace(new StoredMembership(nodeId, map.toUpdate(), List.of()));
+    getMembershipFile(staging)
+        .replace(new StoredMembership(nodeId, map.toUpdate(), List.of(), List.of()));
     moveDirectory(staging, root.resolve(MEMBER));
   }
 

@@ -146,7 +146,7 @@ public final class MembershipService {
     return reconciler.deleteRemovedReplica(groupId);
   }
 
-  /** Closes a replica and reports it as unusable, until it is deleted or this node restarts. */
+  /** Closes a replica and reports it as unusable, until it is deleted or its shard is abandoned. */
   public CompletableFuture<Void> closeUntilRemoval(GroupId groupId) {
     return reconciler.closeUntilRemoval(groupId);
   }

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.membership;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
@@ -39,6 +41,7 @@ final class MembershipStore {
   private final Runnable storeListener;
   private final CoalescedOperation<Void> store;
   private final SortedSet<GroupId> createdGroups;
+  private final SortedSet<GroupId> closedGroups;
   private ClusterMap storedMap = ClusterMap.EMPTY;
   private Map<GroupId, GroupMembership> expectedGroups = Map.of();
   private long lastStoreNanos;
@@ -57,6 +60,7 @@ final class MembershipStore {
     this.storeListener = storeListener;
     store = new CoalescedOperation<>(environment.executor(), this::storeMap);
     createdGroups = new TreeSet<>(directory.getInitiallyCreatedGroups());
+    closedGroups = new TreeSet<>(directory.getInitiallyClosedGroups());
   }
 
   void start() {
@@ -86,6 +90,21 @@ final class MembershipStore {
   CompletableFuture<Void> removeCreatedGroup(GroupId groupId) {
     createdGroups.remove(groupId);
     return storeNewestMap();
+  }
+
+  boolean isGroupClosed(GroupId groupId) {
+    return closedGroups.contains(groupId);
+  }
+
+  /** Completes when the addition is durable. */
+  CompletableFuture<Void> addClosedGroup(GroupId groupId) {
+    closedGroups.add(groupId);
+    return storeNewestMap();
+  }
+
+  /** Completes when the removal is durable. */
+  CompletableFuture<Void> removeClosedGroup(GroupId groupId) {
+    return closedGroups.remove(groupId) ? storeNewestMap() : completedFuture(null);
   }
 
   CompletableFuture<Void> storeNewestMap() {
@@ -147,8 +166,9 @@ final class MembershipStore {
   private CompletableFuture<Void> storeMap() {
     ClusterMap map = localMap.getMap();
     List<GroupId> groups = List.copyOf(createdGroups);
+    List<GroupId> closed = List.copyOf(closedGroups);
     lastStoreNanos = getNanos();
-    return FileTask.submitTask(environment, () -> directory.writeMembership(map, groups))
+    return FileTask.submitTask(environment, () -> directory.writeMembership(map, groups, closed))
         .thenRun(() -> adoptStoredMap(map));
   }
 

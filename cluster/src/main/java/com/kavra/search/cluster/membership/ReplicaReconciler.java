@@ -73,7 +73,7 @@ final class ReplicaReconciler {
   private static final class Replica {
     boolean open;
     boolean needsReplacement;
-    boolean isClosedUntilRemoval;
+
     boolean hasDamagedCheckpoint;
     int readFailureCount;
     @Nullable String lastRefusal;
@@ -101,6 +101,9 @@ final class ReplicaReconciler {
     this.epochMonitor = epochMonitor;
     store = new MembershipStore(environment, directory, localMap, host, this::onMapStored);
     directory.listGroups().forEach(groupId -> replicas.put(groupId, new Replica(getNanos())));
+    for (GroupId groupId : directory.getInitiallyClosedGroups()) {
+      replicas.computeIfAbsent(groupId, _ -> new Replica(getNanos())).needsReplacement = true;
+    }
   }
 
   void start() {
@@ -149,20 +152,20 @@ final class ReplicaReconciler {
     return replica.transition;
   }
 
-  /** Keeps a replica closed until it is deleted or this node restarts. */
+  /** Keeps a replica closed until it is deleted or its shard is abandoned, also after a restart. */
   CompletableFuture<Void> closeUntilRemoval(GroupId groupId) {
     Replica replica = replicas.get(groupId);
     if (replica == null) {
       return completedFuture(null);
     }
-    replica.isClosedUntilRemoval = true;
+    CompletableFuture<Void> stored = store.addClosedGroup(groupId);
     replica.transition =
         replica.transition.thenCompose(
             _ -> {
               replica.needsReplacement = true;
               return closeReplica(groupId, replica);
             });
-    return replica.transition;
+    return CompletableFuture.allOf(stored, replica.transition);
   }
 
   /** Closes every replica and opens no more. */
@@ -198,7 +201,10 @@ final class ReplicaReconciler {
     Throwable failure = replica.open ? host.findFailure(groupId) : null;
     if (membership == null) {
       startTransition(groupId, replica, () -> deleteReplica(groupId, replica));
-    } else if (replica.isClosedUntilRemoval || host.isAbandoned(groupId, localMap.getMap())) {
+    } else if (store.isGroupClosed(groupId) && host.isAbandoned(groupId, localMap.getMap())) {
+      // The survivor is lost too, so a later recovery may use this replica.
+      startTransition(groupId, replica, () -> store.removeClosedGroup(groupId));
+    } else if (store.isGroupClosed(groupId) || host.isAbandoned(groupId, localMap.getMap())) {
       if (replica.open) {
         startTransition(groupId, replica, () -> closeReplica(groupId, replica));
       }
@@ -281,6 +287,7 @@ final class ReplicaReconciler {
         .forgetLog(groupId)
         .thenCompose(_ -> store.removeCreatedGroup(groupId))
         .thenCompose(_ -> FileTask.submitTask(environment, () -> directory.deleteGroup(groupId)))
+        .thenCompose(_ -> store.removeClosedGroup(groupId))
         .thenRun(
             () -> {
               LOGGER.info("Deleted the replica of {}", groupId);

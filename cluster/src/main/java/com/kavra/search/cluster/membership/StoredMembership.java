@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.membership;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.codec.Codec;
@@ -11,7 +13,13 @@ import java.util.List;
  *
  * @param map a whole map, which lets the node restart while no controller runs
  * @param createdGroups the groups whose replica exists here, so that a missing one is noticed
+ * @param closedGroups those whose replica a recovery has excluded
  */
-record StoredMembership(NodeId nodeId, MapUpdate map, List<GroupId> createdGroups) {
+record StoredMembership(
+    NodeId nodeId,
+    MapUpdate map,
+    List<GroupId> createdGroups,
+    // Stored format versions 1 and 2 lack it.
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<GroupId> closedGroups) {
   static final Codec<StoredMembership> CODEC = Codec.ofRecord(StoredMembership.class);
 }

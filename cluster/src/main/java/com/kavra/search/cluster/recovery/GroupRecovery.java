@@ -62,8 +62,7 @@ record GroupRecovery(
                   answers.stream()
                       .flatMap(Optional::stream)
                       .sorted(
-                          Comparator.comparing(ReplicaPosition::isSoleVoter)
-                              .thenComparing(ReplicaPosition::lastEntry)
+                          Comparator.comparing(ReplicaPosition::lastEntry)
                               .thenComparingInt(ReplicaPosition::preparedImportCount)
                               .thenComparingLong(ReplicaPosition::appliedIndex)
                               .reversed())
@@ -122,8 +121,7 @@ record GroupRecovery(
     ShardInfo shard = survivor.group().shard();
     RecoveredGroup recovered =
         new RecoveredGroup(shard == null ? null : shard.id(), survivor.createMembership());
-    return closeOmittedReplicas(survivor)
-        .thenCompose(_ -> forceCommands(survivor, commands))
+    return forceCommands(survivor, commands)
         .thenCompose(_ -> admin.recordRecovery(plan.expelledNodes(), recovered))
         .thenRunAsync(() -> {}, environment.executor());
   }
@@ -153,8 +151,11 @@ record GroupRecovery(
                 failure == null ? position.filter(ReplicaPosition::isAdmitted) : Optional.empty());
   }
 
-  /** Otherwise the planner may add such a node again before it has deleted its old log. */
-  private CompletableFuture<List<Boolean>> closeOmittedReplicas(Survivor survivor) {
+  /**
+   * Call it before the first {@link #forceCommands}. If their files became usable, those replicas
+   * could elect a second leader, or rejoin with their old logs.
+   */
+  CompletableFuture<List<Boolean>> closeOmittedReplicas(Survivor survivor) {
     LostGroup group = survivor.group();
     return closeReplicas(
         survivor,

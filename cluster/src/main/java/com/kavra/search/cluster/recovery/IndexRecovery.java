@@ -111,7 +111,8 @@ final class IndexRecovery {
                 return completedFuture(false);
               }
               return groups
-                  .closeMajorityOfPeers(survivor.get())
+                  .closeOmittedReplicas(survivor.get())
+                  .thenCompose(_ -> groups.closeMajorityOfPeers(survivor.get()))
                   .thenCompose(
                       remaining -> {
                         survivors.put(shardId, remaining);

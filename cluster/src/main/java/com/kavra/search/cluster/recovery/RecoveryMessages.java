@@ -76,8 +76,7 @@ final class RecoveryMessages {
       LogPosition lastEntry,
       int preparedImportCount,
       long appliedIndex,
-      boolean isAdmitted,
-      boolean isSoleVoter) {}
+      boolean isAdmitted) {}
 
   /** {@code peers} are the other replicas that remain. */
   record ForceRequest(

@@ -192,8 +192,7 @@ public record RecoveryParticipant(
                 group.getLastLogPosition(),
                 count,
                 group.getAppliedIndex(),
-                group.isAdmitted(),
-                group.isAdmitted() && group.isSoleVoter()));
+                group.isAdmitted()));
   }
 
   /** Answers when the removal ends, or with false after {@link #REMOVAL_POLL_TIMEOUT}. */
@@ -228,8 +227,12 @@ public record RecoveryParticipant(
 
   private CompletableFuture<Boolean> forceSoleVoter(ForceRequest request) {
     GroupId groupId = request.groupId();
-    if (isOutdated(request)) {
+    if (RecoveryPlan.findMembership(localMap.getMap(), groupId) == null) {
       return completedFuture(false);
+    }
+    if (isOutdated(request)) {
+      throw ErrorType.VERSION_CONFLICT.createException(
+          "another recovery has continued %s; request the plan again", groupId);
     }
     return (groupId.equals(MetadataReplica.GROUP_ID)
             ? forceGroup(getGroup(groupId), request)

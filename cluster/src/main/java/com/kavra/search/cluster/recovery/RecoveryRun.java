@@ -109,7 +109,9 @@ final class RecoveryRun {
               survivor ->
                   survivor.isEmpty()
                       ? completedFuture(null)
-                      : groups.continueGroup(survivor.get(), List.of()));
+                      : groups
+                          .closeOmittedReplicas(survivor.get())
+                          .thenCompose(_ -> groups.continueGroup(survivor.get(), List.of())));
     }
     return groups
         .sendRequest(

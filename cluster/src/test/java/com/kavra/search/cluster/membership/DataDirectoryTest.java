@@ -72,7 +72,7 @@ class DataDirectoryTest {
   @Test
   void missingReplicaIsNotCreatedAgainAndKeepsTheIdentity() throws IOException {
     DataDirectory directory = open(true);
-    directory.writeMembership(directory.getInitialMap(), List.of(GROUP_ID));
+    directory.writeMembership(directory.getInitialMap(), List.of(GROUP_ID), List.of());
 
     DataDirectory reopened = open(false);
 

@@ -208,11 +208,6 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
-  public boolean isSoleVoter() {
-    return log.isSoleVoter();
-  }
-
-  @Override
   public boolean isAdmitted() {
     return log.isAdmitted();
   }

@@ -72,9 +72,6 @@ public interface ReplicatedLog {
    */
   boolean isAdmitted();
 
-  /** Returns whether the newest configuration of the log has only this member. */
-  boolean isSoleVoter();
-
   /**
    * Returns the last index that is committed and durable on this member. May be called on any
    * thread.

@@ -125,13 +125,6 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean isSoleVoter() {
-    synchronized (store) {
-      return member.getVoters().equals(List.of(member.getContext().getLocalNode()));
-    }
-  }
-
-  @Override
   public boolean isAdmitted() {
     synchronized (store) {
       return store.getVote().isAdmitted();

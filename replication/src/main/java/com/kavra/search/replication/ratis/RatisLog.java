@@ -340,11 +340,6 @@ final class RatisLog implements ReplicatedLog {
   public void probeDisk() {}
 
   @Override
-  public boolean isSoleVoter() {
-    throw new UnsupportedOperationException("Ratis cannot change voters without a majority");
-  }
-
-  @Override
   public boolean isAdmitted() {
     throw new UnsupportedOperationException("Ratis cannot change voters without a majority");
   }

@@ -95,11 +95,6 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
-  public boolean isSoleVoter() {
-    return log.isSoleVoter();
-  }
-
-  @Override
   public boolean isAdmitted() {
     return log.isAdmitted();
   }

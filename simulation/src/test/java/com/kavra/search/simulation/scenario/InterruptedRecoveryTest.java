@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.fault.DiskImage;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,7 +59,82 @@ final class InterruptedRecoveryTest {
         .hasSize(1);
   }
 
-  /** The restarted peers form their old majority, and reach a higher term than the survivor. */
+  /** The logs of the two omitted voters become readable, and their nodes restart. */
+  @Test
+  void omittedVotersAcknowledgeNoWriteThatARepeatedRecoveryLoses() {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    List<DiskImage> intactVotes = fixture.damageLogsOfAMajority();
+    NodeClient client = fixture.getClient();
+    runRecoveryUntilSuspension(client);
+    intactVotes.forEach(DiskImage::restore);
+    client.cluster().getNodes().forEach(SimulatedNode::crash);
+    List<SimulatedNode> omitted =
+        client.cluster().getNodes().stream().filter(node -> !node.equals(client.node())).toList();
+    omitted.forEach(SimulatedNode::ensureRunning);
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(15));
+    List<Integer> statuses =
+        new NodeClient(client.cluster(), omitted.getFirst())
+            .executeBulk(
+                IntStream.range(0, 10)
+                    .mapToObj(
+                        number ->
+                            NodeClient.createIndexRequest(INDEX, "new-" + number, "{'value':0}"))
+                    .toArray(WriteRequest[]::new));
+    client.node().ensureRunning();
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(15));
+
+    client.runRecovery();
+
+    assertThat(client.countDocuments(INDEX)).isEqualTo(20 + Collections.frequency(statuses, 200));
+    assertThat(statuses).as("writes to the intact and the recovered shard").containsOnly(200, 503);
+  }
+
+  @Test
+  void omittedVotersAreReopenedIfTheSurvivorIsLost() {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    List<DiskImage> intactVotes = fixture.damageLogsOfAMajority();
+    SimulatedCluster cluster = fixture.getClient().cluster();
+    runRecoveryUntilSuspension(fixture.getClient());
+    fixture.getClient().node().crash();
+    intactVotes.forEach(DiskImage::restore);
+    cluster.getSimulator().runFor(Duration.ofSeconds(5));
+    NodeClient client = new NodeClient(cluster, cluster.getServingNodes().getFirst());
+
+    // The first run abandons the shard.
+    client.runRecovery();
+    client.runRecovery();
+
+    assertRecovered(client, RecoveryCase.DAMAGED_LOGS);
+  }
+
+  /** The second run suspends the shard again, just before the first records it as recovered. */
+  @Test
+  void recoveryThatOverlapsAnotherFailsAndCanBeRepeated() {
+    NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
+    SimulatedCluster cluster = client.cluster();
+    Hold records = startRecoveryAndHoldItsRecord(client);
+    NodeClient second = NodeClient.connectToController(cluster);
+    AtomicInteger forceCount = new AtomicInteger();
+    Hold resumptions =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().equals("recovery.force_sole_voter")
+                        && forceCount.incrementAndGet() == 2);
+    CompletableFuture<?> recovery = second.startRecovery();
+    cluster.getSimulator().waitUntil(() -> resumptions.getHeldCount() > 0);
+
+    records.release();
+    cluster.getSimulator().runFor(Duration.ofSeconds(1));
+    resumptions.release();
+
+    assertThat(second.awaitStatus(recovery)).isEqualTo(409);
+    second.runRecovery();
+    assertRecovered(client, RecoveryCase.DAMAGED_IMPORTS);
+  }
+
+  /** If the restarted peers formed their old majority, they would pass the survivor's term. */
   @Test
   void repeatedRecoveryKeepsTheSurvivorOfTheFirst() {
     NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
@@ -151,13 +230,20 @@ final class InterruptedRecoveryTest {
             .cluster()
             .getNetwork()
             .holdMessages(message -> message.body().toString().contains("RecoveredGroup"));
-    client
-        .node()
-        .getClusterNode()
-        .getRecoveryAdmin()
-        .recoverGroups(client.planRecovery().computeConfirmationCode());
+    client.startRecovery();
     client.cluster().getSimulator().waitUntil(() -> records.getHeldCount() > 0);
     return records;
+  }
+
+  private static void runRecoveryUntilSuspension(NodeClient client) {
+    client.startRecovery();
+    client
+        .cluster()
+        .getSimulator()
+        .waitUntil(
+            () ->
+                client.node().getReplicas().stream()
+                    .anyMatch(replica -> replica.getStateMachine().getMetadata().isIndexDeleted()));
   }
 
   private static void assertRecovered(NodeClient client, RecoveryCase recoveryCase) {

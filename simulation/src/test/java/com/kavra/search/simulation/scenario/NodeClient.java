@@ -121,8 +121,12 @@ record NodeClient(SimulatedCluster cluster, SimulatedNode node) {
   }
 
   void runRecovery() {
+    cluster.getSimulator().waitFor(startRecovery());
+  }
+
+  CompletableFuture<?> startRecovery() {
     String code = planRecovery().computeConfirmationCode();
-    cluster.getSimulator().waitFor(node.getClusterNode().getRecoveryAdmin().recoverGroups(code));
+    return node.getClusterNode().getRecoveryAdmin().recoverGroups(code);
   }
 
   long countDocuments(String expression) {

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 @SuppressWarnings("ImmutableEnumChecker") // The lambdas have no state.
 enum RecoveryCase {
   LOST_MAJORITY_DURING_A_MOVE(20, RecoveryFixture::loseMajorityDuringMove),
+  DAMAGED_LOGS(20, RecoveryFixture::damageLogsOfAMajority),
   DAMAGED_IMPORTS(20, RecoveryFixture::damageEveryImport),
   OUTDATED_MAP_AND_INTACT_SHARDS(40, RecoveryFixture::loseRolloverFromMap),
   CREATION_MISSING_FROM_THE_MAP(40, fixture -> fixture.loseOpeningFromMap(/* isRestored= */ false)),

@@ -70,6 +70,15 @@ final class RecoveryFixture {
     startNodes(cluster.getNodes());
   }
 
+  /** Returns the intact images of the damaged files. */
+  List<DiskImage> damageLogsOfAMajority() {
+    startWithTwoShards(/* nodeCount= */ 3, /* slotCount= */ 2);
+    listOtherNodes().forEach(SimulatedNode::crash);
+    List<DiskImage> intactVotes = damageLogs(listOtherNodes(), ShardService.toGroupId(source));
+    startNodes(Stream.concat(Stream.of(client.node()), listOtherNodes().stream()).toList());
+    return intactVotes;
+  }
+
   void loseRolloverFromMap() {
     startWithTwoShards(/* nodeCount= */ 3, /* slotCount= */ 2);
     crashAndLoseMapChanges(

@@ -177,10 +177,7 @@ final class SingleCopyFaultScenarioTest {
     importPartitionAndCrash(/* hasSourceDropped= */ true).damageFiles("").restore();
     host.ensureRunning();
     simulator.runFor(Duration.ofSeconds(10));
-    client
-        .getClusterNode()
-        .getRecoveryAdmin()
-        .recoverGroups(nodeClient.planRecovery().computeConfirmationCode());
+    nodeClient.startRecovery();
     simulator.waitUntil(
         () -> host.findReplica(shard).getStateMachine().getMetadata().isIndexDeleted());
 

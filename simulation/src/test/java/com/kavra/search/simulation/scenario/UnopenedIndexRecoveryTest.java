@@ -27,12 +27,7 @@ final class UnopenedIndexRecoveryTest {
     List<DiskImage> intactVotes =
         RecoveryFixture.damageLogs(List.of(client.node()), ShardService.toGroupId(shard));
     // The restarted node finds the damage only after the expulsion, so this run may get 409.
-    client.awaitStatus(
-        client
-            .node()
-            .getClusterNode()
-            .getRecoveryAdmin()
-            .recoverGroups(client.planRecovery().computeConfirmationCode()));
+    client.awaitStatus(client.startRecovery());
     client.runRecovery();
     assertThat(client.node().getMap().isShardAbandoned(shard)).isTrue();
 
