@@ -12,4 +12,4 @@ activated a partition that was already fenced.
 
 **Cost.** The last changes of a fenced partition may use the reserve.
 
-**Test.** `FillingTargetScenarioTest`.
+**Test.** `FillingTargetScenarioTest`. It does not cover a fenced partition with several batches left, since one exceeds the simulated reserve.

@@ -279,7 +279,8 @@ final class MoveDriver {
     }
     wasCaughtUp = isCaughtUp;
     // Parts need no disk reserve on the target, for which a fenced partition must not wait.
-    if (changes.encodedStates().length > MAX_PART_BYTES || (isFenceQuorumApplied && !isCaughtUp)) {
+    if (changes.encodedStates().length > MAX_PART_BYTES
+        || (isFenceQuorumApplied && !isCaughtUp && catchUpFailure != null)) {
       sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
     } else if (isCaughtUp && isFenceQuorumApplied) {
       sendToTarget(new ShardCommand.Activate(move, changes, getPartitionState().nextGeneration()));
