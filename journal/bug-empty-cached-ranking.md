@@ -10,7 +10,7 @@
 
 **Elsewhere.** On a node, `dis_max`, `query_string` and `simple_query_string` keep all 75 hits and their scores while statistics and boosts change.
 
-**Test.** `RepeatedSearchTest` repeats generated searches of every query type while the index changes, and compares each answer with one without cache and pruning. One of its two seeds failed before the fix.
+**Test.** `RepeatedSearchTest` repeats generated searches of every query type while the index changes, and compares each answer with one without cache and pruning. With the fix undone, it failed with each of four seeds.
 
 ## Review of the caches
 

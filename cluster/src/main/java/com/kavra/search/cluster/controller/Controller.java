@@ -62,6 +62,7 @@ final class Controller {
   private final CoalescedOperation<ClusterStatus> statusCollection;
   private @Nullable HealthSummary healthSummary;
   private int pendingRequestCount;
+  private int pendingStatusCount;
   private long pollCount;
   private boolean stopped;
 
@@ -121,14 +122,17 @@ final class Controller {
 
   @SuppressWarnings("ReachabilityFenceUsage") // whenCompleteAsync serves as the finally block.
   CompletableFuture<ControllerReply> handleRequest(RequestId id, ControllerRequest request) {
-    // Health must answer while changes fill the queue.
-    if (pendingRequestCount
-        >= MAX_PENDING_REQUESTS * (request instanceof ControllerRequest.GetStatus ? 2 : 1)) {
+    // Health must answer while changes fill their queue, and must not cause their refusal.
+    boolean isStatus = request instanceof ControllerRequest.GetStatus;
+    if (isStatus
+        ? pendingStatusCount >= 2 * MAX_PENDING_REQUESTS
+        : pendingRequestCount - pendingStatusCount >= MAX_PENDING_REQUESTS) {
       throw ErrorType.BUSY.createException(
           "the controller has %d requests pending", pendingRequestCount);
     }
     CompletableFuture<?> analyzers = analyzerPreloader.buildAnalyzers(request);
     pendingRequestCount++;
+    pendingStatusCount += isStatus ? 1 : 0;
     return analyzers
         .thenCompose(_ -> confirmLeadership())
         .thenCompose(_ -> dispatchRequest(id, request))
@@ -140,6 +144,7 @@ final class Controller {
         .whenCompleteAsync(
             (_, _) -> {
               pendingRequestCount--;
+              pendingStatusCount -= isStatus ? 1 : 0;
               Reference.reachabilityFence(analyzers);
             },
             context.getExecutor());

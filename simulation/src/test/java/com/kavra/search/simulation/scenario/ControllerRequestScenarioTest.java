@@ -38,6 +38,20 @@ final class ControllerRequestScenarioTest {
     client = NodeClient.connectOutsideMetadataGroup(cluster);
   }
 
+  @Test
+  void pendingStatusRequestsDoNotRefuseAChange() {
+    for (int i = 0; i < 3000; i++) {
+      var _ = controller.getAdmin().fetchStatus();
+    }
+
+    assertThat(
+            controller.awaitStatus(
+                controller
+                    .getAdmin()
+                    .createIndex(INDEX, parseJson(ONE_PARTITION), parseJson("{}"), List.of())))
+        .isEqualTo(200);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void delayedAttemptOfACreationDoesNotReviveTheDeletedIndex(boolean isAutomatic) {

@@ -81,7 +81,7 @@ public final class HealthEndpoint {
             System.nanoTime() + request.getDuration("timeout", DEFAULT_TIMEOUT).toNanos(),
             Objects.equals(request.findParameter("level"), "indices"),
             request.cancelOnDisconnect(new CompletableFuture<>()));
-    pollStatus(wait);
+    pollStatus(wait, /* mayShareStatus= */ wait.conditions().isEmpty());
     return wait.response();
   }
 
@@ -121,13 +121,13 @@ public final class HealthEndpoint {
     };
   }
 
-  private void pollStatus(Wait wait) {
+  private void pollStatus(Wait wait, boolean mayShareStatus) {
     if (wait.response().isDone()) {
       return;
     }
     wait.request()
         .applyInPart(
-            wait.conditions().isEmpty() ? fetchRecentStatus() : admin.fetchStatus(),
+            mayShareStatus ? fetchRecentStatus() : admin.fetchStatus(),
             status -> createReport(status, wait.selector()))
         .whenComplete(
             (report, failure) -> {
@@ -142,7 +142,8 @@ public final class HealthEndpoint {
                             timedOut ? 408 : 200,
                             json -> report.writeTo(json, timedOut, wait.listsIndices())));
               } else {
-                AFTER_POLL_INTERVAL.execute(() -> pollStatus(wait));
+                // After the interval, a recent status is newer than this request.
+                AFTER_POLL_INTERVAL.execute(() -> pollStatus(wait, /* mayShareStatus= */ true));
               }
             });
   }
