@@ -6,6 +6,8 @@
 
 **Cause.** The follower had no space to merge, so its dead columns reached the limit, which a leader applies to the whole shard. [More space for rewrites](bug-full-disk-never-merges.md) did not help, because its live columns alone exceeded the free space.
 
-**Fix.** A follower that is at the column limit and lacks the disk reserve gets no entries, and its limit does not count, while a majority with the reserve responds. The cost is one current copy fewer, and yellow health, until space is freed.
+**Fix.** The column limit of a follower without the disk reserve does not count while a majority with the reserve responds. At 25% past the limit, that follower gets no entries. The cost is then one current copy fewer, and yellow health, until space is freed.
+
+A first attempt stopped its entries at the limit itself. Another tester showed that, with every voter at the limit, it then missed the deletes that would have freed its memory.
 
 **Test.** `DiskSpaceScenarioTest.columnLimitOfAFollowerThatCannotMergeCountsOnlyWhileTheMajorityNeedsIt`.

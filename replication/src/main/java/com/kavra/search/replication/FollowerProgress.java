@@ -20,9 +20,19 @@ public record FollowerProgress(
     long freeHeapBytes,
     long maxHeapBytes) {
 
-  /** Returns this report for a follower that gets no entries, whose free heap limits no write. */
+  /**
+   * Returns this report for a follower whose stored data stops no write. At its hard limit it gets
+   * no entries, so its backlog and free heap do not count either.
+   */
   public FollowerProgress withoutMemoryLimits() {
     return new FollowerProgress(
-        node, appliedIndex, 0, isBacklogStalled, 0, false, Long.MAX_VALUE, maxHeapBytes);
+        node,
+        appliedIndex,
+        isHardMemoryLimitReached ? 0 : backlogBytes,
+        isBacklogStalled,
+        0,
+        false,
+        isHardMemoryLimitReached ? Long.MAX_VALUE : freeHeapBytes,
+        maxHeapBytes);
   }
 }

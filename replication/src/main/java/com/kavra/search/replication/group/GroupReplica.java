@@ -491,12 +491,13 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       return;
     }
     checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
-    boolean isAtLimit = progress.reachedMemoryLimitBytes() > 0;
+
     // Spares the log's lock in a group that has never reached the limit.
-    hasFollowerReachedMemoryLimit |= isAtLimit;
-    boolean isPaused =
-        hasFollowerReachedMemoryLimit && log.setFollowerAtMemoryLimit(progress.node(), isAtLimit);
-    leadership.recordProgress(isPaused ? progress.withoutMemoryLimits() : progress);
+    hasFollowerReachedMemoryLimit |= progress.reachedMemoryLimitBytes() > 0;
+    boolean cannotMerge =
+        hasFollowerReachedMemoryLimit
+            && log.setFollowerAtMemoryLimit(progress.node(), progress.isHardMemoryLimitReached());
+    leadership.recordProgress(cannotMerge ? progress.withoutMemoryLimits() : progress);
   }
 
   private void runTick() {

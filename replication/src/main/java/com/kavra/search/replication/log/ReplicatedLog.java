@@ -119,9 +119,8 @@ public interface ReplicatedLog {
   boolean hasDiskReserve();
 
   /**
-   * On the leader, records whether {@code follower} is at its memory limit. Returns whether it gets
-   * no entries, because it also lacks the disk space to free memory, and a majority does without
-   * it.
+   * On the leader, records whether {@code follower} is at its hard memory limit. Returns whether it
+   * lacks the disk reserve, which a majority has. Such a follower gets no entries at that limit.
    */
   default boolean setFollowerAtMemoryLimit(NodeId follower, boolean isAtLimit) {
     return false;

@@ -126,7 +126,8 @@ final class Leader implements Role {
   private boolean shouldPause(Replicator replicator) {
     return member.getVoters().contains(replicator.getFollower())
         ? (replicator.getDiskSpace() == DiskSpace.EXHAUSTED && hasMajorityWith(DiskSpace.LOW))
-            || isSpareAndCannotFreeMemory(replicator)
+            || (followersAtMemoryLimit.contains(replicator.getFollower())
+                && isSpareWithoutDiskReserve(replicator))
         : replicator.getDiskSpace() != DiskSpace.SUFFICIENT;
   }
 
@@ -138,12 +139,11 @@ final class Leader implements Role {
       followersAtMemoryLimit.remove(follower);
     }
     Replicator replicator = replicators.get(follower);
-    return replicator != null && isSpareAndCannotFreeMemory(replicator);
+    return replicator != null && isSpareWithoutDiskReserve(replicator);
   }
 
-  private boolean isSpareAndCannotFreeMemory(Replicator replicator) {
+  private boolean isSpareWithoutDiskReserve(Replicator replicator) {
     return replicator.getDiskSpace() != DiskSpace.SUFFICIENT
-        && followersAtMemoryLimit.contains(replicator.getFollower())
         && hasMajorityWith(DiskSpace.SUFFICIENT);
   }
 

@@ -57,6 +57,7 @@ public final class MemoryEngine implements ShardEngine {
   private byte[] sourcePadding = {};
   private long metadataShareBytes = Long.MAX_VALUE;
   private boolean isBufferFull;
+  private boolean isTombstoneLimitReached;
   private long maxDocumentCount = Long.MAX_VALUE;
 
   MemoryEngine(
@@ -232,6 +233,15 @@ public final class MemoryEngine implements ShardEngine {
   @Override
   public long getReachedColumnLimitBytes() {
     return isColumnLimitOverrun() ? 1 : 0;
+  }
+
+  @Override
+  public boolean isTombstoneLimitReached() {
+    return isTombstoneLimitReached;
+  }
+
+  public void setTombstoneLimitReached(boolean isReached) {
+    isTombstoneLimitReached = isReached;
   }
 
   @Override

@@ -74,6 +74,19 @@ final class DiskSpaceScenarioTest {
 
     follower.getMachine().fillDisk(14 << 10);
     scenario.runSeconds(4);
+    scenario.writeDocuments(3);
+    scenario.runSeconds(1);
+    assertThat(isColumnLimitReported()).isFalse();
+    assertThat(replica.getGroup().getAppliedIndex())
+        .isEqualTo(
+            scenario
+                .getLeader()
+                .findReplica(scenario.getShard().id())
+                .getGroup()
+                .getAppliedIndex());
+
+    ((MemoryEngine) replica.getStateMachine().getEngine()).setTombstoneLimitReached(true);
+    scenario.runSeconds(3);
     long appliedIndex = replica.getGroup().getAppliedIndex();
     scenario.writeDocuments(3);
     assertThat(isColumnLimitReported()).isFalse();
