@@ -7,7 +7,8 @@ got 201 instead of 400, and its value was not indexed.
 
 **Cause.** No template matches that value, so the item needed no field, and was sent before the mapping changed.
 
-**Fix.** Only in an index with that mode, the coordinator extends a copy of the mapping in request order. A valid item waits if the fields
+**Fix.** Only in an index with that mode or [the strict one](bug-strict-templates-refuse-later-item.md),
+the coordinator extends a copy of the mapping in request order. A valid item waits if the fields
 of earlier items would refuse it or index more of its values. Other items do not wait, so a stalled field does not delay them. The items
 after a postponed one that needs a field are postponed too.
 

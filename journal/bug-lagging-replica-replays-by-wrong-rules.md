@@ -29,7 +29,7 @@ In the second and third, installing a peer's checkpoint first stores the limit o
 - An entry of version 2 is applied only by a replica that followed 0.2.0, to the state that 0.2.0 computes from the same files.
 - Any other replica discards its state at the first such entry. It answers no read before, since it has not reached its read index.
 - Only 0.2.0 wrote version 2, so some log held the last committed entry of that version. That replica can supply the checkpoint.
-  If it is lost first, `kavra recover` lets a survivor apply the entries.
+  If it is lost first, a survivor that followed 0.2.0 [continues](bug-upgrade-majority-waits-for-one-node.md). Others need `kavra recover`.
 
 **Limits.** Replicas that already differed under 0.2.0 and hold all of its entries still differ. Nothing records which of them answered.
 

@@ -34,6 +34,14 @@ public interface StateMachine<R> {
   }
 
   /**
+   * Called on a leader when no follower has applied the command for which {@link #apply} has
+   * required a checkpoint. Returns whether a repeated call would apply it.
+   */
+  default boolean tryWaiveCheckpoint() {
+    return false;
+  }
+
+  /**
    * Makes everything applied so far visible to readers. Called when the group starts, after each
    * run of entries, and after a checkpoint was installed. The group reports {@code appliedIndex} to
    * peers and to read barriers only when this method has returned.

@@ -57,7 +57,7 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
     private final Set<String> postponedIds = new HashSet<>();
     private final Set<String> sharedIds = new HashSet<>();
     private final Set<String> unknownNames = new HashSet<>();
-    private final Map<String, Boolean> ignoresValuesByName = new HashMap<>();
+    private final Map<String, Boolean> requiresTemplatesByName = new HashMap<>();
 
     /** The indices with a postponed write, which the fields of later writes must not overtake. */
     private final Set<String> postponedIndices = new HashSet<>();
@@ -81,7 +81,7 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
             write.requireIndex(resolveIndexName(write));
           }
           // SchemaResolver decides this, although the write's own group may need no field.
-          write.awaitsEarlierField = ignoresValuesWithoutTemplate(write.request.index());
+          write.awaitsEarlierField = requiresTemplates(write.request.index());
           writesByName.computeIfAbsent(write.getGroupName(), _ -> new ArrayList<>()).add(write);
         }
       }
@@ -128,19 +128,17 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
     private void recordPostponedWrite(PendingWrite write) {
       String indexName = resolveIndexName(write);
       postponedIndices.add(indexName);
-      if (ignoresValuesWithoutTemplate(indexName) && dependsOnFieldOrder(write)) {
+      if (requiresTemplates(indexName) && dependsOnFieldOrder(write)) {
         indicesWithPostponedFields.add(indexName);
       }
     }
 
-    private boolean ignoresValuesWithoutTemplate(String name) {
-      return ignoresValuesByName.computeIfAbsent(
+    private boolean requiresTemplates(String name) {
+      return requiresTemplatesByName.computeIfAbsent(
           name,
           _ ->
               map.getNameResolver().findIndices(name).stream()
-                  .anyMatch(
-                      index ->
-                          MappingExtension.ignoresValuesWithoutTemplate(index.schema().mapping())));
+                  .anyMatch(index -> MappingExtension.requiresTemplates(index.schema().mapping())));
     }
 
     /** Returns the name in {@code write} unless it is an alias of exactly one index. */

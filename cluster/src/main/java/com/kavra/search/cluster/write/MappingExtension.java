@@ -2,6 +2,7 @@ package com.kavra.search.cluster.write;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.DocumentParser;
@@ -44,12 +45,11 @@ record MappingExtension(
    */
   static MappingExtension infer(
       Mapping base,
-      IndexSettings settings,
+      InferenceContext inference,
       List<PendingWrite> writes,
       int maxWriteCount,
       boolean ordersAfterUpdates) {
-    InferenceContext inference =
-        new InferenceContext(settings.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+
     writes.stream()
         .filter(PendingWrite::needsSchemaChange)
         .forEach(write -> scanWrite(base, write, inference));
@@ -119,7 +119,7 @@ record MappingExtension(
    * later write may refuse.
    */
   @Nullable PendingWrite findInvalidatedWrite(List<PendingWrite> writes) {
-    if (extendingWrites.isEmpty() || !ignoresValuesWithoutTemplate(mapping)) {
+    if (extendingWrites.isEmpty() || !requiresTemplates(mapping)) {
       return null;
     }
     return writes.stream()
@@ -134,14 +134,18 @@ record MappingExtension(
         .orElse(null);
   }
 
-  /** Returns whether a write can add a field in which another, valid write has a value. */
-  static boolean ignoresValuesWithoutTemplate(Mapping mapping) {
+  /** Returns whether a write can add a field in which another has an ignored or refused value. */
+  static boolean requiresTemplates(Mapping mapping) {
     return mapping.getObjects().stream()
-        .anyMatch(object -> object.dynamic() == DynamicMode.FALSE_ALLOW_TEMPLATES);
+        .anyMatch(
+            object ->
+                object.dynamic() == DynamicMode.FALSE_ALLOW_TEMPLATES
+                    || object.dynamic() == DynamicMode.STRICT_ALLOW_TEMPLATES);
   }
 
   /**
-   * Sets {@link PendingWrite#awaitsEarlierField}, assuming that each of {@code writes} succeeds.
+   * Sets {@link PendingWrite#awaitsEarlierField}, and withdraws the refusals for a field that an
+   * earlier write adds. Assumes that each of {@code writes} succeeds.
    */
   static void markDependentWrites(IndexMetadata index, List<PendingWrite> writes) {
     Mapping base = index.schema().mapping();
@@ -157,6 +161,11 @@ record MappingExtension(
               && write.validated != null
               && (write.isPostponed || !followsPostponedWrite)
               && dependsOnFields(write, base, extended);
+      if (isExtended
+          && (write.isPostponed || !followsPostponedWrite)
+          && hasOutdatedRefusal(write, extended, inference)) {
+        write.refusal = null;
+      }
       if (write.needsSchemaChange()) {
         followsPostponedWrite |= write.isPostponed;
         try {
@@ -166,6 +175,19 @@ record MappingExtension(
           // infer reports the error.
         }
       }
+    }
+  }
+
+  private static boolean hasOutdatedRefusal(
+      PendingWrite write, Mapping extended, InferenceContext inference) {
+    if (write.refusal == null || write.refusal.getType() != ErrorType.STRICT_DYNAMIC_MAPPING) {
+      return false;
+    }
+    try {
+      extendMapping(extended, write, inference);
+      return true;
+    } catch (RuntimeException e) {
+      return KavraException.from(e).getType() != ErrorType.STRICT_DYNAMIC_MAPPING;
     }
   }
 
@@ -207,7 +229,7 @@ record MappingExtension(
     }
   }
 
-  private static void scanWrite(Mapping mapping, PendingWrite write, InferenceContext inference) {
+  static void scanWrite(Mapping mapping, PendingWrite write, InferenceContext inference) {
     try {
       listDocuments(write.request).forEach(json -> inference.scanDocument(mapping, json));
     } catch (RuntimeException _) {

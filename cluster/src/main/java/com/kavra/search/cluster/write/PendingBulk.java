@@ -5,14 +5,20 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,6 +47,7 @@ final class PendingBulk {
   private final long deadlineNanos;
   private final Context context;
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
+  private @Nullable Map<IndexId, InferenceContext> laterChunkScans;
   private int firstUnfinishedPosition;
   private int unfinishedCount;
   private int partialChangeCount;
@@ -145,6 +152,34 @@ final class PendingBulk {
     return writes.stream()
         .filter(write -> write.outcome == null)
         .takeWhile(write -> write.isInChunk);
+  }
+
+  /**
+   * Returns a context with the fractions in the later chunks' writes to {@code index}, which are
+   * scanned once.
+   */
+  InferenceContext createInference(ClusterMap map, IndexMetadata index) {
+    int fieldLimit = index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT);
+    if (laterChunkScans == null) {
+      laterChunkScans = new HashMap<>();
+    }
+    return laterChunkScans
+        .computeIfAbsent(
+            index.id(),
+            _ -> {
+              InferenceContext scan = new InferenceContext(fieldLimit);
+              for (PendingWrite write : writes) {
+                if (!write.isInChunk
+                    && write.needsSchemaChange()
+                    && map.getNameResolver()
+                        .findIndices(write.request.index())
+                        .equals(List.of(index))) {
+                  MappingExtension.scanWrite(index.schema().mapping(), write, scan);
+                }
+              }
+              return scan;
+            })
+        .copyWithFieldLimit(fieldLimit);
   }
 
   /** Ends the writes that have no outcome. Any of them may have been sent (I4). */

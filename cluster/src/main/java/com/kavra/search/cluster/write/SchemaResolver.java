@@ -119,16 +119,17 @@ final class SchemaResolver {
       }
       ClusterMap map = mapSource.getMap();
       validator.validateAll(waiting, map);
-      if (isMapConfirmed) {
-        failRefusedWrites(UnaryOperator.identity());
-      }
+
       List<IndexMetadata> indices = map.getNameResolver().findIndices(indexName);
       if (indices.size() == 1
-          && MappingExtension.ignoresValuesWithoutTemplate(indices.getFirst().schema().mapping())) {
+          && MappingExtension.requiresTemplates(indices.getFirst().schema().mapping())) {
         MappingExtension.markDependentWrites(
             indices.getFirst(), validateIndexWrites(map, indices.getFirst()));
       } else {
         waiting.forEach(write -> write.awaitsEarlierField = false);
+      }
+      if (isMapConfirmed) {
+        failRefusedWrites(UnaryOperator.identity());
       }
       passOnValidWrites();
       if (waiting.isEmpty()) {
@@ -237,7 +238,7 @@ final class SchemaResolver {
 
     private CompletableFuture<Void> addFields(ClusterMap map, IndexMetadata index) {
       List<PendingWrite> indexWrites = validateIndexWrites(map, index);
-      MappingExtension extension = inferFields(index, indexWrites, maxWritesPerChange);
+      MappingExtension extension = inferFields(map, index, indexWrites, maxWritesPerChange);
       PendingWrite invalidated = extension.findInvalidatedWrite(indexWrites);
       if (invalidated != null) {
         // The fields of later writes wait until that one has ended.
@@ -249,7 +250,7 @@ final class SchemaResolver {
         if (earlierCount == 0) {
           return awaitEarlierWrite(invalidated);
         }
-        extension = inferFields(index, indexWrites, earlierCount);
+        extension = inferFields(map, index, indexWrites, earlierCount);
       }
       List<PendingWrite> extendingWrites = extension.extendingWrites();
       if (extendingWrites.isEmpty()) {
@@ -287,10 +288,10 @@ final class SchemaResolver {
     }
 
     private MappingExtension inferFields(
-        IndexMetadata index, List<PendingWrite> writes, int maxWriteCount) {
+        ClusterMap map, IndexMetadata index, List<PendingWrite> writes, int maxWriteCount) {
       return MappingExtension.infer(
           index.schema().mapping(),
-          index.settings(),
+          bulk.createInference(map, index),
           writes,
           maxWriteCount,
           bulk.ordersFieldsAfterUpdates());

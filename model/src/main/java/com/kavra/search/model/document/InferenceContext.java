@@ -29,6 +29,13 @@ public final class InferenceContext {
     this.fieldLimit = fieldLimit;
   }
 
+  /** Returns a context with the fractions that this one has found so far. */
+  public InferenceContext copyWithFieldLimit(int newFieldLimit) {
+    InferenceContext copy = new InferenceContext(newFieldLimit);
+    fractionalPaths.stream().limit(newFieldLimit).forEach(copy.fractionalPaths::add);
+    return copy;
+  }
+
   /** Notes the unmapped fields in which {@code json} has a fraction, unless it is invalid. */
   public void scanDocument(Mapping mapping, byte[] json) {
     try {

@@ -105,6 +105,10 @@ final class CheckpointInstaller {
     startDownload();
   }
 
+  void cancelRequestForStateMachine() {
+    blockedIndex = 0;
+  }
+
   CompletableFuture<LogCheckpoint> requestForLog(long minimumIndex) {
     if (target.getAppliedState().getIndex() >= minimumIndex) {
       return writer.ensureCheckpoint(minimumIndex).thenApply(GroupCheckpoint::log);

@@ -41,6 +41,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   /** How long a replica that has paused for its memory waits for the node to free some. */
   private static final int MAX_PAUSED_TICK_COUNT = 60;
 
+  /** How long a leader that needs a checkpoint waits for a follower to report one. */
+  private static final int MAX_SOURCELESS_TICK_COUNT = 3;
+
   /** After this many bytes, the replica publishes and lets other tasks run. */
   private static final int MAX_APPLY_RUN_BYTES = 128 << 10;
 
@@ -62,6 +65,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private boolean isReplayPrepared;
   private int pausedTickCount;
   private boolean hasFollowerReachedMemoryLimit;
+  private int sourcelessTickCount;
 
   GroupReplica(
       GroupContext context,
@@ -515,6 +519,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     backlogPolicy.probeDiskIfBacklogged();
     log.setUnflushedBytes(stateMachine.getUnflushedBytes());
     requestCheckpointIfPaused();
+    waiveCheckpointIfUnavailable();
     context.executor().execute(this::applyCommittedEntries);
     leadership.expireReports();
     checkpointWriter.onTick();
@@ -541,6 +546,21 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
           appliedLog.getIndex() + 1);
       pausedTickCount = 0;
       checkpointInstaller.requestForStateMachine(commitIndex);
+    }
+  }
+
+  /**
+   * The ticks add up over terms, since replicas that are blocked at one entry yield to each other.
+   */
+  private void waiveCheckpointIfUnavailable() {
+    if (!checkpointInstaller.hasBlockedEntry()) {
+      sourcelessTickCount = 0;
+    } else if (leadership.isLeader()
+        && leadership.getFollowerProgress().stream()
+            .allMatch(progress -> progress.appliedIndex() <= appliedLog.getIndex())
+        && ++sourcelessTickCount >= MAX_SOURCELESS_TICK_COUNT
+        && stateMachine.tryWaiveCheckpoint()) {
+      checkpointInstaller.cancelRequestForStateMachine();
     }
   }
 

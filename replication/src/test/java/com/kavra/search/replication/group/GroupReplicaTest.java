@@ -83,6 +83,32 @@ final class GroupReplicaTest {
   }
 
   @Test
+  void oneReplicaWaivesAnOptionalCheckpointOnlyOnceItsSourceIsLost() {
+    List<Node> followers = List.of(follower, otherFollower);
+    for (Node node : followers) {
+      node.stateMachine.requireCheckpointFor(7);
+      node.stateMachine.isCheckpointOptional = true;
+    }
+    Hold leases =
+        group.network.holdMessages(
+            it -> it.typeName().equals(GroupMessages.LEASE_CHECKPOINT.name()));
+    leader.append(7);
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(followers).allMatch(node -> node.stateMachine.getPublishedCount() == 0);
+
+    leader.process.crash();
+    leases.release();
+
+    simulator.waitUntil(
+        () ->
+            followers.stream()
+                .allMatch(node -> node.stateMachine.getPublishedValues().equals(List.of(7L))));
+    assertThat(followers)
+        .map(node -> node.stateMachine.getInstallCount())
+        .containsExactlyInAnyOrder(0, 1);
+  }
+
+  @Test
   void refusesACommandThatIsTooLarge() {
     assertRefused(
         leader.getGroup().append(new byte[ReplicatedGroup.MAX_COMMAND_BYTES + 1]), Reason.INVALID);

@@ -37,6 +37,7 @@ public final class ListStateMachine implements StateMachine<Integer> {
   boolean isBacklogStalled;
   boolean isBacklogOverrun;
   boolean needsLaterCommands;
+  boolean isCheckpointOptional;
 
   public ListStateMachine(Path directory, Executor fileExecutor) {
     this.directory = directory;
@@ -88,6 +89,14 @@ public final class ListStateMachine implements StateMachine<Integer> {
   @Override
   public boolean prepareReplay(Iterator<byte[]> commands) {
     return !needsLaterCommands;
+  }
+
+  @Override
+  public boolean tryWaiveCheckpoint() {
+    if (isCheckpointOptional) {
+      unappliableValue = -1;
+    }
+    return isCheckpointOptional;
   }
 
   @Override

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -158,6 +159,40 @@ final class BulkFieldOrderScenarioTest {
                 createIndexRequest(INDEX, "a", "{'size':42,'value':1}"),
                 createIndexRequest(INDEX, "b", "{'color':'red','value':2}")))
         .containsExactly(503, 200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stored, products, 200, 200", "stored, live, 200, 200", "missing, live, 404, 400"})
+  void strictModeAcceptsAValueInTheFieldOfAnEarlierItem(
+      String id, String laterName, int updateStatus, int indexStatus) {
+    String mapping =
+        "{'dynamic': 'strict_allow_templates', 'dynamic_templates': [{'strings': {'match_mapping_type': 'string', 'mapping': {'type': 'keyword'}}}]}";
+    simulator.waitFor(client.getAdmin().putMapping(INDEX, parseJson(mapping)));
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest(INDEX, "a", "{'size':42,'value':1}"),
+                createUpdate(id, "{'size':'M','value':2}"),
+                createIndexRequest(laterName, "b", "{'size':42,'value':3}"),
+                createIndexRequest(laterName, "c", "{'code':42,'value':4}")))
+        .containsExactly(400, updateStatus, indexStatus, 400);
+  }
+
+  @Test
+  void fractionInALaterChunkGivesADoubleField() {
+    WriteRequest[] requests =
+        IntStream.rangeClosed(0, 5000)
+            .mapToObj(
+                i ->
+                    createIndexRequest(
+                        i < 5000 ? INDEX : "live",
+                        "a",
+                        "{'weight':" + (i < 5000 ? "20" : "19.99") + ",'value':1}"))
+            .toArray(WriteRequest[]::new);
+
+    assertThat(client.executeBulk(requests)).containsOnly(200);
+    assertThat(client.getIndex(INDEX).schema().mapping().findField("weight").type())
+        .isEqualTo(FieldType.DOUBLE);
   }
 
   private void mapOnlyIntegers() {

@@ -64,6 +64,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private boolean isControlStateChanged;
   private boolean wasReplayedByRelease2;
   private volatile ReplayLimit replayLimit;
+  private boolean isReplayLimitWaived;
   private CompletableFuture<?> pendingCheckpoint = completedFuture(true);
 
   /** Observes a replica on its writer thread. */
@@ -241,10 +242,21 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return nextVersion != EntryVersion.V1;
   }
 
+  /** A replica that followed release 0.2.0 can continue as it would have under that release. */
+  @Override
+  public boolean tryWaiveCheckpoint() {
+    if (isReplayLimitWaived || !replayLimit.hasFollowedRelease2()) {
+      return false;
+    }
+    isReplayLimitWaived = true;
+    return true;
+  }
+
   @Override
   public EntryResult apply(long index, byte[] command) {
     ShardEntry decoded = ShardEntry.decode(command);
-    if (!replayLimit.allowsEntry(index, decoded.version())) {
+    if (!replayLimit.allowsEntry(index, decoded.version())
+        && !(isReplayLimitWaived && replayLimit.hasFollowedRelease2())) {
       if (index <= lastIndexOfPeers) {
         throw new CheckpointRequiredException(
             "the entry has version %d, and this replica did not receive it from that release"

@@ -94,6 +94,7 @@ final class ReplayLimitTest {
       shard.restart();
     }
 
+    assertThat(shard.getStateMachine().tryWaiveCheckpoint()).isFalse();
     assertCheckpointRequired(V2);
   }
 
@@ -102,6 +103,16 @@ final class ReplayLimitTest {
     shard.upgradeWithEntries(createEntry(V1), createEntry(V2));
 
     assertCheckpointRequired(V2);
+  }
+
+  @Test
+  void replicaThatFollowedRelease2ContinuesIfNoPeerIsAhead() throws IOException {
+    shard.upgradeWithEntries(createEntry(V1), createEntry(V2));
+
+    assertThat(shard.getStateMachine().tryWaiveCheckpoint()).isTrue();
+    shard.applyEntry(createEntry(V2));
+
+    assertThat(shard.getDocument(PARTITION, "V2").sequenceNumber()).isEqualTo(2);
   }
 
   @Test
