@@ -12,6 +12,7 @@ have under 0.2.0, and the others copy its checkpoint.
 
 **Rejected.** Never limiting such a replica: one that 0.2.0 had caught up in part would keep its wrong state.
 
-**Cost.** While a majority copies the checkpoint, the shard is unavailable. Stopping writes before the upgrade avoids that.
+**Cost.** While a majority copies the checkpoint, the shard is unavailable. Stopping writes before the upgrade avoids that. The reproduction limits
+the copy to 1 MB/s, so the shard returns after 35 s, and its wait of 30 s was raised to 60 s.
 
 **Test.** `GroupReplicaTest.oneReplicaWaivesAnOptionalCheckpointOnlyOnceItsSourceIsLost`, `ReplayLimitTest`.

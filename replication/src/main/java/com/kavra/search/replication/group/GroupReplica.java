@@ -519,9 +519,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     backlogPolicy.probeDiskIfBacklogged();
     log.setUnflushedBytes(stateMachine.getUnflushedBytes());
     requestCheckpointIfPaused();
-    waiveCheckpointIfUnavailable();
     context.executor().execute(this::applyCommittedEntries);
     leadership.expireReports();
+    waiveCheckpointIfUnavailable();
     checkpointWriter.onTick();
     checkpointInstaller.onTick();
     leadership.runIfLeader(
