@@ -239,6 +239,11 @@ final class SchemaResolver {
     private CompletableFuture<Void> addFields(ClusterMap map, IndexMetadata index) {
       List<PendingWrite> indexWrites = validateIndexWrites(map, index);
       MappingExtension extension = inferFields(map, index, indexWrites, maxWritesPerChange);
+      if (MappingExtension.requiresTemplates(index.schema().mapping())
+          && waiting.stream().anyMatch(write -> write.refusal != null)) {
+        // The refusal becomes final first, or the field of a later write would remove its cause.
+        return completedFuture(null);
+      }
       PendingWrite invalidated = extension.findInvalidatedWrite(indexWrites);
       if (invalidated != null) {
         // The fields of later writes wait until that one has ended.

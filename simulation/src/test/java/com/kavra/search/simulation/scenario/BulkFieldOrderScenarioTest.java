@@ -162,7 +162,12 @@ final class BulkFieldOrderScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"stored, products, 200, 200", "stored, live, 200, 200", "missing, live, 404, 400"})
+  @CsvSource({
+    "stored, products, 200, 200",
+    "stored, live, 200, 200",
+    "missing, live, 404, 400",
+    "missing, products, 404, 400"
+  })
   void strictModeAcceptsAValueInTheFieldOfAnEarlierItem(
       String id, String laterName, int updateStatus, int indexStatus) {
     String mapping =
@@ -174,8 +179,9 @@ final class BulkFieldOrderScenarioTest {
                 createIndexRequest(INDEX, "a", "{'size':42,'value':1}"),
                 createUpdate(id, "{'size':'M','value':2}"),
                 createIndexRequest(laterName, "b", "{'size':42,'value':3}"),
-                createIndexRequest(laterName, "c", "{'code':42,'value':4}")))
-        .containsExactly(400, updateStatus, indexStatus, 400);
+                createIndexRequest(laterName, "c", "{'code':42,'value':4}"),
+                createIndexRequest(laterName, "b", "{'size':'L','value':5}")))
+        .containsExactly(400, updateStatus, indexStatus, 400, 200);
   }
 
   @Test
