@@ -6,8 +6,7 @@
 
 **Cause.** Its refusal became final before the first item's field was added.
 
-**Fix.** The coordinator withdraws that refusal if the [fields of earlier items](bug-item-overtakes-earlier-field.md) remove its cause. A refusal
-that the inference finds becomes final before later items under the same name add their fields.
+**Fix.** The coordinator withdraws that refusal if the [fields of earlier items](bug-item-overtakes-earlier-field.md) remove its cause.
 
 **Cost.** In such an index, each round parses the items after a new field twice more.
 

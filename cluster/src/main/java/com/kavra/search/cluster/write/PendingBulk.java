@@ -45,6 +45,7 @@ final class PendingBulk {
 
   private final List<PendingWrite> writes;
   private final long deadlineNanos;
+  private final Duration timeout;
   private final Context context;
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
   private @Nullable Map<IndexId, InferenceContext> laterChunkScans;
@@ -56,7 +57,8 @@ final class PendingBulk {
   private boolean hasUnknownOutcome;
   private @Nullable CompletableFuture<ClusterMap> mapConfirmation;
 
-  PendingBulk(List<PendingWrite> writes, long deadlineNanos, Context context) {
+  PendingBulk(List<PendingWrite> writes, long deadlineNanos, Duration timeout, Context context) {
+    this.timeout = timeout;
     this.writes = writes;
     this.deadlineNanos = deadlineNanos;
     this.context = context;
@@ -64,6 +66,10 @@ final class PendingBulk {
 
   CompletableFuture<List<WriteOutcome>> getResult() {
     return result;
+  }
+
+  Duration getTimeout() {
+    return timeout;
   }
 
   boolean isExpired(long nowNanos) {
@@ -198,7 +204,7 @@ final class PendingBulk {
    * with a 503 if an outcome is unknown, since no later write to the same id may then be sent.
    */
   CompletableFuture<Void> executeNested(List<PendingWrite> nestedWrites) {
-    PendingBulk nested = new PendingBulk(nestedWrites, deadlineNanos, context);
+    PendingBulk nested = new PendingBulk(nestedWrites, deadlineNanos, timeout, context);
     nested.copyPartialChanges(this);
     nested.startNextChunk();
     return nested.result.thenRun(

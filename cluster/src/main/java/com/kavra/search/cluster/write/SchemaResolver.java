@@ -239,10 +239,14 @@ final class SchemaResolver {
     private CompletableFuture<Void> addFields(ClusterMap map, IndexMetadata index) {
       List<PendingWrite> indexWrites = validateIndexWrites(map, index);
       MappingExtension extension = inferFields(map, index, indexWrites, maxWritesPerChange);
-      if (MappingExtension.requiresTemplates(index.schema().mapping())
-          && waiting.stream().anyMatch(write -> write.refusal != null)) {
-        // The refusal becomes final first, or the field of a later write would remove its cause.
+      // A refusal becomes final first, or the field of a later write could remove its cause.
+      if (waiting.stream().anyMatch(write -> write.refusal != null)) {
         return completedFuture(null);
+      }
+      for (PendingWrite write : indexWrites) {
+        if (write.refusal != null && !write.isPostponed) {
+          return awaitEarlierWrite(write);
+        }
       }
       PendingWrite invalidated = extension.findInvalidatedWrite(indexWrites);
       if (invalidated != null) {
@@ -259,9 +263,6 @@ final class SchemaResolver {
       }
       List<PendingWrite> extendingWrites = extension.extendingWrites();
       if (extendingWrites.isEmpty()) {
-        if (waiting.stream().anyMatch(write -> write.refusal != null)) {
-          return completedFuture(null);
-        }
         if (extension.awaitedUpdate() != null) {
           return awaitEarlierWrite(extension.awaitedUpdate());
         }

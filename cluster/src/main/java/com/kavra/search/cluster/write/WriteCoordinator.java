@@ -146,7 +146,7 @@ public final class WriteCoordinator {
             ? slowPipeline.get()
             : ordinaryPipeline;
     PendingBulk bulk =
-        new PendingBulk(writes, startNanos + timeout.toNanos(), pipeline.bulkContext());
+        new PendingBulk(writes, startNanos + timeout.toNanos(), timeout, pipeline.bulkContext());
     return admitted
         .handle(
             (_, refusal) ->

@@ -173,7 +173,8 @@ final class WriteRouter implements ShardChannel.Listener {
 
   /** Leaves a deferred write unfinished, so that it is sent again, if there is time for that. */
   private void refuseNearDeadline(PendingWrite write, PendingBulk bulk) {
-    if (bulk.isExpired(context.executor().getMonotonicNanos() + MIN_RESEND_TIMEOUT_NANOS)) {
+    long marginNanos = Math.min(MIN_RESEND_TIMEOUT_NANOS, bulk.getTimeout().toNanos() / 2);
+    if (bulk.isExpired(context.executor().getMonotonicNanos() + marginNanos)) {
       write.setFailure(
           new KavraException(
               ErrorType.BUSY,

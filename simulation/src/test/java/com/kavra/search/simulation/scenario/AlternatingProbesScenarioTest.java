@@ -19,14 +19,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Failing updates that alternate with deletes of their id fail alone. */
 final class AlternatingProbesScenarioTest {
   private static final String INDEX = "products";
   private static final int PAIR_COUNT = 500;
-  private static final Duration MAX_BULK_DURATION = Duration.ofMillis(500);
+  private static final Duration BULK_TIMEOUT = Duration.ofMillis(500);
 
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 4, SimulationSettings.DEFAULT);
   private final Simulator simulator = cluster.getSimulator();
@@ -36,7 +35,7 @@ final class AlternatingProbesScenarioTest {
     cluster.waitUntilSettled();
     client = NodeClient.connectOutsideMetadataGroup(cluster);
     client.createIndex(INDEX, "{'partitions_per_generation': 1}", Listing.MAPPING);
-    // Keeps the shard's first election out of MAX_BULK_DURATION.
+    // Keeps the shard's first election out of BULK_TIMEOUT.
     client.executeBulk(createIndexRequest(INDEX, "stored", "{'value':1}"));
   }
 
@@ -72,6 +71,26 @@ final class AlternatingProbesScenarioTest {
     assertThat(client.getIndex(INDEX).schema().mapping().findField("size")).isNull();
   }
 
+  /** The simulated engine defers writes in a quarter of its entries. */
+  @Test
+  void deferredWriteWithAShortTimeoutIsSentAgain() {
+    List<WriteRequest> requests =
+        List.of(
+            createIndexRequest(INDEX, "a", "{'value':1}"),
+            createIndexRequest(INDEX, "a", "{'value':2}"));
+    for (int i = 0; i < 50; i++) {
+      assertThat(
+              getStatuses(
+                  simulator.waitFor(
+                      client
+                          .node()
+                          .getClusterNode()
+                          .getWriteCoordinator()
+                          .write(requests, Duration.ofSeconds(2)))))
+          .containsOnly(200);
+    }
+  }
+
   @Test
   void writesAfterASuccessfulProbeApplyOnceAndInOrder() {
     List<WriteOutcome> outcomes =
@@ -91,15 +110,9 @@ final class AlternatingProbesScenarioTest {
     assertThat(client.getIndex(INDEX).schema().mapping().findField("code")).isNull();
   }
 
-  /**
-   * The timeout is longer than the limit, because a write that is deferred shortly before its
-   * timeout gets 429.
-   */
   private List<WriteOutcome> executeQuickBulk(List<WriteRequest> requests) {
-    CompletableFuture<List<WriteOutcome>> bulk =
-        client.startBulk(requests.toArray(WriteRequest[]::new));
-    assertThat(simulator.runUntil(bulk::isDone, MAX_BULK_DURATION)).isTrue();
-    return bulk.join();
+    return simulator.waitFor(
+        client.node().getClusterNode().getWriteCoordinator().write(requests, BULK_TIMEOUT));
   }
 
   private void assertUpdatesFailAlone() {

@@ -201,6 +201,17 @@ final class BulkFieldOrderScenarioTest {
         .isEqualTo(FieldType.DOUBLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {INDEX, "live"})
+  void laterFieldDoesNotValidateARefusedItem(String firstName) {
+    assertThat(
+            client.executeBulk(
+                createIndexRequest(INDEX, "c", "{'value':1}"),
+                createIndexRequest(firstName, "a", "{'size':[38,'M'],'value':2}"),
+                createIndexRequest(INDEX, "b", "{'size':'M','value':3}")))
+        .containsExactly(200, 400, 200);
+  }
+
   private void mapOnlyIntegers() {
     String mapping =
         "{'dynamic': 'false_allow_templates', 'dynamic_templates': [{'integers': {'match_mapping_type': 'long', 'mapping': {'type': 'long'}}}]}";
