@@ -51,7 +51,8 @@ public final class FaultInjector {
     network.setLateMessages(random.nextBoolean() ? 0.02 : 0, Duration.ofSeconds(8));
     // A write batch relies on at-most-once delivery for I4; its duplicates are the sender's
     // retries.
-    network.setDuplicates(random.nextBoolean() ? 0.02 : 0, type -> !type.equals("shard.write"));
+    network.setDuplicates(
+        random.nextBoolean() ? 0.02 : 0, type -> !type.matches("shard\\.write(\\.relayed)?"));
   }
 
   public void injectFault() {
