@@ -26,7 +26,7 @@ In the second and third, installing a peer's checkpoint first stores the limit o
 **Why it is sound.**
 
 - The limit is computed from files that no peer has changed, so the log implementation, the commit index and restarts cannot affect it.
-- An entry of version 2 is applied only by a replica that followed 0.2.0, to the state that 0.2.0 computes from the same files.
+- An entry of version 2 is applied only to the state that 0.2.0 computes from the same files.
 - Any other replica discards its state at the first such entry. It answers no read before, since it has not reached its read index.
 - Only 0.2.0 wrote version 2, so some log held the last committed entry of that version. That replica can supply the checkpoint.
   If it is lost first, a survivor that followed 0.2.0 [continues](bug-upgrade-majority-waits-for-one-node.md). Others need `kavra recover`.

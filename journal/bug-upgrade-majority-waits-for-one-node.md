@@ -8,7 +8,7 @@ copied its checkpoint, and they answered 503 until `kavra recover`.
 **Cause.** The write was past the [replay limit](bug-lagging-replica-replays-by-wrong-rules.md) of both.
 
 **Fix.** A replica that followed 0.2.0 waives its limit once it has led for three ticks without a follower that is ahead. It then continues as it would
-have under 0.2.0, and the others copy its checkpoint.
+have under 0.2.0, and the others copy its checkpoint. A replica whose log had no command also waives it, unless it has since applied an entry of version 1.
 
 **Rejected.** Never limiting such a replica: one that 0.2.0 had caught up in part would keep its wrong state.
 

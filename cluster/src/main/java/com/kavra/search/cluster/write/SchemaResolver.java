@@ -121,11 +121,14 @@ final class SchemaResolver {
       validator.validateAll(waiting, map);
 
       List<IndexMetadata> indices = map.getNameResolver().findIndices(indexName);
-      if (indices.size() == 1
-          && MappingExtension.requiresTemplates(indices.getFirst().schema().mapping())) {
+      boolean requiresTemplates =
+          indices.size() == 1
+              && MappingExtension.requiresTemplates(indices.getFirst().schema().mapping());
+      if (requiresTemplates) {
         MappingExtension.markDependentWrites(
             indices.getFirst(), validateIndexWrites(map, indices.getFirst()));
-      } else {
+      }
+      if (!requiresTemplates || !bulk.ordersFieldsAfterUpdates()) {
         waiting.forEach(write -> write.awaitsEarlierField = false);
       }
       if (isMapConfirmed) {
@@ -248,7 +251,8 @@ final class SchemaResolver {
           return awaitEarlierWrite(write);
         }
       }
-      PendingWrite invalidated = extension.findInvalidatedWrite(indexWrites);
+      PendingWrite invalidated =
+          bulk.ordersFieldsAfterUpdates() ? extension.findInvalidatedWrite(indexWrites) : null;
       if (invalidated != null) {
         // The fields of later writes wait until that one has ended.
         int earlierCount =
@@ -272,7 +276,9 @@ final class SchemaResolver {
             ? UpdateProbes.probeUpdates(bulk, waiting)
             : awaitRetryDelay();
       }
-      if (extension.awaitedUpdate() != null || extension.unprobedUpdate() != null) {
+      if (invalidated != null
+          || extension.awaitedUpdate() != null
+          || extension.unprobedUpdate() != null) {
         bulk.recordPartialChange();
       }
       maxWritesPerChange = IntMath.saturatedMultiply(maxWritesPerChange, 2);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The items of a bulk request add their fields as if they were sent singly. */
 final class BulkFieldOrderScenarioTest {
@@ -210,6 +211,36 @@ final class BulkFieldOrderScenarioTest {
                 createIndexRequest(firstName, "a", "{'size':[38,'M'],'value':2}"),
                 createIndexRequest(INDEX, "b", "{'size':'M','value':3}")))
         .containsExactly(200, 400, 200);
+  }
+
+  @Test
+  void itemsWithIgnoredValuesTakeABoundedNumberOfChanges() {
+    mapOnlyIntegers();
+    long epoch = client.getIndex(INDEX).schema().epoch();
+
+    List<Integer> statuses = client.executeBulk(createItemsWithIgnoredValues());
+
+    assertThat(statuses.subList(0, 16)).containsOnly(200);
+    assertThat(statuses).isSubsetOf(200, 400);
+    assertThat(client.getIndex(INDEX).schema().epoch() - epoch).isLessThanOrEqualTo(17);
+  }
+
+  @Test
+  @ExpectedToFail("after 16 mapping changes, the remaining fields of a bulk are added together")
+  void laterFieldDoesNotRefuseAnIgnoredValueAfterManyMappingChanges() {
+    mapOnlyIntegers();
+
+    assertThat(client.executeBulk(createItemsWithIgnoredValues())).containsOnly(200);
+  }
+
+  /** Each item has a string in the field that the next maps as a number. */
+  private static WriteRequest[] createItemsWithIgnoredValues() {
+    return IntStream.range(0, 100)
+        .mapToObj(
+            i ->
+                createIndexRequest(
+                    INDEX, "id" + i, "{'field%d':1,'field%d':'M','value':1}".formatted(i, i + 1)))
+        .toArray(WriteRequest[]::new);
   }
 
   private void mapOnlyIntegers() {

@@ -22,9 +22,13 @@ import java.util.Map;
  *
  * @param allowsVersion1 whether entries of version 1 may be applied
  * @param lastVersion2Index the index of the last entry of version 2 that may be applied, or 0
+ * @param isWaivable whether the replica has the state that release 0.2.0 computes from its files,
+ *     and so may apply later entries of version 2 if no peer is ahead
  */
-record ReplayLimit(boolean allowsVersion1, long lastVersion2Index) {
-  private static final ReplayLimit NO_ENTRIES = new ReplayLimit(false, 0);
+record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWaivable) {
+  private static final ReplayLimit NO_COMMANDS = new ReplayLimit(true, 0, true);
+  private static final String NO_COMMANDS_MARKER = "replay-limit-no-commands";
+  private static final ReplayLimit NO_ENTRIES = new ReplayLimit(false, 0, false);
   private static final String NO_ENTRIES_MARKER = "replay-limit-none";
   private static final String MARKER_PREFIX = "replay-limit-";
 
@@ -40,12 +44,35 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index) {
     }
     for (String name : names) {
       if (name.matches(MARKER_PREFIX + "\\d+")) {
-        return new ReplayLimit(true, Long.parseLong(name.substring(MARKER_PREFIX.length())));
+        return createForIndex(Long.parseLong(name.substring(MARKER_PREFIX.length())));
       }
     }
-    long lastVersion2Index = computeLastVersion2Index(commands);
+    if (names.contains(NO_COMMANDS_MARKER)) {
+      return NO_COMMANDS;
+    }
+    Map<EntryVersion, Long> lastIndexes = new EnumMap<>(EntryVersion.class);
+    commands.forEachCommand(
+        (command, index) -> lastIndexes.put(ShardEntry.decodeVersion(command), index));
+    if (lastIndexes.isEmpty()) {
+      createMarker(directory.root(), NO_COMMANDS_MARKER);
+      return NO_COMMANDS;
+    }
+    long lastVersion2Index = computeLastVersion2Index(lastIndexes);
     createMarker(directory.root(), MARKER_PREFIX + lastVersion2Index);
-    return new ReplayLimit(true, lastVersion2Index);
+    return createForIndex(lastVersion2Index);
+  }
+
+  private static ReplayLimit createForIndex(long lastVersion2Index) {
+    return new ReplayLimit(true, lastVersion2Index, lastVersion2Index > 0);
+  }
+
+  /** Stores and returns the limit on top of an entry of version 1. Blocks if it changes. */
+  ReplayLimit storeForVersion1Entry(ShardDirectory directory) {
+    if (!equals(NO_COMMANDS)) {
+      return this;
+    }
+    createMarker(directory.root(), MARKER_PREFIX + 0);
+    return createForIndex(0);
   }
 
   boolean allowsEntry(long index, EntryVersion version) {
@@ -73,10 +100,7 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index) {
   }
 
   /** A log that starts after the entries of version 1 may receive further entries of version 2. */
-  private static long computeLastVersion2Index(StoredCommands commands) {
-    Map<EntryVersion, Long> lastIndexes = new EnumMap<>(EntryVersion.class);
-    commands.forEachCommand(
-        (command, index) -> lastIndexes.put(ShardEntry.decodeVersion(command), index));
+  private static long computeLastVersion2Index(Map<EntryVersion, Long> lastIndexes) {
     return lastIndexes.containsKey(EntryVersion.V2) && !lastIndexes.containsKey(EntryVersion.V1)
         ? Long.MAX_VALUE
         : lastIndexes.getOrDefault(EntryVersion.V2, 0L);

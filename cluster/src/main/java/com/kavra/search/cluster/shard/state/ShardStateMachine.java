@@ -245,7 +245,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   /** A replica that followed release 0.2.0 can continue as it would have under that release. */
   @Override
   public boolean tryWaiveCheckpoint() {
-    if (isReplayLimitWaived || !replayLimit.hasFollowedRelease2()) {
+    if (isReplayLimitWaived || !replayLimit.isWaivable()) {
       return false;
     }
     isReplayLimitWaived = true;
@@ -256,13 +256,16 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   public EntryResult apply(long index, byte[] command) {
     ShardEntry decoded = ShardEntry.decode(command);
     if (!replayLimit.allowsEntry(index, decoded.version())
-        && !(isReplayLimitWaived && replayLimit.hasFollowedRelease2())) {
+        && !(isReplayLimitWaived && replayLimit.isWaivable())) {
       if (index <= lastIndexOfPeers) {
         throw new CheckpointRequiredException(
             "the entry has version %d, and this replica did not receive it from that release"
                 .formatted(decoded.version().getNumber()));
       }
       hasAppliedWithoutFiles = true;
+    }
+    if (decoded.version() == EntryVersion.V1) {
+      replayLimit = replayLimit.storeForVersion1Entry(directory);
     }
     boolean hasVersion2Rules = wasReplayedByRelease2 && decoded.version() == EntryVersion.V1;
     return switch (hasVersion2Rules ? decoded.withVersion2Rules() : decoded) {

@@ -116,6 +116,29 @@ final class ReplayLimitTest {
   }
 
   @Test
+  void replicaWithoutCommandsContinuesIfNoPeerIsAhead() throws IOException {
+    shard.truncateLog();
+    shard.upgradeWithEntries();
+    assertCheckpointRequired(V2);
+
+    assertThat(shard.getStateMachine().tryWaiveCheckpoint()).isTrue();
+    shard.applyEntry(createEntry(V2));
+
+    assertThat(shard.getDocument(PARTITION, "V2")).isNotNull();
+  }
+
+  @Test
+  void entryOfVersion1EndsTheWaiverOfAReplicaWithoutCommands() throws IOException {
+    shard.truncateLog();
+    shard.upgradeWithEntries();
+    shard.applyEntry(createEntry(V1));
+    shard.writeCheckpoint();
+    shard.restart();
+
+    assertThat(shard.getStateMachine().tryWaiveCheckpoint()).isFalse();
+  }
+
+  @Test
   void logWithoutVersion1ReceivesFurtherEntriesOfVersion2() throws IOException {
     shard.upgradeWithEntries(createEntry(V2));
     shard.applyEntry(createEntry(V2));

@@ -70,6 +70,7 @@ final class TestShard implements AutoCloseable {
   private final long sessionId;
   private ShardStateMachine machine;
   private int checkpointIndex;
+  private int truncatedEntryCount;
   private long nextSequenceNumber;
 
   TestShard(Path parentDirectory, int number) {
@@ -197,6 +198,11 @@ final class TestShard implements AutoCloseable {
     restart();
   }
 
+  /** Omits the checkpoint's entries from the stored log. */
+  void truncateLog() {
+    truncatedEntryCount = checkpointIndex;
+  }
+
   /** Recovers from the last checkpoint and replays the rest of the log. */
   void restart() {
     close();
@@ -263,7 +269,7 @@ final class TestShard implements AutoCloseable {
             Runnable::run, tasks::add, tasks::add, EngineSettings.createDefault());
     StoredCommands commands =
         consumer -> {
-          for (int i = 0; i < log.size(); i++) {
+          for (int i = truncatedEntryCount; i < log.size(); i++) {
             consumer.accept(log.get(i), i + 1);
           }
         };
