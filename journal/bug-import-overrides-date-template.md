@@ -6,6 +6,7 @@
 
 **Cause.** Values were tested against the default format.
 
-**Fix.** `ObservedField` tests them against the format of the template. That has no cost.
+**Fix.** `ObservedField` tests them against the format of the template. That has no cost. A first attempt let its `epoch_millis` accept `20260304`, as the tester found;
+that alternative now holds only plausible milliseconds (`epochMillisOfATemplateDoesNotHoldACode`).
 
 **Test.** `ImportMappingTest.testsValuesAgainstTheDateFormatOfATemplate`.

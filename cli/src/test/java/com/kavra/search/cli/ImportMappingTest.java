@@ -49,6 +49,20 @@ final class ImportMappingTest extends ImportTestCase {
     assertThat(server.getMappingUpdates()).hasSize(expectedUpdateCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20260304, 1", "00952, 1", "1772582400000, 0", "2026-03-04 10:00, 0"})
+  void epochMillisOfATemplateDoesNotHoldACode(String cell, int expectedUpdateCount)
+      throws IOException {
+    server.setMapping(
+        """
+        {"dynamic_templates": [{"t": {"match_mapping_type": "date",
+          "mapping": {"type": "date", "format": "yyyy-MM-dd HH:mm||yyyy-MM-dd||epoch_millis"}}}]}""");
+
+    assertThat(runImport(writeFile("a.csv", "id,v\n1,2026-01-02\n2," + cell))).isZero();
+
+    assertThat(server.getMappingUpdates()).hasSize(expectedUpdateCount);
+  }
+
   @Test
   void acceptsAStoredPatternThatANewTemplateMayNotHave() throws IOException {
     server.setMapping(

@@ -37,6 +37,7 @@ final class CsvColumn {
   private record CellKind(
       FieldMapping asString,
       boolean isYearOrMonth,
+      boolean mayBeEpochMillis,
       boolean isInRange,
       boolean isBoolean,
       Set<DecimalSeparator> separators,
@@ -216,6 +217,7 @@ final class CsvColumn {
         new CellKind(
             asString,
             scalar.isYearOrMonth(),
+            scalar.mayBeEpochMillis(),
             scalar.isInRangeOf(asString),
             isBooleanCell(cell),
             readings.keySet(),

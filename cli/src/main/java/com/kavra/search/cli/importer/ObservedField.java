@@ -1,5 +1,7 @@
 package com.kavra.search.cli.importer;
 
+import com.google.common.base.Splitter;
+import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
@@ -63,7 +65,7 @@ final class ObservedField {
         fitsFirstField
             && (templateDateField == null
                 ? canEncode(firstField, scalar)
-                : scalar.isValidFor(templateDateField));
+                : fitsDateFormat(templateDateField, scalar));
     if (isNumber(firstField)) {
       fitsDouble = fitsDouble && canEncode(DOUBLE_FIELD, scalar);
       fitsFloat =
@@ -117,6 +119,20 @@ final class ObservedField {
         && field.type() != FieldType.BOOLEAN;
   }
 
+  private static boolean fitsDateFormat(FieldMapping field, Scalar scalar) {
+    String format =
+        Objects.requireNonNullElse(field.options().getFormat(), DateFormat.DEFAULT_PATTERN);
+    return scalar.isValidFor(field)
+        && (!format.contains("epoch_millis")
+            || scalar.mayBeEpochMillis()
+            || Splitter.on("||")
+                .splitToStream(format)
+                .anyMatch(
+                    pattern ->
+                        !pattern.equals("epoch_millis")
+                            && DateFormat.withWeekDates(pattern).matches(scalar.text())));
+  }
+
   /** A number or date field would accept a code such as "00952", but index another value. */
   private boolean canEncode(FieldMapping field, Scalar scalar) {
     if (field.type() == FieldType.TEXT || (isNumber(field) && scalar.text().isEmpty())) {
@@ -130,9 +146,7 @@ final class ObservedField {
           || (field.options().getFormat() == null && scalar.isYearOrMonth());
     }
     if (field.type() == FieldType.DATE && scalar.token().isNumeric()) {
-      // As milliseconds, 20260304 and epoch seconds are in 1970, and 20260304120000 is in 2612.
-      double number = Double.parseDouble(scalar.text());
-      return number < 1e4 || (number >= 1e10 && number < 1e13) || number >= 1e14;
+      return scalar.mayBeEpochMillis();
     }
     return !isNumber(field)
         || scalar.token().isNumeric()

@@ -12,6 +12,7 @@ import tools.jackson.databind.util.RawValue;
 
 /** A JSON scalar as the server receives it. The text of a string has no quotes. */
 record Scalar(JsonToken token, String text) {
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("-?[1-9]\\d{10,12}");
   private static final Pattern YEAR_OR_MONTH = Pattern.compile("[12]\\d{3}(-(0[1-9]|1[0-2]))?");
 
   /** Returns a node that is written as {@code text}. A decimal node turns 0.0000001 into 1E-7. */
@@ -47,6 +48,15 @@ record Scalar(JsonToken token, String text) {
     } catch (IllegalArgumentException _) {
       return false;
     }
+  }
+
+  /** As milliseconds, 20260304 and epoch seconds are in 1970, and 20260304120000 is in 2612. */
+  boolean mayBeEpochMillis() {
+    if (!token.isNumeric()) {
+      return EPOCH_MILLIS.matcher(text).matches();
+    }
+    double number = Double.parseDouble(text);
+    return number < 1e4 || (number >= 1e10 && number < 1e13) || number >= 1e14;
   }
 
   boolean isYearOrMonth() {
