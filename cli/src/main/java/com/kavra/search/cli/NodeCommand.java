@@ -37,8 +37,11 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    KavraNode node = KavraNode.start(NodeConfig.parse(readProperties(), bootstrap));
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    KavraNode node =
+        KavraNode.start(
+            NodeConfig.parse(readProperties(), bootstrap),
+            starting ->
+                Runtime.getRuntime().addShutdownHook(new Thread(starting::close, "shutdown")));
     node.awaitTermination();
     return ExitCode.OK;
   }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ public final class KavraNode implements AutoCloseable {
   private final NodeConfig config;
   private final FileChannel lockChannel;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
 
   /** Null once closed. Guarded by this. */
   private @Nullable NodeInstance instance;
@@ -40,6 +42,14 @@ public final class KavraNode implements AutoCloseable {
    * @throws IllegalArgumentException if the configuration does not fit the data directory
    */
   public static KavraNode start(NodeConfig config) throws IOException {
+    return start(config, _ -> {});
+  }
+
+  /**
+   * Likewise, and first passes the node to {@code listener}, so that it can be closed meanwhile.
+   */
+  public static KavraNode start(NodeConfig config, Consumer<KavraNode> listener)
+      throws IOException {
     checkArgument(
         config.bootstrap()
             || !config.settings().seeds().isEmpty()
@@ -48,6 +58,7 @@ public final class KavraNode implements AutoCloseable {
         config.dataDirectory());
     KavraNode node = new KavraNode(config, lockDirectory(config.dataDirectory()));
     try {
+      listener.accept(node);
       node.startInstance();
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -67,7 +78,13 @@ public final class KavraNode implements AutoCloseable {
 
   /** Stops the node gracefully. Does nothing if it has stopped. */
   @Override
-  public synchronized void close() {
+  public void close() {
+    // Outside the monitor, which a starting instance holds during its warm-up.
+    stopRequest.complete(null);
+    stopAndUnlock();
+  }
+
+  private synchronized void stopAndUnlock() {
     try (lockChannel) {
       stopInstance();
     } catch (IOException e) {
@@ -78,7 +95,10 @@ public final class KavraNode implements AutoCloseable {
   }
 
   private synchronized void startInstance() throws IOException {
-    instance = NodeInstance.start(config);
+    if (stopRequest.isDone()) {
+      return;
+    }
+    instance = NodeInstance.start(config, stopRequest);
     instance
         .getIdentityLoss()
         .whenComplete(

@@ -52,7 +52,8 @@ final class NodeInstance implements Closeable {
   private final ClusterNode clusterNode;
   private final HttpServer httpServer;
 
-  private NodeInstance(NodeConfig config, Closer closer) throws IOException {
+  private NodeInstance(NodeConfig config, CompletableFuture<Void> stopRequest, Closer closer)
+      throws IOException {
     this.closer = closer;
     NodeDescription node = config.getNode();
     HttpServerConfig httpConfig =
@@ -118,7 +119,7 @@ final class NodeInstance implements Closeable {
     ResponseCounts responseCounts = new ResponseCounts();
     Router router = createRouter(config, clusterNode, scheduler, cache, responseCounts);
     NodeWarmUp warmUp = closer.register(new NodeWarmUp(clusterNode, router, scheduler));
-    warmUp.awaitStartup();
+    warmUp.awaitStartup(stopRequest);
     httpServer = HttpServer.start(httpConfig, router, scheduler, responseCounts);
     closer.register(httpServer::close);
     LOGGER.info(
@@ -129,11 +130,15 @@ final class NodeInstance implements Closeable {
         node.transportPort());
   }
 
-  /** Starts everything, or leaves nothing running. */
-  static NodeInstance start(NodeConfig config) throws IOException {
+  /**
+   * Starts everything, or leaves nothing running. {@code stopRequest} ends the wait for the
+   * warm-up.
+   */
+  static NodeInstance start(NodeConfig config, CompletableFuture<Void> stopRequest)
+      throws IOException {
     Closer closer = Closer.create();
     try {
-      return new NodeInstance(config, closer);
+      return new NodeInstance(config, stopRequest, closer);
     } catch (IOException | RuntimeException e) {
       closer.close();
       throw e;

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -77,8 +78,9 @@ final class NodeWarmUp implements Closeable {
     node.getMapSource().addListener(_ -> checkForFirstSearchReplica());
   }
 
-  /** Blocks until the node should open its HTTP port. */
-  void awaitStartup() {
+  /** Blocks until the node should open its HTTP port, or {@code stopRequest} completes. */
+  void awaitStartup(CompletableFuture<Void> stopRequest) {
+    var _ = stopRequest.thenRun(firstCompletion::countDown);
     if (!Uninterruptibles.awaitUninterruptibly(firstCompletion, MAX_STARTUP_DELAY)) {
       LOGGER.info("Opening HTTP after {} s; the warm-up continues", MAX_STARTUP_DELAY.toSeconds());
     }
