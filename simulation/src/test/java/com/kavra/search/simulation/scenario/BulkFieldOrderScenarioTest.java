@@ -104,6 +104,18 @@ final class BulkFieldOrderScenarioTest {
   }
 
   @Test
+  void fieldDoesNotRefuseAnItemThatIsPostponedBehindAnInvalidOne() {
+    mapOnlyIntegers();
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest(INDEX, "a", "{'code':[1,'M'],'value':1}"),
+                createIndexRequest("live", "a", "{'size':'M','value':2}"),
+                createIndexRequest(INDEX, "b", "{'size':42,'value':3}")))
+        .containsExactly(400, 200, 200);
+  }
+
+  @Test
   void updatesWithDistinctFieldsTakeABoundedNumberOfChanges() {
     long epoch = client.getIndex(INDEX).schema().epoch();
 
