@@ -10,8 +10,8 @@
 A later tester met the limits of the body too, so it may also have twice the bytes and tokens, and 8 more JSON levels. A page with long ids
 takes several searches.
 
-**Rejected.** Exempting the shape of the scroll's wrapper did not cover `collapse`.
+**Rejected.** Exempting the shape of the scroll's wrapper did not cover `collapse`. At first `SearchShape` kept the lower JSON limits, and its exception ended a scheduler thread.
 
 **Cost.** The first page of a scroll is compiled on each node.
 
-**Test.** `SearchSequenceTest`; `ReferenceResponsesIT`: "collapse at the query limits".
+**Test.** `SearchSequenceTest`, `SearchShapeTest`; `ReferenceResponsesIT`: "collapse at the query limits".

@@ -43,6 +43,17 @@ public final class Json {
                   .build())
           .build();
 
+  /** Like {@link #REQUEST_FACTORY}, with room for what a node adds to a request at the limits. */
+  public static final JsonFactory DERIVED_FACTORY =
+      REQUEST_FACTORY
+          .rebuild()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxTokenCount(2L * MAX_REQUEST_TOKEN_COUNT)
+                  .maxNestingDepth(MAX_NESTING_DEPTH + 8)
+                  .build())
+          .build();
+
   /** The objects of one parsed and compiled value, without its text. */
   private static final long PARSED_VALUE_BYTES = 128;
 

@@ -31,16 +31,7 @@ public final class JsonCursor {
       Json.REQUEST_FACTORY.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
   private static final JsonFactory DERIVED_FACTORY =
-      FACTORY
-          .rebuild()
-          .streamReadConstraints(
-              FACTORY
-                  .streamReadConstraints()
-                  .rebuild()
-                  .maxTokenCount(2 * FACTORY.streamReadConstraints().getMaxTokenCount())
-                  .maxNestingDepth(FACTORY.streamReadConstraints().getMaxNestingDepth() + 8)
-                  .build())
-          .build();
+      FACTORY.rebuild().streamReadConstraints(Json.DERIVED_FACTORY.streamReadConstraints()).build();
 
   private static final int MAX_QUOTED_LENGTH = 200;
 
@@ -64,9 +55,7 @@ public final class JsonCursor {
     return parse(FACTORY, bytes, offset, length, reader);
   }
 
-  /**
-   * Like {@link #parse}, with room for what a node has added to a request that is at the limits.
-   */
+  /** Like {@link #parse}, with the limits of {@link Json#DERIVED_FACTORY}. */
   public static <T> T parseDerived(byte[] json, Function<JsonCursor, T> reader) {
     return parse(DERIVED_FACTORY, json, 0, json.length, reader);
   }

@@ -17,7 +17,7 @@ final class SearchShape {
    */
   static int computeShape(byte[] json, int costClass) {
     int hash = costClass;
-    try (JsonParser parser = Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
+    try (JsonParser parser = Json.DERIVED_FACTORY.createParser(ObjectReadContext.empty(), json)) {
       for (JsonToken token = parser.nextToken();
           token != null && parser.currentLocation().getByteOffset() < MAX_HASHED_BYTES;
           token = parser.nextToken()) {

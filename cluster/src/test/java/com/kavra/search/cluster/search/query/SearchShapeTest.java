@@ -20,6 +20,12 @@ class SearchShapeTest {
     assertThat(computeShape("")).isEqualTo(computeShape("{}"));
   }
 
+  @Test
+  void acceptsTheDepthOfADerivedSearch() {
+    assertThat(computeShape("{'a':".repeat(104) + "1" + "}".repeat(104)))
+        .isNotEqualTo(computeShape("{'a':1}"));
+  }
+
   private static int computeShape(String json) {
     return SearchShape.computeShape(json.replace('\'', '"').getBytes(UTF_8), /* costClass= */ 0);
   }
