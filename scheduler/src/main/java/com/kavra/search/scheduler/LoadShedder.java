@@ -29,6 +29,9 @@ public final class LoadShedder {
   /** A long queue this soon after shedding has ended belongs to the same overload. */
   private static final long RECURRENCE_NANOS = Duration.ofSeconds(4).toNanos();
 
+  /** A queue this soon after a surge is due to its traffic, even if the compiler is busy. */
+  private static final long SURGE_MEMORY_NANOS = Duration.ofSeconds(30).toNanos();
+
   /** Beside less traffic than this, any burst would count as a surge. */
   private static final int MIN_SURGE_BASELINE_PER_SECOND = 100;
 
@@ -50,6 +53,7 @@ public final class LoadShedder {
   private volatile long aboveTargetSinceCompilationNanos;
   private volatile long lastAboveTargetNanos;
   private volatile long sheddingEndNanos;
+  private volatile long lastSurgeNanos;
 
   /** Creates a shedder that ignores JIT compilation. */
   public LoadShedder(Duration targetDelay, long nowNanos) {
@@ -66,6 +70,7 @@ public final class LoadShedder {
         Math.max(MIN_SURGE_DELAY_NANOS, SURGE_MULTIPLE_OF_TARGET_DELAY * targetDelayNanos);
     arrivalRate = new ArrivalRate(nowNanos);
     sheddingEndNanos = nowNanos - RECURRENCE_NANOS;
+    lastSurgeNanos = nowNanos - SURGE_MEMORY_NANOS;
   }
 
   /** Returns whether to reject a request that would wait for {@code expectedDelayNanos}. */
@@ -80,6 +85,9 @@ public final class LoadShedder {
    */
   public boolean shouldReject(long expectedDelayNanos, boolean toleratesSurge, long nowNanos) {
     arrivalRate.recordArrivals(1, nowNanos);
+    if (isSurge()) {
+      lastSurgeNanos = nowNanos;
+    }
     if (expectedDelayNanos <= targetDelayNanos) {
       if (aboveTarget) {
         aboveTarget = false;
@@ -95,9 +103,13 @@ public final class LoadShedder {
     lastAboveTargetNanos = nowNanos;
     long toleranceNanos = toleratesSurge ? 2 * INTERVAL_NANOS : INTERVAL_NANOS;
     // A later rise of traffic may only be clients that the queue had held back.
-    boolean mayBeSurge = !toleratesSurge && nowNanos - aboveTargetSinceNanos < INTERVAL_NANOS;
+    long intervalCount = (nowNanos - aboveTargetSinceNanos) / INTERVAL_NANOS;
+    boolean mayBeSurge = !toleratesSurge && intervalCount == 0;
+    boolean followsSurge =
+        !toleratesSurge && intervalCount == 1 && nowNanos - lastSurgeNanos < SURGE_MEMORY_NANOS;
     boolean overloaded =
         isShedding(nowNanos)
+            || followsSurge
             || nowNanos - aboveTargetSinceNanos
                 >= toleranceNanos + computeCompilationToleranceNanos(expectedDelayNanos)
             || (mayBeSurge

@@ -136,7 +136,7 @@ final class SearchWorkers implements AutoCloseable {
     long nowNanos = clock.getMonotonicNanos();
     long delayNanos = estimateSheddableDelayNanos(countUndeferredTasks(), dequeueNanos.getMean());
     return loadShedder.shouldReject(delayNanos, delayNanos > 0 && toleratesSurge(), nowNanos)
-        || delayNanos > LoadShedder.MAX_COMPILATION_DELAY_NANOS;
+        || (delayNanos > LoadShedder.MAX_COMPILATION_DELAY_NANOS && coldStart.isCold(nowNanos));
   }
 
   /**
@@ -146,7 +146,7 @@ final class SearchWorkers implements AutoCloseable {
   boolean toleratesSurge() {
     long nowNanos = clock.getMonotonicNanos();
     return isFlooded(nowNanos)
-        || shapes.hasCostRisen()
+        || shapes.hasCostRisen(nowNanos)
         || coldStart.isCold(nowNanos)
         || coldStart.hadColdQueueRecently(nowNanos);
   }
@@ -202,19 +202,6 @@ final class SearchWorkers implements AutoCloseable {
   private boolean shouldDefer(TaskEntry entry, long nowNanos) {
     return shapes.isFlooding(entry, isCongested() && isFlooded(nowNanos), nowNanos)
         && (entry.hasHighCostEstimate() || !coldStart.isCold(nowNanos));
-  }
-
-  /**
-   * Counts the shape of a task that has not started, and returns whether it belongs in {@link
-   * #surgingTasks}.
-   */
-  private boolean recordNewTask(TaskEntry entry, long nowNanos) {
-    if (!isCongested()) {
-
-      return false;
-    }
-    shapes.recordQueuedTask(entry.getShape());
-    return shapes.isSurging(entry.getShape(), nowNanos);
   }
 
   private LoadShedder getShedder(SecondaryQueue queue) {
@@ -277,7 +264,10 @@ final class SearchWorkers implements AutoCloseable {
                 && !entry.hasStarted()
                 && shapes.needsSample(entry.getShape(), startNanos);
         deferTask(entry, isSample ? sampleTasks : deferredTasks, workerIndex, startNanos);
-      } else if (queue == null && !entry.hasStarted() && recordNewTask(entry, startNanos)) {
+      } else if (queue == null
+          && !entry.hasStarted()
+          && isCongested()
+          && shapes.isSurging(entry, startNanos)) {
         deferTask(entry, surgingTasks, workerIndex, startNanos);
       } else {
         long elapsedNanos = runSlice(entry, deferralQueue, workerIndex, startNanos);
@@ -374,6 +364,7 @@ final class SearchWorkers implements AutoCloseable {
 
     private void deferTask(TaskEntry entry, SecondaryQueue queue, int workerIndex, long nowNanos) {
       entry.recordDeferral();
+      shapes.recordDeferredTask(entry.getShape());
       long delayNanos = estimateSheddableDelayNanos(queue.getSize(), SLICE_NANOS);
       if (!entry.hasStarted()
           && queue != sampleTasks

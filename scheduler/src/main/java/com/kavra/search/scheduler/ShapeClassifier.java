@@ -15,6 +15,12 @@ final class ShapeClassifier {
 
   private static final int PPM = 1_000_000;
 
+  private static final long OVERRUN_MEMORY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long SURGE_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Stands for the shapes of short tasks, since computing one parses its request again. */
+  private static final int UNCOMPUTED_SHAPE = Integer.MIN_VALUE;
+
   /** The one shape of {@link #combinedFloodDetector}. */
   private static final int ALL_SHAPES = 0;
 
@@ -32,8 +38,19 @@ final class ShapeClassifier {
 
   private final MovingAverage recentModeratePpm = new MovingAverage(0, 32);
 
+  /** After this time no shape of moderate cost surges. */
+  private volatile long surgeEndNanos;
+
+  /** Two recent overruns show new code whose tasks have not ended yet. */
+  private volatile long previousOverrunNanos;
+
+  private volatile long lastOverrunNanos;
+
   ShapeClassifier(int workerCount, TaskClock clock) {
     this.clock = clock;
+    surgeEndNanos = clock.getMonotonicNanos();
+    lastOverrunNanos = surgeEndNanos - OVERRUN_MEMORY_NANOS;
+    previousOverrunNanos = lastOverrunNanos;
     floodDetector = new FloodDetector(workerCount, clock.getMonotonicNanos());
     combinedFloodDetector = new FloodDetector(workerCount, clock.getMonotonicNanos());
   }
@@ -52,9 +69,14 @@ final class ShapeClassifier {
             || floodDetector.isFloodSustained(entry.getShape(), nowNanos));
   }
 
-  /** Returns whether {@code shape} is unusually frequent, and of at least moderate cost. */
-  boolean isSurging(int shape, long nowNanos) {
-    return surgingShapes.isSurging(shape) && moderateShapes.isCostly(shape, nowNanos);
+  /**
+   * Returns whether the shape of {@code entry} is unusually frequent, and of at least moderate
+   * cost.
+   */
+  boolean isSurging(TaskEntry entry, long nowNanos) {
+    return nowNanos - surgeEndNanos < 0
+        && surgingShapes.isSurging(entry.getShape())
+        && moderateShapes.isCostly(entry.getShape(), nowNanos);
   }
 
   boolean needsSample(int shape, long nowNanos) {
@@ -65,8 +87,9 @@ final class ShapeClassifier {
    * Returns whether far more of the latest tasks than usual are of at least moderate cost. That
    * shows before their shapes do.
    */
-  boolean hasCostRisen() {
-    return recentModeratePpm.getMean() - usualModeratePpm.getMean() > PPM / 5;
+  boolean hasCostRisen(long nowNanos) {
+    return nowNanos - previousOverrunNanos < OVERRUN_MEMORY_NANOS
+        || recentModeratePpm.getMean() - usualModeratePpm.getMean() > PPM / 5;
   }
 
   void recordUsualTask(int shape, long firstSliceNanos) {
@@ -74,12 +97,14 @@ final class ShapeClassifier {
     surgingShapes.recordUsualTask(shape);
   }
 
-  void recordQueuedTask(int shape) {
-    surgingShapes.recordQueuedTask(shape);
+  void recordDeferredTask(int shape) {
+    surgingShapes.recordRecentTask(shape);
   }
 
   /** Records a first slice that has lost its worker. */
   void recordOverrun(int shape) {
+    previousOverrunNanos = lastOverrunNanos;
+    lastOverrunNanos = clock.getMonotonicNanos();
     recordLongSlice(shape, Long.MAX_VALUE);
     costlyShapes.recordTask(shape, /* isLong= */ true, clock.getMonotonicNanos());
   }
@@ -89,7 +114,7 @@ final class ShapeClassifier {
    */
   void recordMeasuredSlice(
       TaskEntry entry, long sliceCpuNanos, long startNanos, boolean isFlooded) {
-    int shape = entry.getShape();
+
     long taskCpuNanos = entry.getMeasuredCpuNanos();
     boolean wasLong = taskCpuNanos - sliceCpuNanos >= LONG_TASK_NANOS;
     boolean isLong = taskCpuNanos >= LONG_TASK_NANOS;
@@ -97,18 +122,27 @@ final class ShapeClassifier {
       // The shares of the workers are elapsed time.
       long elapsedNanos = clock.getMonotonicNanos() - startNanos;
       double slowdown = (double) elapsedNanos / Math.max(1, sliceCpuNanos);
-      recordLongSlice(shape, wasLong ? elapsedNanos : (long) (slowdown * (double) taskCpuNanos));
+      recordLongSlice(
+          entry.getShape(), wasLong ? elapsedNanos : (long) (slowdown * (double) taskCpuNanos));
     }
     if (wasLong || !(isLong || entry.hasSucceeded())) {
       return;
     }
     if (isFlooded || hasFlood(startNanos)) {
-      costlyShapes.recordTask(shape, isLong, startNanos);
+      costlyShapes.recordTask(entry.getShape(), isLong, startNanos);
     }
     boolean isModerate = taskCpuNanos >= MODERATE_TASK_NANOS;
     recentModeratePpm.addSample(isModerate ? PPM : 0);
-    if (surgingShapes.isSurging(shape)) {
-      moderateShapes.recordTask(shape, isModerate, startNanos);
+    if (!isModerate && startNanos - surgeEndNanos >= 0) {
+      surgingShapes.recordRecentTask(UNCOMPUTED_SHAPE);
+      return;
+    }
+    surgingShapes.recordRecentTask(entry.getShape());
+    if (surgingShapes.isSurging(entry.getShape())) {
+      moderateShapes.recordTask(entry.getShape(), isModerate, startNanos);
+      if (isModerate) {
+        surgeEndNanos = startNanos + SURGE_MEMORY_NANOS;
+      }
     }
   }
 

@@ -26,7 +26,7 @@ final class SurgingShapes {
     usualShapes.addShape(shape);
   }
 
-  void recordQueuedTask(int shape) {
+  void recordRecentTask(int shape) {
     recentShapes.addShape(shape);
   }
 

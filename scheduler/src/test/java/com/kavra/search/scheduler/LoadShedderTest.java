@@ -59,6 +59,19 @@ class LoadShedderTest {
   }
 
   @Test
+  void compilationDoesNotExtendTheIntervalAfterASurge() {
+    AtomicLong nowNanos = new AtomicLong();
+    LoadShedder compilingShedder = new LoadShedder(Duration.ofMillis(20), nowNanos::get, 0);
+
+    while (!compilingShedder.shouldReject(
+        nowNanos.get() < 15_000 * MILLISECOND ? 0 : LONG_DELAY, nowNanos.get())) {
+      nowNanos.addAndGet(nowNanos.get() < 5000 * MILLISECOND ? MILLISECOND : MILLISECOND / 4);
+    }
+
+    assertThat(nowNanos).hasValue(16_000 * MILLISECOND);
+  }
+
+  @Test
   void doesNotJoinBurstsAcrossAnIdlePeriod() {
     assertThat(shedder.shouldReject(LONG_DELAY, 0)).isFalse();
     assertThat(shedder.shouldReject(LONG_DELAY, 5_000 * MILLISECOND)).isFalse();
