@@ -415,6 +415,12 @@ minimum frequency and empty fuzzy term:
     - path: _search?filter_path=**.options.text
       body: {suggest: {s: {text: lamx, term: {field: title, min_doc_freq: 1}}}}
       expected: {suggest: {s: [{options: [{text: lamb}]}]}}
+    - path: _search?filter_path=**.options.text
+      body: {suggest: {s: {text: camp, term: {field: title, prefix_length: 0}}}}
+      expected: {suggest: {s: [{options: [{text: lamp}]}]}}
+    - path: _search?filter_path=**.options.text
+      body: {suggest: {s: {text: sofa, phrase: {field: title, confidence: 0}}}}
+      expected: {suggest: {s: [{options: [{text: sofa}]}]}}
     - path: _search?filter_path=hits.hits._id
       body: {query: {fuzzy: {size: {value: '', fuzziness: 2}}}}
       expected: {hits: {hits: [{_id: '2'}]}}

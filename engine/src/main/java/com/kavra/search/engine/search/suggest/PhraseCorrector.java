@@ -53,7 +53,9 @@ record PhraseCorrector(
 
   CompletableFuture<List<Correction>> findCorrections(CountSource counts) {
     if (words.size() > MAX_WORD_COUNT
-        || candidatesByWord.values().stream().allMatch(List::isEmpty)) {
+        || words.isEmpty()
+        || (options.confidence() >= 1
+            && candidatesByWord.values().stream().allMatch(List::isEmpty))) {
       return completedFuture(List.of());
     }
     return counts

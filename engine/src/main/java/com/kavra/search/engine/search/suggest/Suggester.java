@@ -154,6 +154,11 @@ public final class Suggester {
                     + (options.minDocumentFrequency() >= 1 ? 1.0 : 0)));
     return SuggestionEntry.selectBest(
         frequencies.entrySet().stream()
+            // As in OpenSearch, two edits keep the first character even with a prefix_length of 0.
+            .filter(
+                entry ->
+                    entry.getKey().codePoints().findFirst().equals(term.codePoints().findFirst())
+                        || createPattern(term, 1).matchesTerm(new BytesRef(entry.getKey())))
             .map(
                 entry ->
                     new Correction(
