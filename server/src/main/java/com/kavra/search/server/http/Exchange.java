@@ -13,6 +13,8 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -109,9 +111,37 @@ final class Exchange {
             ? offloadStep(() -> invokeHandler(/* isOffloaded= */ true))
                 .thenCompose(Function.identity())
             : invokeHandler(/* isOffloaded= */ false);
-    future.whenComplete(
-        (response, failure) ->
-            finishRequest(failure == null ? response : describeFailure(failure)));
+    enforceTimeout(future)
+        .whenComplete(
+            (response, failure) ->
+                finishRequest(failure == null ? response : describeFailure(failure)));
+  }
+
+  private CompletableFuture<RestResponse> enforceTimeout(CompletableFuture<RestResponse> future) {
+    if (head.enforcedTimeout().isZero()) {
+      return future;
+    }
+    // Completing the handler's own future would skip its last stage.
+    CompletableFuture<RestResponse> bounded = future.copy();
+    Future<?> timer =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> bounded.completeExceptionally(createTimeoutError()),
+                head.enforcedTimeout().toNanos(),
+                TimeUnit.NANOSECONDS);
+    bounded.whenComplete((_, _) -> timer.cancel(false));
+    return bounded;
+  }
+
+  private KavraException createTimeoutError() {
+    String reason =
+        "the request did not finish within its [timeout] of ["
+            + head.target().parameters().get("timeout")
+            + "]";
+    return isReadOnly()
+        ? ErrorType.UNAVAILABLE.createException("%s", reason)
+        : ErrorType.WRITE_OUTCOME_UNKNOWN.createException("%s, and may still take effect", reason);
   }
 
   private CompletableFuture<RestResponse> invokeHandler(boolean isOffloaded) {

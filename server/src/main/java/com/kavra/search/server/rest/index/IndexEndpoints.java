@@ -71,7 +71,8 @@ public final class IndexEndpoints {
   private static Route createRoute(Role role, String methods, String... paths) {
     return Route.of(role, methods, paths)
         .withParameters(IndexSelector.PARAMETERS)
-        .withParameters(CONTROLLER_TIMEOUTS);
+        .withParameters(CONTROLLER_TIMEOUTS)
+        .withEnforcedTimeout();
   }
 
   private CompletableFuture<RestResponse> createIndex(RestRequest request) {

@@ -43,7 +43,9 @@ public record RepositoryEndpoints(ClusterMapSource mapSource, RepositoryAdmin ad
   }
 
   static Route createRoute(Role role, String methods, String... paths) {
-    return Route.of(role, methods, paths).withParameters(Parameters.CONTROLLER_TIMEOUTS);
+    return Route.of(role, methods, paths)
+        .withParameters(Parameters.CONTROLLER_TIMEOUTS)
+        .withEnforcedTimeout();
   }
 
   /** Parses the body, which is an empty object if absent. Parts of it go into the cluster map. */
