@@ -18,6 +18,7 @@ A later flood of 1,600 `cardinality` aggregations a second got 9,303 refused. A 
 **Failed attempts.** A cold process first counted a task as long only from 12 ms. No task of a flood reached that, because thousands took turns, and nearly all light searches were refused.
 Sampling alone did not free a light shape either. The first version had three more faults. It computed the shape of every queued task, and answered about 15% fewer searches under overload.
 It queued a surge to 1.5 times the peak, at a p99 of 836 ms. And it refused light searches in the first second of a flood of 40 shapes, when the estimate of the wait was too high and no task had ended yet.
+The second version still shed a queue of 13,000 with a wait of 2.5 s. We infer that a collection had raised the estimate over 6 s, which the measured wait must now confirm.
 
 **Cost.** Latency replaces errors: while the compiler works, a search may wait for 6 s in each of its phases. That includes a real overload that builds up too slowly to be a surge.
 One task in 17 has its shape computed. With over 500 reads in flight, a coordinator hedges later. [scheduling.md](../docs/scheduling.md#measured) has the figures, and the rates that a cold node still cannot queue.

@@ -51,6 +51,9 @@ final class SearchWorkers implements AutoCloseable {
   private static final String DEFERRED_REFUSAL_REASON =
       "the node has more slow searches of this kind than it can serve";
 
+  /** Divides the share of the deferred tasks while new ones wait for over half a second. */
+  private static final int THROTTLED_SHARE_DIVISOR = 4;
+
   private static final int CAPACITY = 16_384;
   private static final int DEFERRED_CAPACITY = CAPACITY / 4;
 
@@ -81,6 +84,9 @@ final class SearchWorkers implements AutoCloseable {
 
   /** Like {@link #stepNanos}, including the steps that only defer a task. */
   private final MovingAverage dequeueNanos = new MovingAverage(SLICE_NANOS / 2, 256);
+
+  /** How long the latest new task waited, while tasks queued. */
+  private volatile long lastLongWaitNanos;
 
   /**
    * @param workDecorator may add other work to that of the workers
@@ -135,7 +141,14 @@ final class SearchWorkers implements AutoCloseable {
   boolean shouldShedLoad() {
     long nowNanos = clock.getMonotonicNanos();
     long delayNanos = estimateSheddableDelayNanos(countUndeferredTasks(), dequeueNanos.getMean());
-    return loadShedder.shouldReject(delayNanos, delayNanos > 0 && toleratesSurge(), nowNanos)
+    // A pause can triple the estimate for thousands of tasks, so the latest wait must confirm it.
+    long confirmedDelayNanos =
+        Math.min(
+            delayNanos,
+            Math.max(
+                LoadShedder.MAX_COMPILATION_DELAY_NANOS, (delayNanos + lastLongWaitNanos) / 2));
+    return loadShedder.shouldReject(
+            confirmedDelayNanos, delayNanos > 0 && toleratesSurge(), nowNanos)
         || (delayNanos > LoadShedder.MAX_COMPILATION_DELAY_NANOS && coldStart.isCold(nowNanos));
   }
 
@@ -248,6 +261,9 @@ final class SearchWorkers implements AutoCloseable {
       if (entry == null) {
         return;
       }
+      if (queue == null && !entry.hasStarted() && isCongested()) {
+        lastLongWaitNanos = startNanos - entry.getSubmitNanos();
+      }
       SecondaryQueue deferralQueue = queue == continuedTasks ? null : queue;
       if (entry.hasEnded()) {
         entry.deliverOutcome();
@@ -272,7 +288,12 @@ final class SearchWorkers implements AutoCloseable {
       } else {
         long elapsedNanos = runSlice(entry, deferralQueue, workerIndex, startNanos);
         if (queue != null) {
-          queue.chargeStep(workerIndex, startNanos, elapsedNanos);
+          boolean isThrottled =
+              queue == deferredTasks && lastLongWaitNanos > MAX_DEFERRED_WAIT_NANOS / 2;
+          queue.chargeStep(
+              workerIndex,
+              startNanos,
+              isThrottled ? THROTTLED_SHARE_DIVISOR * elapsedNanos : elapsedNanos);
         }
         if (deferralQueue == null) {
           stepNanos.addSample(Math.min(elapsedNanos, MAX_STEP_SAMPLE_NANOS));

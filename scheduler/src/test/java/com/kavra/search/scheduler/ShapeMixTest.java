@@ -107,6 +107,23 @@ final class ShapeMixTest {
   }
 
   @Test
+  void shortStallBehindALongQueueDoesNotEndTheToleranceOfCompilation() {
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.runTraffic(List.of(LIGHT), PHASE_DURATION);
+      workers.setCompiling(true);
+      workers.setSlowdown(_ -> 2.2);
+      workers.runTraffic(List.of(LIGHT), Duration.ofSeconds(3));
+      workers.setSlowdown(_ -> 14);
+      workers.runTraffic(List.of(LIGHT), Duration.ofMillis(250));
+      workers.setCompiling(false);
+      workers.setSlowdown(_ -> 1);
+      workers.runTraffic(List.of(LIGHT), PHASE_DURATION);
+
+      assertThat(workers.countRefusals(List.of(LIGHT))).isZero();
+    }
+  }
+
+  @Test
   void lightShapeWithAFewStalledSlicesIsNotRefusedWithAFlood() {
     try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
       workers.runTraffic(List.of(LIGHT, COSTLY), PHASE_DURATION);
