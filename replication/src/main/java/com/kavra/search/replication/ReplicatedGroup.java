@@ -114,6 +114,9 @@ public interface ReplicatedGroup<R> {
    */
   boolean isAdmitted();
 
+  /** Returns whether this replica, as a joiner, receives no entries for lack of disk space. */
+  boolean lacksSpaceToJoin();
+
   /** Returns the number of the last voter change that the state machine has published. */
   long getVoterChangeNumber();
 

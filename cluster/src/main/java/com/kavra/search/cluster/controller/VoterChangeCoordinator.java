@@ -81,9 +81,10 @@ final class VoterChangeCoordinator {
 
   private Progress computeProgress(GroupId groupId, GroupMembership membership, Duration interval) {
     Progress last = getProgress(groupId, membership);
+    // A joiner without space may install one checkpoint after another, and never catch up.
     ReplicaReport report =
-        findJoiner(membership)
-            .map(joiner -> context.reports().findReport(joiner, groupId))
+        findJoinerReport(groupId, membership)
+            .filter(joiner -> !joiner.lacksSpaceToJoin())
             .orElse(null);
     if (report != null && report.appliedIndex() > last.appliedIndex()) {
       return new Progress(last.changeNumber(), report.appliedIndex(), Duration.ZERO);
@@ -101,11 +102,18 @@ final class VoterChangeCoordinator {
   }
 
   private boolean shouldAbandon(GroupId groupId, GroupMembership membership) {
-    Duration idleTimeout = Comparators.max(MIN_IDLE_TIMEOUT, context.settings().repairDelay());
+    Duration idleTimeout =
+        findJoinerReport(groupId, membership).filter(ReplicaReport::lacksSpaceToJoin).isPresent()
+            ? MIN_IDLE_TIMEOUT
+            : Comparators.max(MIN_IDLE_TIMEOUT, context.settings().repairDelay());
     return getProgress(groupId, membership).idleTime().compareTo(idleTimeout) > 0
         || findJoiner(membership)
             .filter(joiner -> isGone(joiner) || context.reports().needsReplacement(joiner, groupId))
             .isPresent();
+  }
+
+  private Optional<ReplicaReport> findJoinerReport(GroupId groupId, GroupMembership membership) {
+    return findJoiner(membership).map(joiner -> context.reports().findReport(joiner, groupId));
   }
 
   private static Optional<NodeId> findJoiner(GroupMembership membership) {

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.cluster.membership.StoredMembership.ClosedGroup;
 import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.cluster.metadata.StateFile;
 import com.kavra.search.model.NodeId;
@@ -157,7 +158,7 @@ public final class DataDirectory {
     return initialMembership.createdGroups();
   }
 
-  List<GroupId> getInitiallyClosedGroups() {
+  List<ClosedGroup> getInitiallyClosedGroups() {
     return initialMembership.closedGroups();
   }
 
@@ -201,7 +202,7 @@ public final class DataDirectory {
   }
 
   /** Works on a full disk too, because a replica is deleted only after this file says so. */
-  void writeMembership(ClusterMap map, List<GroupId> createdGroups, List<GroupId> closedGroups)
+  void writeMembership(ClusterMap map, List<GroupId> createdGroups, List<ClosedGroup> closedGroups)
       throws IOException {
     StateFile<StoredMembership> file = getMembershipFile(root.resolve(MEMBER));
     StoredMembership membership =

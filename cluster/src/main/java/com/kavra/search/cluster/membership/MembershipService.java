@@ -146,9 +146,12 @@ public final class MembershipService {
     return reconciler.deleteRemovedReplica(groupId);
   }
 
-  /** Closes a replica and reports it as unusable, until it is deleted or its shard is abandoned. */
-  public CompletableFuture<Void> closeUntilRemoval(GroupId groupId) {
-    return reconciler.closeUntilRemoval(groupId);
+  /**
+   * Closes a replica and reports it as unusable, until it is deleted or {@code survivor} is
+   * expelled.
+   */
+  public CompletableFuture<Void> closeUntilRemoval(GroupId groupId, NodeId survivor) {
+    return reconciler.closeUntilRemoval(groupId, survivor);
   }
 
   /** Completes, with the reason, when the node has stopped because it needs a new identity. */

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.membership;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.membership.StoredMembership.ClosedGroup;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.model.KavraException;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,7 @@ final class MembershipStore {
   private final Runnable storeListener;
   private final CoalescedOperation<Void> store;
   private final SortedSet<GroupId> createdGroups;
-  private final SortedSet<GroupId> closedGroups;
+  private final Map<GroupId, ClosedGroup> closedGroups = new TreeMap<>();
   private ClusterMap storedMap = ClusterMap.EMPTY;
   private Map<GroupId, GroupMembership> expectedGroups = Map.of();
   private long lastStoreNanos;
@@ -60,7 +62,7 @@ final class MembershipStore {
     this.storeListener = storeListener;
     store = new CoalescedOperation<>(environment.executor(), this::storeMap);
     createdGroups = new TreeSet<>(directory.getInitiallyCreatedGroups());
-    closedGroups = new TreeSet<>(directory.getInitiallyClosedGroups());
+    directory.getInitiallyClosedGroups().forEach(group -> closedGroups.put(group.groupId(), group));
   }
 
   void start() {
@@ -92,19 +94,19 @@ final class MembershipStore {
     return storeNewestMap();
   }
 
-  boolean isGroupClosed(GroupId groupId) {
-    return closedGroups.contains(groupId);
+  @Nullable ClosedGroup findClosedGroup(GroupId groupId) {
+    return closedGroups.get(groupId);
   }
 
   /** Completes when the addition is durable. */
-  CompletableFuture<Void> addClosedGroup(GroupId groupId) {
-    closedGroups.add(groupId);
+  CompletableFuture<Void> addClosedGroup(ClosedGroup group) {
+    closedGroups.put(group.groupId(), group);
     return storeNewestMap();
   }
 
   /** Completes when the removal is durable. */
   CompletableFuture<Void> removeClosedGroup(GroupId groupId) {
-    return closedGroups.remove(groupId) ? storeNewestMap() : completedFuture(null);
+    return closedGroups.remove(groupId) != null ? storeNewestMap() : completedFuture(null);
   }
 
   CompletableFuture<Void> storeNewestMap() {
@@ -166,7 +168,7 @@ final class MembershipStore {
   private CompletableFuture<Void> storeMap() {
     ClusterMap map = localMap.getMap();
     List<GroupId> groups = List.copyOf(createdGroups);
-    List<GroupId> closed = List.copyOf(closedGroups);
+    List<ClosedGroup> closed = List.copyOf(closedGroups.values());
     lastStoreNanos = getNanos();
     return FileTask.submitTask(environment, () -> directory.writeMembership(map, groups, closed))
         .thenRun(() -> adoptStoredMap(map));

@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.membership.StoredMembership.ClosedGroup;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -101,8 +102,9 @@ final class ReplicaReconciler {
     this.epochMonitor = epochMonitor;
     store = new MembershipStore(environment, directory, localMap, host, this::onMapStored);
     directory.listGroups().forEach(groupId -> replicas.put(groupId, new Replica(getNanos())));
-    for (GroupId groupId : directory.getInitiallyClosedGroups()) {
-      replicas.computeIfAbsent(groupId, _ -> new Replica(getNanos())).needsReplacement = true;
+    for (ClosedGroup group : directory.getInitiallyClosedGroups()) {
+      replicas.computeIfAbsent(group.groupId(), _ -> new Replica(getNanos())).needsReplacement =
+          true;
     }
   }
 
@@ -152,13 +154,16 @@ final class ReplicaReconciler {
     return replica.transition;
   }
 
-  /** Keeps a replica closed until it is deleted or its shard is abandoned, also after a restart. */
-  CompletableFuture<Void> closeUntilRemoval(GroupId groupId) {
+  /**
+   * Keeps a replica closed until it is deleted or {@code survivor} is expelled, also after a
+   * restart.
+   */
+  CompletableFuture<Void> closeUntilRemoval(GroupId groupId, NodeId survivor) {
     Replica replica = replicas.get(groupId);
     if (replica == null) {
       return completedFuture(null);
     }
-    CompletableFuture<Void> stored = store.addClosedGroup(groupId);
+    CompletableFuture<Void> stored = store.addClosedGroup(new ClosedGroup(groupId, survivor));
     replica.transition =
         replica.transition.thenCompose(
             _ -> {
@@ -199,12 +204,15 @@ final class ReplicaReconciler {
   private void reconcileReplica(GroupId groupId, Replica replica) {
     GroupMembership membership = store.getExpectedGroups().get(groupId);
     Throwable failure = replica.open ? host.findFailure(groupId) : null;
+    ClosedGroup closed = store.findClosedGroup(groupId);
     if (membership == null) {
       startTransition(groupId, replica, () -> deleteReplica(groupId, replica));
-    } else if (store.isGroupClosed(groupId) && host.isAbandoned(groupId, localMap.getMap())) {
-      // The survivor is lost too, so a later recovery may use this replica.
+    } else if (closed != null
+        && localMap.getMap().getExpelledNodes().contains(closed.survivor())
+        && host.isAbandoned(groupId, localMap.getMap())) {
+      // The survivor can never lead again, so a later recovery may use this replica.
       startTransition(groupId, replica, () -> store.removeClosedGroup(groupId));
-    } else if (store.isGroupClosed(groupId) || host.isAbandoned(groupId, localMap.getMap())) {
+    } else if (closed != null || host.isAbandoned(groupId, localMap.getMap())) {
       if (replica.open) {
         startTransition(groupId, replica, () -> closeReplica(groupId, replica));
       }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalled whether its disk or writer thread makes no progress
  * @param warmingUp whether its node is warming up
  * @param copyingCheckpoint whether it downloads or installs a peer's checkpoint
+ * @param lacksSpaceToJoin whether its disk is too full for a joiner to receive entries
  * @param silentVoters on a leader, the voters that have not reported to it for a few seconds
  * @param documentCount as of {@code appliedIndex} or later, unlike {@code generations}, which lag
  * @param generations the sizes of its partitions, summed by generation to keep reports small
@@ -26,6 +27,7 @@ public record ReplicaReport(
     boolean stalled,
     boolean warmingUp,
     boolean copyingCheckpoint,
+    boolean lacksSpaceToJoin,
     List<NodeId> silentVoters,
     long appliedIndex,
     long documentCount,

@@ -20,6 +20,9 @@ record StoredMembership(
     MapUpdate map,
     List<GroupId> createdGroups,
     // Stored format versions 1 and 2 lack it.
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<GroupId> closedGroups) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ClosedGroup> closedGroups) {
   static final Codec<StoredMembership> CODEC = Codec.ofRecord(StoredMembership.class);
+
+  /** {@code survivor} is the node from whose replica the group continues. */
+  record ClosedGroup(GroupId groupId, NodeId survivor) {}
 }

@@ -234,6 +234,7 @@ final class LocalReplicas implements ReplicaHost {
         group.isStalled(),
         !groupId.equals(MetadataReplica.GROUP_ID) && !warmUpState.hasFullCapacity(),
         group.isCopyingCheckpoint(),
+        group.lacksSpaceToJoin(),
         silentVoters,
         appliedIndex,
         documentCount,

@@ -166,12 +166,11 @@ record GroupRecovery(
   }
 
   private CompletableFuture<List<Boolean>> closeReplicas(Survivor survivor, Stream<NodeId> hosts) {
-    ForceRequest request =
-        new ForceRequest(
+    var request =
+        new RecoveryMessages.CloseRequest(
             survivor.group().getId(),
             survivor.createMembership().changeNumber(),
-            List.of(),
-            List.of());
+            survivor.nodeId());
     return Futures.collectAll(
         hosts.map(host -> sendRequest(host, RecoveryMessages.CLOSE_REPLICA, request)).toList());
   }

@@ -26,9 +26,9 @@ final class RecoveryMessages {
   static final MessageType<ForceRequest, Boolean> FORCE_SOLE_VOTER =
       MessageType.ofRecords("recovery.force_sole_voter", ForceRequest.class, Boolean.class);
 
-  /** Makes a peer of the survivor close its replica before the request is forced. */
-  static final MessageType<ForceRequest, Boolean> CLOSE_REPLICA =
-      MessageType.ofRecords("recovery.close_replica", ForceRequest.class, Boolean.class);
+  /** Makes a peer of the survivor close its replica before the survivor is forced. */
+  static final MessageType<CloseRequest, Boolean> CLOSE_REPLICA =
+      MessageType.ofRecords("recovery.close_replica", CloseRequest.class, Boolean.class);
 
   /** Starts a {@link DuplicateRemoval} unless it is running, and returns whether it has ended. */
   static final MessageType<DuplicateCheck, Boolean> REMOVE_DUPLICATES =
@@ -81,6 +81,8 @@ final class RecoveryMessages {
   /** {@code peers} are the other replicas that remain. */
   record ForceRequest(
       GroupId groupId, long changeNumber, List<byte[]> commands, List<ReplicaPosition> peers) {}
+
+  record CloseRequest(GroupId groupId, long changeNumber, NodeId survivor) {}
 
   /** One shard's copy of a partition. */
   record PartitionCopy(PartitionId partition, ShardLocation shard) {}

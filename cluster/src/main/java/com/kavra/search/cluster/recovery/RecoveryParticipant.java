@@ -99,9 +99,11 @@ public record RecoveryParticipant(
     registerHandler(
         RecoveryMessages.CLOSE_REPLICA,
         (_, request) ->
-            isOutdated(request)
+            isOutdated(request.groupId(), request.changeNumber())
                 ? completedFuture(false)
-                : membership.closeUntilRemoval(request.groupId()).thenApply(_ -> true));
+                : membership
+                    .closeUntilRemoval(request.groupId(), request.survivor())
+                    .thenApply(_ -> true));
     registerHandler(
         RecoveryMessages.REMOVE_METADATA_HOSTS, (_, _) -> replaceMetadataGroup(List.of()));
     registerHandler(RecoveryMessages.DELETE_METADATA_REPLICA, this::deleteMetadataReplica);
@@ -220,9 +222,9 @@ public record RecoveryParticipant(
   }
 
   /** A request that arrives after its recovery is in the map would split the regrown group. */
-  private boolean isOutdated(ForceRequest request) {
-    GroupMembership current = RecoveryPlan.findMembership(localMap.getMap(), request.groupId());
-    return current == null || current.changeNumber() >= request.changeNumber();
+  private boolean isOutdated(GroupId groupId, long changeNumber) {
+    GroupMembership current = RecoveryPlan.findMembership(localMap.getMap(), groupId);
+    return current == null || current.changeNumber() >= changeNumber;
   }
 
   private CompletableFuture<Boolean> forceSoleVoter(ForceRequest request) {
@@ -230,7 +232,7 @@ public record RecoveryParticipant(
     if (RecoveryPlan.findMembership(localMap.getMap(), groupId) == null) {
       return completedFuture(false);
     }
-    if (isOutdated(request)) {
+    if (isOutdated(groupId, request.changeNumber())) {
       throw ErrorType.VERSION_CONFLICT.createException(
           "another recovery has continued %s; request the plan again", groupId);
     }

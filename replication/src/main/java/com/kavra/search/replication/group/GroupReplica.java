@@ -212,6 +212,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public boolean lacksSpaceToJoin() {
+    return log.lacksSpaceToJoin();
+  }
+
+  @Override
   public boolean isAdmitted() {
     return log.isAdmitted();
   }

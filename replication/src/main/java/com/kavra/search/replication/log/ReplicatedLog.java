@@ -73,6 +73,14 @@ public interface ReplicatedLog {
   boolean isAdmitted();
 
   /**
+   * Returns whether a leader withholds entries from this member as a joiner, for lack of disk
+   * space.
+   */
+  default boolean lacksSpaceToJoin() {
+    return false;
+  }
+
+  /**
    * Returns the last index that is committed and durable on this member. May be called on any
    * thread.
    */

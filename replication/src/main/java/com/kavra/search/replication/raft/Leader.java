@@ -115,6 +115,10 @@ final class Leader implements Role {
 
   /** Returns true also without a majority, which {@link #appendPayload} refuses for that reason. */
   boolean hasDiskReserve() {
+    if (store.isDiskAlmostFull() && canHandOver()) {
+      // The sender retries this refusal, and the next leader may have the reserve.
+      throw createRefusal(Reason.NOT_LEADER, "is changing");
+    }
     return !store.isDiskAlmostFull()
         && (hasMajorityWith(DiskSpace.SUFFICIENT) || !member.isMajority(this::isResponding));
   }
@@ -241,6 +245,13 @@ final class Leader implements Role {
             replicator ->
                 startTransfer(replicator, nowNanos)
                     .thenRun(() -> member.recordLeadershipTransfer(impairment)));
+  }
+
+  private boolean canHandOver() {
+    long nowNanos = context.getMonotonicNanos();
+    return transfer != null
+        || replicators.values().stream()
+            .anyMatch(replicator -> canTransferLeadershipTo(replicator, nowNanos));
   }
 
   private @Nullable String findImpairment(long nowNanos) {

@@ -7,6 +7,7 @@ import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.ReplicatedLog;
+import com.kavra.search.replication.raft.storage.DiskSpace;
 import com.kavra.search.replication.raft.storage.LogStore;
 import com.kavra.search.replication.raft.storage.Vote;
 import java.util.ArrayList;
@@ -122,6 +123,13 @@ final class RaftLog implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> transferLeadership(NodeId target) {
     return callLeader(leader -> leader.transferLeadership(target));
+  }
+
+  @Override
+  public boolean lacksSpaceToJoin() {
+    synchronized (store) {
+      return store.getDiskSpace() != DiskSpace.SUFFICIENT;
+    }
   }
 
   @Override

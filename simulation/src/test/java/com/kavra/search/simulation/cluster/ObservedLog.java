@@ -95,6 +95,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public boolean lacksSpaceToJoin() {
+    return log.lacksSpaceToJoin();
+  }
+
+  @Override
   public boolean isAdmitted() {
     return log.isAdmitted();
   }

@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
@@ -10,6 +11,7 @@ import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.fault.DiskImage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -87,6 +89,31 @@ final class InterruptedRecoveryTest {
 
     assertThat(client.countDocuments(INDEX)).isEqualTo(20 + Collections.frequency(statuses, 200));
     assertThat(statuses).as("writes to the intact and the recovered shard").containsOnly(200, 503);
+  }
+
+  @Test
+  void omittedVotersStayClosedIfTheSurvivorIsOnlyUnreadable() {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    List<DiskImage> intactVotes = new ArrayList<>(fixture.damageLogsOfAMajority());
+    NodeClient client = fixture.getClient();
+    ShardId shard = client.planRecovery().groups().getFirst().shard().id();
+    runRecoveryUntilSuspension(client);
+    client.node().crash();
+    intactVotes.addAll(
+        RecoveryFixture.damageLogs(List.of(client.node()), ShardService.toGroupId(shard)));
+    client.node().ensureRunning();
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(15));
+    client.runRecovery();
+    intactVotes.forEach(DiskImage::restore);
+
+    CompletableFuture<?> reopening = client.startRecovery();
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(10));
+
+    assertThat(client.cluster().getNodes())
+        .filteredOn(node -> node.findReplica(shard) != null)
+        .containsExactly(client.node());
+    client.cluster().getSimulator().waitFor(reopening);
+    assertRecovered(client, RecoveryCase.DAMAGED_LOGS);
   }
 
   @Test

@@ -102,6 +102,11 @@ final class LastingFaultTest {
   }
 
   @Test
+  void writesSucceedWhileALeaderLosesItsDiskReserve() {
+    new Run(/* seed= */ 19358, Operation.VOTER_CHANGE, LastingFault.FULL_DISK).checkFaultAtStep(27);
+  }
+
+  @Test
   void voterChangeEndsWithASubstituteForANodeThatIsCutFromTheGroup() {
     new Run(/* seed= */ 9509, Operation.VOTER_CHANGE, LastingFault.CUT_FROM_OTHER_SHARD)
         .checkFaultAtStep(9);

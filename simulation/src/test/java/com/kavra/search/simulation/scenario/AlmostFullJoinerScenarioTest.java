@@ -1,0 +1,53 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A drain's planned joiner has space for a checkpoint, but not the reserve to receive entries. */
+final class AlmostFullJoinerScenarioTest {
+  private final SingleShardScenario scenario = new SingleShardScenario(/* seed= */ 1, 5);
+  private SimulatedNode drained;
+
+  @BeforeEach
+  void drainAndWrite() {
+    scenario.writeDocuments(200);
+    drained = scenario.getVoters().getFirst();
+    List<NodeId> voters = scenario.getShard().getVoters();
+    NodeClient client = NodeClient.connectToController(scenario.cluster);
+    client.getAdmin().drainNodes(List.of(drained.getName()));
+    scenario.simulator.waitUntil(() -> scenario.getShard().membership().isChanging());
+    SimulatedNode joiner =
+        scenario.cluster.getNodes().stream()
+            .filter(
+                node ->
+                    scenario.getShard().membership().isHostedBy(node.getId())
+                        && !voters.contains(node.getId()))
+            .findFirst()
+            .orElseThrow();
+    for (int second = 0; second < 90; second++) {
+      joiner.getMachine().fillDisk(/* freeBytes= */ 15 << 10);
+      for (int number = 0; number < 10; number++) {
+        scenario.workload.indexDocument(client.node(), "id-" + number);
+      }
+      scenario.runSeconds(1);
+    }
+  }
+
+  @Test
+  void substituteTakesTheCopy() {
+    assertThat(scenario.getShard().getVoters()).hasSize(3).doesNotContain(drained.getId());
+  }
+
+  @Test
+  @ExpectedToFail(
+      "the layout keeps a node without disk space, so moves into its shards never start")
+  void layoutAvoidsTheJoiner() {
+    assertThat(scenario.getShard().plannedVoters()).isEqualTo(scenario.getShard().getVoters());
+  }
+}
