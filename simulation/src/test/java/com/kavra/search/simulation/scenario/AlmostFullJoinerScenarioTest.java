@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,8 +31,24 @@ final class AlmostFullJoinerScenarioTest {
                         && !voters.contains(node.getId()))
             .findFirst()
             .orElseThrow();
-    for (int second = 0; second < 90; second++) {
-      joiner.getMachine().fillDisk(/* freeBytes= */ 15 << 10);
+    // The node frees space when it deletes a checkpoint.
+    scenario
+        .cluster
+        .getNetwork()
+        .addListener(
+            message -> {
+              if (message.fromHost().equals(joiner.getName())) {
+                joiner.getMachine().fillDisk(/* freeBytes= */ 12 << 10);
+              }
+            });
+    var copies =
+        scenario
+            .cluster
+            .getNetwork()
+            .holdMessages(message -> message.typeName().equals("files.list"));
+    scenario.simulator.schedule(Duration.ofSeconds(3), copies::release);
+    for (int second = 0; second < 50; second++) {
+
       for (int number = 0; number < 10; number++) {
         scenario.workload.indexDocument(client.node(), "id-" + number);
       }
