@@ -35,6 +35,9 @@ final class MonitoringIT {
                           "kavra_node_ready 1.0",
                           "kavra_write_documents_total{result=\"acknowledged\"} 100.0",
                           "kavra_write_duration_seconds_count 1"));
+      client.post("/_bulk", "{\"delete\": {\"_index\": \"listings\"}}\n").requireSuccess();
+      assertThat(client.get("/metrics").body())
+          .contains("kavra_write_documents_total{result=\"invalid\"} 1.0");
       assertThat(client.get("/_ready").status()).isEqualTo(200);
       assertSearchIsExplained(survivor);
 

@@ -42,7 +42,8 @@ public final class RouteCoverage {
   private static Router createRouter() {
     Router router = new Router();
     SearchCoordinator searches = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
-    RestApi.register(router, "node", null, null, new WriteEndpoints(null, null, null), searches);
+    RestApi.register(
+        router, "node", null, null, new WriteEndpoints(null, null, null, null), searches);
     new RepositoryEndpoints(null, null).register(router);
     new SnapshotEndpoints(null, null).register(router);
     return router;

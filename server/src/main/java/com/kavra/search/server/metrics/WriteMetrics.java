@@ -39,6 +39,11 @@ public final class WriteMetrics {
             });
   }
 
+  /** Counts items that were refused before they reached the coordinator. */
+  public void countInvalidItems(int itemCount) {
+    invalidCount.add(itemCount);
+  }
+
   NodeStatistics.Writes getStatistics() {
     return new NodeStatistics.Writes(
         coordinator.getPendingBytes(),

@@ -196,7 +196,8 @@ final class NodeInstance implements Closeable {
         new WriteEndpoints(
             writeMetrics::writeDocuments,
             node.getWriteCoordinator()::checkAdmission,
-            node.getMapSource()::getMap),
+            node.getMapSource()::getMap,
+            writeMetrics::countInvalidItems),
         node.getSearchService());
     ClusterEndpoints.register(
         router, node.getMapSource(), node.getAdmin(), new DocumentCounter(node.getSearchService()));

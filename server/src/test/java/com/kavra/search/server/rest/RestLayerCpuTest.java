@@ -64,7 +64,8 @@ class RestLayerCpuTest {
   void printsCpuForEachRequestKind() throws IOException {
     Router router = new Router();
     new SearchEndpoints(null, new FixedSearchCoordinator()).register(router);
-    new WriteEndpoints((writes, _) -> acknowledge(writes), () -> {}, () -> ClusterMap.EMPTY)
+    new WriteEndpoints(
+            (writes, _) -> acknowledge(writes), () -> {}, () -> ClusterMap.EMPTY, _ -> {})
         .register(router);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     String bulk =

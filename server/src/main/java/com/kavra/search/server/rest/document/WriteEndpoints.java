@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** Index, create, update, delete and {@code _bulk}. A disconnect never cancels a write. */
@@ -57,11 +58,19 @@ public final class WriteEndpoints {
 
   private final Coordinator coordinator;
   private final Runnable admissionCheck;
+  private final IntConsumer invalidItemCounter;
   private final Supplier<ClusterMap> mapSupplier;
 
-  /** {@code admissionCheck} has the contract of {@link WriteCoordinator#checkAdmission}. */
+  /**
+   * {@code admissionCheck} has the contract of {@link WriteCoordinator#checkAdmission}. {@code
+   * invalidItemCounter} receives the number of bulk items that the parser refuses.
+   */
   public WriteEndpoints(
-      Coordinator coordinator, Runnable admissionCheck, Supplier<ClusterMap> mapSupplier) {
+      Coordinator coordinator,
+      Runnable admissionCheck,
+      Supplier<ClusterMap> mapSupplier,
+      IntConsumer invalidItemCounter) {
+    this.invalidItemCounter = invalidItemCounter;
     this.mapSupplier = mapSupplier;
     this.admissionCheck = admissionCheck;
     this.coordinator = coordinator;
@@ -138,6 +147,7 @@ public final class WriteEndpoints {
         writes.add(valid.request());
       }
     }
+    invalidItemCounter.accept(items.size() - writes.size());
     return startWrites(request, writes, options.timeout())
         .thenApply(
             outcomes ->
