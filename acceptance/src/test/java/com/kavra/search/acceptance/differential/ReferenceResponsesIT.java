@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -151,6 +152,28 @@ class ReferenceResponsesIT {
                 .at("/suggest/titles/0/options/0/highlighted")
                 .asString())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void cardinalityCountsAMissingFractionOnce() {
+    assertThat(countMissingValues("double", "1.5")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("an index without the field hashes [missing] by its JSON type")
+  void cardinalityCountsAQuotedMissingNumberOnce() {
+    assertThat(countMissingValues("long", "\"1\"")).isOne();
+  }
+
+  private static int countMissingValues(String type, String missing) {
+    String indices =
+        createIndices(
+            "[{definition: {mappings: {properties: {size: {type: %s}}}}, documents: [{}]}, {definition: {}, documents: [{}]}]"
+                .formatted(type));
+    String body =
+        "{\"aggs\": {\"sizes\": {\"cardinality\": {\"field\": \"size\", \"missing\": %s}}}}"
+            .formatted(missing);
+    return sendRequest(indices + "/_search", body).at("/aggregations/sizes/value").asInt();
   }
 
   @Test
