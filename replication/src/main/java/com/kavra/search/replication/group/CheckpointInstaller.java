@@ -95,6 +95,11 @@ final class CheckpointInstaller {
     return blockedIndex != 0;
   }
 
+  /** Returns the index of the entry that cannot be applied, or 0. Called on any thread. */
+  long getBlockedIndex() {
+    return blockedIndex;
+  }
+
   /** Returns whether no entry may be applied now. */
   boolean isApplyBlocked() {
     return blockedIndex != 0 || phase == Phase.INSTALLING;

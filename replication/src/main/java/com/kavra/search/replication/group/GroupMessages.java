@@ -46,6 +46,13 @@ final class GroupMessages {
               reader -> reader.readList(GroupId.CODEC::read)),
           Codec.of(GroupMessages::writeIndexes, GroupMessages::readIndexes));
 
+  /** Asks for {@link CheckpointInstaller#getBlockedIndex}, or else {@link #NO_INDEX}. */
+  static final MessageType<GroupId, Long> BLOCKED_INDEX =
+      new MessageType<>(
+          "group.blocked_index",
+          GroupId.CODEC,
+          Codec.of(BinaryWriter::writeSignedVarLong, BinaryReader::readSignedVarLong));
+
   static final OneWayMessageType<ProgressReport> PROGRESS =
       new OneWayMessageType<>(
           "group.progress",

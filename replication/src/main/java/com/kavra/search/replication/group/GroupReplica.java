@@ -255,6 +255,13 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
         : GroupMessages.NO_INDEX;
   }
 
+  /** Answers {@link GroupMessages#BLOCKED_INDEX}. Called on any thread. */
+  long getBlockedIndex() {
+    return status.failure() == null
+        ? checkpointInstaller.getBlockedIndex()
+        : GroupMessages.NO_INDEX;
+  }
+
   /** Called on any thread. */
   void receiveProgress(NodeId follower, ProgressReport report) {
     FollowerProgress progress =
@@ -562,11 +569,34 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       sourcelessTickCount = 0;
     } else if (leadership.isLeader()
         && leadership.getFollowerProgress().stream()
-            .allMatch(progress -> progress.appliedIndex() <= appliedLog.getIndex())
-        && ++sourcelessTickCount >= MAX_SOURCELESS_TICK_COUNT
-        && stateMachine.tryWaiveCheckpoint()) {
-      checkpointInstaller.cancelRequestForStateMachine();
+            .allMatch(progress -> progress.appliedIndex() <= appliedLog.getIndex())) {
+      if (++sourcelessTickCount < MAX_SOURCELESS_TICK_COUNT) {
+        getPeers().forEach(this::probeCheckpointSource);
+      } else if (stateMachine.tryWaiveCheckpoint()) {
+        checkpointInstaller.cancelRequestForStateMachine();
+      }
     }
+  }
+
+  /**
+   * Restarts the count if {@code peer} may yet apply the blocked entry. A peer that replays its log
+   * reports a lower index, or nothing while its executor is busy.
+   */
+  private void probeCheckpointSource(NodeId peer) {
+    context
+        .transport()
+        .send(
+            peer,
+            GroupMessages.BLOCKED_INDEX,
+            context.groupId(),
+            TICK_INTERVAL.multipliedBy(MAX_SOURCELESS_TICK_COUNT))
+        .thenAcceptAsync(
+            blockedIndex -> {
+              if (blockedIndex == 0 || blockedIndex > checkpointInstaller.getBlockedIndex()) {
+                sourcelessTickCount = 0;
+              }
+            },
+            context.executor());
   }
 
   private void updateStatus() {

@@ -319,6 +319,13 @@ public final class ReplicationService {
           return replica.leaseCheckpoint(sender, request);
         });
     transport.register(
+        GroupMessages.BLOCKED_INDEX,
+        (_, groupId) -> {
+          GroupReplica<?> replica = replicas.get(groupId);
+          return completedFuture(
+              replica == null ? GroupMessages.NO_INDEX : replica.getBlockedIndex());
+        });
+    transport.register(
         GroupMessages.HAS_FILES,
         (_, query) -> {
           GroupReplica<?> replica = replicas.get(query.groupId());

@@ -108,6 +108,31 @@ final class GroupReplicaTest {
         .containsExactlyInAnyOrder(0, 1);
   }
 
+  /** A replica sends no progress report during a long run of entries. */
+  @Test
+  void leaderWaivesNoCheckpointThatASilentPeerCanSupply() {
+    List<Node> followers = List.of(follower, otherFollower);
+    for (Node node : followers) {
+      node.stateMachine.requireCheckpointFor(7);
+      node.stateMachine.isCheckpointOptional = true;
+    }
+    List<String> heldTypes =
+        List.of(GroupMessages.LEASE_CHECKPOINT.name(), GroupMessages.PROGRESS.name());
+    Hold messages = group.network.holdMessages(it -> heldTypes.contains(it.typeName()));
+    leader.append(7);
+    simulator.runFor(Duration.ofMillis(100));
+    leader.getGroup().transferLeadership(follower.id);
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(follower.getGroup().getStatus().leader()).isEqualTo(follower.id);
+    assertThat(followers).allMatch(node -> node.stateMachine.getPublishedCount() == 0);
+
+    messages.release();
+
+    simulator.waitUntil(
+        () -> followers.stream().allMatch(node -> node.stateMachine.getPublishedCount() == 1));
+    assertThat(followers).allMatch(node -> node.stateMachine.getInstallCount() == 1);
+  }
+
   @Test
   void refusesACommandThatIsTooLarge() {
     assertRefused(
