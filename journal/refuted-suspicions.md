@@ -7,3 +7,4 @@
 | A first token with a position increment of 0 makes `ElementTerms` read past its column | `_analyze` of 12,594 random chains of stacking and removing filters | No chain produced such a token. |
 | A lack of file descriptors loses writes or leaves replicas closed | Three nodes under load. The limit fell to the number of open files for 20 s: on one node, on another, then on all. | Requests got 500 or 503 only while all three were affected. Health became green each time, and all 82,729 acknowledged documents were found, also after SIGKILL. One run. |
 | Shared field data accumulates over the batches of a long `_delete_by_query` | Read `ActiveRead` | Each read has an account of its own, which ends with it. |
+| Under `false_allow_templates`, a bulk update wrongly leaves a stored value unindexed in a field that an earlier item with another id adds | Compared a bulk of four updates with separate requests, on one node | They differ: the update applies before the field exists. Only items with one id are ordered, and an item waits for a field only if its own body has a value there. |

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param mapping the whole mapping, with those fields
  * @param extendingWrites the writes that are the first to have one of them
  * @param unprobedUpdate the update whose probe the inference waits for, if any
- * @param awaitedUpdate the update whose outcome the inference waits for, if any
+ * @param awaitedUpdate the update or invalid write whose outcome the inference waits for, if any
  */
 record MappingExtension(
     Mapping mapping,
@@ -72,6 +72,9 @@ record MappingExtension(
         // An error that depends on fields which are not yet final is left to the next change.
         if (extendingWrites.isEmpty()) {
           write.setRefusal(KavraException.from(e));
+        } else if (ordersAfterUpdates && isInvalid(base, write, inference)) {
+          // The field of a later write could remove the error's cause.
+          return new MappingExtension(mapping, extendingWrites, null, write);
         }
         continue;
       }
@@ -112,6 +115,16 @@ record MappingExtension(
       }
     }
     return new MappingExtension(mapping, extendingWrites, null, null);
+  }
+
+  private static boolean isInvalid(
+      Mapping mapping, PendingWrite write, InferenceContext inference) {
+    try {
+      extendMapping(mapping, write, inference);
+      return false;
+    } catch (RuntimeException _) {
+      return true;
+    }
   }
 
   /**

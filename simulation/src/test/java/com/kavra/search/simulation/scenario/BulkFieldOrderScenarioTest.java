@@ -115,6 +115,19 @@ final class BulkFieldOrderScenarioTest {
         .containsExactly(400, 200, 200);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, products", "true, live", "false, products", "false, live"})
+  void laterFieldDoesNotAcceptAnInvalidItemThatFollowsANewField(boolean isUpdate, String name) {
+    String source = "{'code':[1,'M'],'value':2}";
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest(INDEX, "a", "{'size':42,'value':1}"),
+                isUpdate ? createUpdate("a", source) : createIndexRequest(INDEX, "a", source),
+                createIndexRequest(name, "a", "{'code':'M','value':3}")))
+        .containsExactly(200, 400, 200);
+  }
+
   @Test
   void updatesWithDistinctFieldsTakeABoundedNumberOfChanges() {
     long epoch = client.getIndex(INDEX).schema().epoch();
