@@ -2,6 +2,7 @@ package com.kavra.search.cluster.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.RecoveredGroup;
@@ -178,23 +179,26 @@ record GroupRecovery(
   private <T> void runAttempt(
       Supplier<CompletableFuture<T>> step, long deadlineNanos, CompletableFuture<T> result) {
     SerialExecutor executor = environment.executor();
-    executor
-        .submit(step)
-        .whenCompleteAsync(
-            (value, failure) -> {
-              if (failure == null) {
-                result.complete(value);
-              } else if (KavraException.from(failure).getType() == ErrorType.UNAVAILABLE
-                  && executor.getMonotonicNanos() - deadlineNanos < 0) {
-                LOGGER.debug(
-                    "Repeating a step of the recovery: {}",
-                    KavraException.from(failure).getMessage());
-                executor.schedule(RETRY_DELAY, () -> runAttempt(step, deadlineNanos, result));
-              } else {
-                result.completeExceptionally(failure);
-              }
-            },
-            executor);
+    CompletableFuture<?> attempt =
+        executor
+            .submit(step)
+            .handleAsync(
+                (value, failure) -> {
+                  if (failure == null) {
+                    result.complete(value);
+                  } else if (KavraException.from(failure).getType() == ErrorType.UNAVAILABLE
+                      && executor.getMonotonicNanos() - deadlineNanos < 0) {
+                    LOGGER.debug(
+                        "Repeating a step of the recovery: {}",
+                        KavraException.from(failure).getMessage());
+                    executor.schedule(RETRY_DELAY, () -> runAttempt(step, deadlineNanos, result));
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                  return null;
+                },
+                executor);
+    AsyncSteps.propagateFailure(result, attempt);
   }
 
   /**

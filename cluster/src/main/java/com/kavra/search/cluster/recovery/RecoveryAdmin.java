@@ -64,7 +64,8 @@ public final class RecoveryAdmin {
     if (!isRecovering.compareAndSet(false, true)) {
       throw ErrorType.VERSION_CONFLICT.createException("this node is already running a recovery");
     }
-    return surveyNodes()
+    return completedFuture(null)
+        .thenCompose(_ -> surveyNodes())
         .thenComposeAsync(
             surveys -> {
               RecoveryPlan plan = RecoveryPlan.create(mapSource.getMap(), surveys, canForceVoters);

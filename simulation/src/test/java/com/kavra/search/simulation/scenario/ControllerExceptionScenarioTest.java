@@ -8,7 +8,9 @@ import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.node.NodeResources;
 import com.kavra.search.cluster.node.SerialExecutorFactory;
+import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.snapshot.RestoreOptions;
 import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.ShardId;
@@ -16,9 +18,11 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.MessageType;
@@ -43,12 +47,13 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 final class ControllerExceptionScenarioTest {
   private static final String INDEX = SimulatedCluster.INDEX_NAME;
+  private static final int DOCUMENT_COUNT = 20;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Set<String> FAILING_METHODS =
       Set.of("send", "getMonotonicNanos", "getEpochMillis");
   private static final Pattern STEP_CLASS =
       Pattern.compile(
-          "com\\.kavra\\.search\\.cluster\\.(controller|snapshot|search|NodeEnvironment|metadata\\.(?!Coalesced)|shard\\.(ShardClient|LeaderDirectory)).*");
+          "com\\.kavra\\.search\\.cluster\\.(controller|snapshot|recovery\\.(?!ExpulsionCheck)|search|NodeEnvironment|metadata\\.(?!Coalesced)|shard\\.(ShardClient|LeaderDirectory)).*");
 
   enum Operation {
     CREATE_AND_DELETE,
@@ -60,14 +65,17 @@ final class ControllerExceptionScenarioTest {
     DRAIN,
     FETCH_STATUS,
     SNAPSHOT,
+    RESTORE,
+    DELETE_SNAPSHOT,
+    RECOVER,
     SEARCH
   }
 
   private final Set<List<String>> failedSteps = new HashSet<>();
   private final List<CompletableFuture<?>> controllerReplies = new ArrayList<>();
-  private final SimulatedCluster cluster =
+  private SimulatedCluster cluster =
       SimulatedCluster.start(1, 4, SimulationSettings.DEFAULT, this::injectExceptions);
-  private final Simulator simulator = cluster.getSimulator();
+  private Simulator simulator = cluster.getSimulator();
   private boolean isArmed;
   private List<String> failedStep;
   private int nextNumber;
@@ -78,11 +86,18 @@ final class ControllerExceptionScenarioTest {
     cluster.createIndex(2, 2);
     do {
       failedStep = null;
-      isArmed = true;
       try {
+        prepareOperation(operation);
+        isArmed = true;
         runOperation(operation);
         isArmed = false;
-        cluster.waitUntilSettled();
+        if (operation == Operation.RECOVER) {
+          // The concurrent steps of a failed recovery continue, and change the next plan.
+          simulator.runFor(Duration.ofSeconds(5));
+        } else {
+          cluster.waitUntilSettled();
+          prepareOperation(operation);
+        }
         assertThat(runOperation(operation)).containsOnly(200);
         assertThat(
                 simulator.runUntil(
@@ -91,6 +106,10 @@ final class ControllerExceptionScenarioTest {
             .as("the controller has released its requests")
             .isTrue();
         controllerReplies.clear();
+        if (operation == Operation.RECOVER) {
+          assertThat(new NodeClient(cluster, cluster.getNodes().getFirst()).countDocuments(INDEX))
+              .isEqualTo(DOCUMENT_COUNT);
+        }
       } catch (AssertionError e) {
         throw new AssertionError("after an exception in " + failedStep, e);
       }
@@ -98,9 +117,51 @@ final class ControllerExceptionScenarioTest {
     assertThat(failedSteps).hasSizeGreaterThan(operation == Operation.FETCH_STATUS ? 1 : 5);
   }
 
+  private void prepareOperation(Operation operation) {
+    if (operation == Operation.RECOVER) {
+      loseMajority();
+    } else if (operation == Operation.RESTORE || operation == Operation.DELETE_SNAPSHOT) {
+      NodeClient client = NodeClient.connectOutsideMetadataGroup(cluster);
+      cluster.getNewestMap().getIndices().stream()
+          .filter(index -> !index.name().equals(INDEX))
+          .forEach(index -> simulator.waitFor(client.getAdmin().deleteIndices(index.name())));
+      assertThat(runOperation(Operation.SNAPSHOT)).containsOnly(200);
+    }
+  }
+
+  /** Replaces the cluster with one in which only the first of three nodes has restarted. */
+  private void loseMajority() {
+    cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT, this::injectExceptions);
+    simulator = cluster.getSimulator();
+    cluster.createIndex(2, 2);
+    new NodeClient(cluster, cluster.getNodes().getFirst()).fillIndex(INDEX, DOCUMENT_COUNT);
+    simulator.runFor(Duration.ofSeconds(1));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.getNodes().getFirst().ensureRunning();
+    simulator.runFor(Duration.ofSeconds(15));
+    controllerReplies.clear();
+  }
+
+  /** Runs the current plan, if there is one, as {@code kavra recover} does. */
+  private static CompletableFuture<?> startRecovery(NodeClient client) {
+    RecoveryAdmin recovery = client.node().getClusterNode().getRecoveryAdmin();
+    return recovery
+        .planRecovery()
+        .thenCompose(
+            plan ->
+                plan.isEmpty()
+                    ? CompletableFuture.completedFuture(plan)
+                    : recovery.recoverGroups(plan.computeConfirmationCode()));
+  }
+
   /** Returns the statuses of the operation's requests. */
   private List<Integer> runOperation(Operation operation) {
-    NodeClient client = NodeClient.connectOutsideMetadataGroup(cluster);
+    NodeClient client =
+        operation == Operation.RECOVER
+            ? new NodeClient(cluster, cluster.getNodes().getFirst())
+            : NodeClient.connectOutsideMetadataGroup(cluster);
+    RepositoryInfo repository = SnapshotScenario.REPOSITORY;
+    SnapshotAdmin snapshots = client.node().getClusterNode().getSnapshotAdmin();
     ClusterAdmin admin = client.getAdmin();
     String name = "name" + nextNumber++;
     List<Supplier<CompletableFuture<?>>> requests =
@@ -136,16 +197,37 @@ final class ControllerExceptionScenarioTest {
               List.of(
                   () -> admin.drainNodes(List.of(client.node().getName())),
                   () -> admin.cancelDrain(List.of(client.node().getName())));
-          case SNAPSHOT -> {
-            RepositoryInfo repository = SnapshotScenario.REPOSITORY;
-            SnapshotAdmin snapshots = client.node().getClusterNode().getSnapshotAdmin();
+          case SNAPSHOT ->
+              List.of(
+                  () ->
+                      client.node().getClusterNode().getRepositoryAdmin().putRepository(repository),
+                  () ->
+                      snapshots
+                          .startSnapshot(repository, name, List.of(client.getIndex(INDEX)), null)
+                          .thenCompose(snapshots::awaitJob));
+          case RESTORE -> {
+            RestoreOptions options =
+                new RestoreOptions(
+                    map -> List.copyOf(map.getIndices()),
+                    _ -> name,
+                    false,
+                    alias -> alias,
+                    IndexSettings.parse(parseJson("{}")));
             yield List.of(
-                () -> client.node().getClusterNode().getRepositoryAdmin().putRepository(repository),
                 () ->
                     snapshots
-                        .startSnapshot(repository, name, List.of(client.getIndex(INDEX)), null)
+                        .listSnapshots(repository)
+                        .thenCompose(list -> snapshots.startRestore(list.getLast(), options))
                         .thenCompose(snapshots::awaitJob));
           }
+          case DELETE_SNAPSHOT ->
+              List.of(
+                  () ->
+                      snapshots
+                          .listSnapshots(repository)
+                          .thenCompose(list -> snapshots.startDeletion(repository, "*", list))
+                          .thenCompose(snapshots::awaitJob));
+          case RECOVER -> List.of(() -> startRecovery(client));
           case SEARCH ->
               List.of(
                   () -> client.startSearch(INDEX),
