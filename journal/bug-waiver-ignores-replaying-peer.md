@@ -10,6 +10,9 @@ that replica had 0 of 50 acknowledged updates.
 
 **Fix.** In those ticks it asks each peer for its blocked entry. A running replica without one, or with a later one, restarts the count.
 
+**Also fixed.** A search replica that was ahead prevented the waiver, although no checkpoint is copied from one. It no longer counts
+(`oneReplicaWaivesAnOptionalCheckpointOnlyOnceItsSourceIsLost`).
+
 **Rejected.** A flag in the progress reports: a replica sends none during a long run of entries.
 
 **Cost.** If the only intact replica's writer thread hangs, the shard waits until that node stops. A peer that has yet to open its log counts as lost.

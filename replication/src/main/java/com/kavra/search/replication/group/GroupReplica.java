@@ -569,6 +569,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       sourcelessTickCount = 0;
     } else if (leadership.isLeader()
         && leadership.getFollowerProgress().stream()
+            .filter(progress -> getPeers().contains(progress.node()))
             .allMatch(progress -> progress.appliedIndex() <= appliedLog.getIndex())) {
       if (++sourcelessTickCount < MAX_SOURCELESS_TICK_COUNT) {
         getPeers().forEach(this::probeCheckpointSource);

@@ -82,8 +82,12 @@ final class GroupReplicaTest {
     assertThat(follower.stateMachine.getPublishedValues()).containsExactly(7L);
   }
 
-  @Test
-  void oneReplicaWaivesAnOptionalCheckpointOnlyOnceItsSourceIsLost() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void oneReplicaWaivesAnOptionalCheckpointOnlyOnceItsSourceIsLost(boolean hasLearner) {
+    if (hasLearner) {
+      group.nodes.forEach(node -> node.getGroup().setLearners(List.of(spare.id)));
+    }
     List<Node> followers = List.of(follower, otherFollower);
     for (Node node : followers) {
       node.stateMachine.requireCheckpointFor(7);
