@@ -11,3 +11,6 @@
 **Cost.** In such an index, each round parses the items after a new field twice more.
 
 **Test.** `BulkFieldOrderScenarioTest.strictModeAcceptsAValueInTheFieldOfAnEarlierItem`.
+
+**Open.** The later item still gets 400 if the earlier one is postponed because its id has two names in the bulk:
+`BulkFieldOrderScenarioTest.strictModeAcceptsAValueInTheFieldOfAPostponedItem`. Postponing it too could let a later item's field accept an invalid item.

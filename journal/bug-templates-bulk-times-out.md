@@ -12,3 +12,7 @@
 
 **Test.** `BulkFieldOrderScenarioTest.itemsWithIgnoredValuesTakeABoundedNumberOfChanges`.
 `laterFieldDoesNotRefuseAnIgnoredValueAfterManyMappingChanges` is expected to fail.
+
+**Still slow.** 4,000 mixed actions with 400 new fields, under three names of one index, also reached the timeout, with over 80% unwritten. Each round
+extended the mapping with the whole chunk, although past the bound that can only withdraw a strict refusal. Without that pass the bulk took 27 s, and
+1.3 s on 0.2.0 (one run each, three shared cores, C1 compiler only). Postponing fewer items past the bound gave 26 s, and was dropped. No test covers this.

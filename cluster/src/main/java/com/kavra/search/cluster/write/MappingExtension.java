@@ -191,9 +191,13 @@ record MappingExtension(
     }
   }
 
+  static boolean hasStrictRefusal(PendingWrite write) {
+    return write.refusal != null && write.refusal.getType() == ErrorType.STRICT_DYNAMIC_MAPPING;
+  }
+
   private static boolean hasOutdatedRefusal(
       PendingWrite write, Mapping extended, InferenceContext inference) {
-    if (write.refusal == null || write.refusal.getType() != ErrorType.STRICT_DYNAMIC_MAPPING) {
+    if (!hasStrictRefusal(write)) {
       return false;
     }
     try {

@@ -124,7 +124,10 @@ final class SchemaResolver {
       boolean requiresTemplates =
           indices.size() == 1
               && MappingExtension.requiresTemplates(indices.getFirst().schema().mapping());
-      if (requiresTemplates) {
+      // Past the ordering bound, this pass over the chunk could only withdraw a strict refusal.
+      if (requiresTemplates
+          && (bulk.ordersFieldsAfterUpdates()
+              || waiting.stream().anyMatch(MappingExtension::hasStrictRefusal))) {
         MappingExtension.markDependentWrites(
             indices.getFirst(), validateIndexWrites(map, indices.getFirst()));
       }

@@ -196,9 +196,7 @@ final class BulkFieldOrderScenarioTest {
   })
   void strictModeAcceptsAValueInTheFieldOfAnEarlierItem(
       String id, String laterName, int updateStatus, int indexStatus) {
-    String mapping =
-        "{'dynamic': 'strict_allow_templates', 'dynamic_templates': [{'strings': {'match_mapping_type': 'string', 'mapping': {'type': 'keyword'}}}]}";
-    simulator.waitFor(client.getAdmin().putMapping(INDEX, parseJson(mapping)));
+    allowOnlyStrings();
 
     assertThat(
             client.executeBulk(
@@ -208,6 +206,19 @@ final class BulkFieldOrderScenarioTest {
                 createIndexRequest(laterName, "c", "{'code':42,'value':4}"),
                 createIndexRequest(laterName, "b", "{'size':'L','value':5}")))
         .containsExactly(400, updateStatus, indexStatus, 400, 200);
+  }
+
+  @Test
+  @ExpectedToFail("a strict refusal does not wait for the field of an earlier, postponed item")
+  void strictModeAcceptsAValueInTheFieldOfAPostponedItem() {
+    allowOnlyStrings();
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("live", "a", "{'value':1}"),
+                createIndexRequest(INDEX, "a", "{'size':'M','value':2}"),
+                createIndexRequest(INDEX, "b", "{'size':42,'value':3}")))
+        .containsOnly(200);
   }
 
   @Test
@@ -266,6 +277,12 @@ final class BulkFieldOrderScenarioTest {
                 createIndexRequest(
                     INDEX, "id" + i, "{'field%d':1,'field%d':'M','value':1}".formatted(i, i + 1)))
         .toArray(WriteRequest[]::new);
+  }
+
+  private void allowOnlyStrings() {
+    String mapping =
+        "{'dynamic': 'strict_allow_templates', 'dynamic_templates': [{'strings': {'match_mapping_type': 'string', 'mapping': {'type': 'keyword'}}}]}";
+    simulator.waitFor(client.getAdmin().putMapping(INDEX, parseJson(mapping)));
   }
 
   private void mapOnlyIntegers() {
