@@ -13,7 +13,7 @@ alike, so hits of different types are compared by the digits shown. `include` an
 key of an unmapped field is a string, as in OpenSearch, until a merge gives it the type of a mapped index. Comparing a float
 with another type formats it.
 
-**Elsewhere.** `cardinality` counted `missing: 1.5` twice over a double and an unmapped field, since it hashed the latter's encoding; that is fixed. It still counts
+**Elsewhere.** Over a mapped and an unmapped index, `cardinality` still counts
 twice a `missing` that the mapped field converts, such as `"1"` on a long, as OpenSearch 3.5 does. An index compiles its aggregations without the other mappings,
 and hashes cannot be converted in the merge. `cardinalityCountsAQuotedMissingNumberOnce` is expected to fail.
 

@@ -7,7 +7,6 @@ import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.DistinctCounter;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.ValueFormat;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -83,8 +82,7 @@ final class CardinalityAggregator extends Aggregator {
   /** Hashes the number and not its encoding, since the field's type may differ between indices. */
   private long hashNumber(long encoded) {
     long bits = encoded;
-    if (plan.values().format().kind() == ValueFormat.Kind.DECIMAL
-        || plan.values().field().type() == FieldType.DOUBLE) {
+    if (plan.values().format().kind() == ValueFormat.Kind.DECIMAL) {
       double value = plan.values().field().decodeValue(encoded);
       bits = value == (double) (long) value ? (long) value : Double.doubleToLongBits(value);
     }
