@@ -7,8 +7,11 @@ to 30 s for the controller, or until their snapshot job ended.
 
 **Cause.** Their routes listed the parameter, and no code read it.
 
-**Fix.** `Exchange` answers a route that has `withEnforcedTimeout` when its `timeout` passes, which
-releases its memory. A change gets 500 `write_outcome_unknown` and continues. A read gets 503.
+**Fix.** `Exchange` answers a route that has `withEnforcedTimeout` when its `timeout` passes.
+A change gets 500 `write_outcome_unknown` and continues. A read gets 503.
+
+**Failed attempt.** At first the answer released the request's memory. An independent tester (a model) ended a 512 MB node with 80 sequential
+changes of 2.5 MB and `timeout=100ms`. The memory now stays reserved until the change ends.
 
 **0 and -1** mean no timeout. OpenSearch's source starts the acknowledgement timer at the commit of a
 change, so there these values still wait for the commit. Its YAML tests (3.1.0) pass `timeout` only to

@@ -127,11 +127,21 @@ final class Exchange {
         channel
             .eventLoop()
             .schedule(
-                () -> bounded.completeExceptionally(createTimeoutError()),
+                () -> {
+                  retainMemoryUntil(future);
+                  bounded.completeExceptionally(createTimeoutError());
+                },
                 head.enforcedTimeout().toNanos(),
                 TimeUnit.NANOSECONDS);
     bounded.whenComplete((_, _) -> timer.cancel(false));
     return bounded;
+  }
+
+  /** The response closes the request's account, but a change holds its objects until it ends. */
+  private void retainMemoryUntil(CompletableFuture<?> future) {
+    MemoryAccount retained = server.budget().openAccount();
+    retained.reserveUnconditionally(memoryAccount.getReservedBytes());
+    future.whenComplete((_, _) -> retained.close());
   }
 
   private KavraException createTimeoutError() {

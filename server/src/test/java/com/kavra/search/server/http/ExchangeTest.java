@@ -66,6 +66,7 @@ class ExchangeTest {
 
   @AfterEach
   void stopServer() throws IOException {
+    clusterReply.cancel(false);
     await().pollDelay(Duration.ZERO).until(() -> budget.getUsedBytes() == 0);
     connection.close();
     server.close();
@@ -131,6 +132,17 @@ class ExchangeTest {
     clusterReply.complete(null);
 
     assertThat(connection.send(formatHead("PUT /second")).readResponse().body()).contains("second");
+  }
+
+  @Test
+  void changeHoldsItsMemoryWhileItContinuesAfterTheTimeout() throws IOException {
+    String body = "{}" + " ".repeat(30_000);
+
+    connection.send(formatJsonRequest("PUT /shop?timeout=1ms", body)).readResponse();
+    assertThat(connection.send(formatHead("PUT /shop?timeout=soon")).readResponse().status())
+        .isEqualTo(400);
+
+    await().during(Duration.ofMillis(200)).until(() -> budget.getUsedBytes() >= body.length());
   }
 
   @Test
