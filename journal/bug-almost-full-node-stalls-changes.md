@@ -8,6 +8,8 @@
 | A shard lacked a copy for minutes, with no substitute | Its joiner installed one checkpoint after another but received no entries, which counted as progress | Fixed: the change is abandoned after 10 s without the reserve |
 | The retries never end, and a drain that needs a move into that shard waits | The layout does not consider free space | Open, not tried. Free the space or drain that node too. |
 
+With seed 20008, 20 of 112 cases with a full disk fail, all of them drains. An earlier build without these fixes failed 13.
+
 **Cost.** One more flag in each replica's report.
 
 **Test.** `LastingFaultTest.writesSucceedWhileALeaderLosesItsDiskReserve` and `AlmostFullJoinerScenarioTest`, whose `layoutAvoidsTheJoiner` is expected to fail.
