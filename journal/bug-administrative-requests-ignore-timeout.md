@@ -1,23 +1,21 @@
-# Administrative requests ignored `timeout`
+# Administrative requests ignore `timeout` (open)
 
 **Found by** a developer (a model), while checking that every request is answered by its `timeout`.
 
-**How it showed.** Requests for indices, aliases, repositories and snapshots accepted `timeout`, but waited up
-to 30 s for the controller, or until their snapshot job ended.
+**How it shows.** Requests for indices, aliases, repositories and snapshots accept `timeout`, but wait up
+to 30 s for the controller, or until their snapshot job ends. Health checks it only between polls, so it can take 10 s without a controller.
 
-**Cause.** Their routes listed the parameter, and no code read it.
+**Cause.** Their routes list the parameter, and no code reads it.
 
-**Fix.** `Exchange` answers a route that has `withEnforcedTimeout` when its `timeout` passes.
-A change gets 500 `write_outcome_unknown` and continues. A read gets 503.
+**Failed attempt.** `Exchange` answered 500 `write_outcome_unknown` at the timeout, while the change continued. An independent tester (a model)
+found two worse bugs in that, so it was undone:
 
-**Failed attempt.** At first the answer released the request's memory. An independent tester (a model) ended a 512 MB node with 80 sequential
-changes of 2.5 MB and `timeout=100ms`. The memory now stays reserved until the change ends.
+- A `remove_index` timed out on a node that was cut off. The client created the index again, and the delayed request deleted it.
+- One sequential client with `timeout=100ms` accumulated changes of 2.5 MB until a 512 MB node ran out of memory. Keeping the bodies reserved
+  did not prevent that.
 
-**0 and -1** mean no timeout. OpenSearch's source starts the acknowledgement timer at the commit of a
-change, so there these values still wait for the commit. Its YAML tests (3.1.0) pass `timeout` only to
-`_cluster/health`, which reads the parameter itself.
+A fix must also stop `ControllerClient` from sending further attempts.
 
-**Cost.** A program whose `timeout` is shorter than its change now gets 500 instead of a late 200, and a
-malformed value gets 400.
+**Kept.** An administrative request reserves its parsed size, not only its body.
 
-**Test.** `ExchangeTest`.
+**Test.** `ExchangeTest.stalledChangeIsAnsweredAtItsTimeout` is expected to fail. `waitingChangeReservesItsParsedSize` covers the reservation.

@@ -13,8 +13,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -111,47 +109,9 @@ final class Exchange {
             ? offloadStep(() -> invokeHandler(/* isOffloaded= */ true))
                 .thenCompose(Function.identity())
             : invokeHandler(/* isOffloaded= */ false);
-    enforceTimeout(future)
-        .whenComplete(
-            (response, failure) ->
-                finishRequest(failure == null ? response : describeFailure(failure)));
-  }
-
-  private CompletableFuture<RestResponse> enforceTimeout(CompletableFuture<RestResponse> future) {
-    if (head.enforcedTimeout().isZero()) {
-      return future;
-    }
-    // Completing the handler's own future would skip its last stage.
-    CompletableFuture<RestResponse> bounded = future.copy();
-    Future<?> timer =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> {
-                  retainMemoryUntil(future);
-                  bounded.completeExceptionally(createTimeoutError());
-                },
-                head.enforcedTimeout().toNanos(),
-                TimeUnit.NANOSECONDS);
-    bounded.whenComplete((_, _) -> timer.cancel(false));
-    return bounded;
-  }
-
-  /** The response closes the request's account, but a change holds its objects until it ends. */
-  private void retainMemoryUntil(CompletableFuture<?> future) {
-    MemoryAccount retained = server.budget().openAccount();
-    retained.reserveUnconditionally(memoryAccount.getReservedBytes());
-    future.whenComplete((_, _) -> retained.close());
-  }
-
-  private KavraException createTimeoutError() {
-    String reason =
-        "the request did not finish within its [timeout] of ["
-            + head.target().parameters().get("timeout")
-            + "]";
-    return isReadOnly()
-        ? ErrorType.UNAVAILABLE.createException("%s", reason)
-        : ErrorType.WRITE_OUTCOME_UNKNOWN.createException("%s, and may still take effect", reason);
+    future.whenComplete(
+        (response, failure) ->
+            finishRequest(failure == null ? response : describeFailure(failure)));
   }
 
   private CompletableFuture<RestResponse> invokeHandler(boolean isOffloaded) {
@@ -161,6 +121,12 @@ final class Exchange {
         memoryAccount.reserve(Json.estimateParsedBytes(bytes));
       } else if (head.isAdministrative()) {
         AuditLog.logRequest(head, channel, bytes);
+        // The estimate is high for definitions, so it may cause a 429 but never a 413.
+        memoryAccount.reserve(
+            Math.clamp(
+                server.budget().getMaxRequestBytes() / 2 - memoryAccount.getReservedBytes(),
+                0,
+                Json.estimateParsedBytes(bytes)));
       }
       return head.endpoint()
           .handler()

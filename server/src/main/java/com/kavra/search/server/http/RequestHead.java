@@ -1,12 +1,10 @@
 package com.kavra.search.server.http;
 
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.mapping.TimeValues;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * therefore never has its body stored.
  *
  * @param bodyLength the declared length, or -1 for a chunked body
- * @param enforcedTimeout how long the server waits for the handler, or zero for no limit
  */
 record RequestHead(
     Caller caller,
@@ -24,8 +21,7 @@ record RequestHead(
     RequestTarget target,
     Router.Endpoint endpoint,
     long bodyLength,
-    boolean isGzip,
-    Duration enforcedTimeout) {
+    boolean isGzip) {
 
   /** Accepted everywhere. {@code human} and {@code error_trace} change nothing here. */
   private static final Set<String> COMMON_PARAMETERS =
@@ -61,21 +57,7 @@ record RequestHead(
       checkContentType(headers.get(HttpHeaderNames.CONTENT_TYPE));
     }
     boolean isGzip = isGzip(headers.get(HttpHeaderNames.CONTENT_ENCODING));
-    return new RequestHead(
-        caller,
-        method,
-        target,
-        endpoint,
-        bodyLength,
-        isGzip,
-        route.enforcesTimeout() ? parseTimeout(target.parameters().get("timeout")) : Duration.ZERO);
-  }
-
-  /** OpenSearch waits for the commit of a change also with a timeout of 0 or -1. */
-  private static Duration parseTimeout(@Nullable String text) {
-    return text == null || text.matches("-1[a-z]*")
-        ? Duration.ZERO
-        : TimeValues.parse("timeout", text);
+    return new RequestHead(caller, method, target, endpoint, bodyLength, isGzip);
   }
 
   /** Returns whether the request changes nothing, so that it may run beside others like it. */

@@ -18,7 +18,6 @@ public record Route(
     boolean acceptsBody,
     boolean isMonitoring,
     boolean isSearch,
-    boolean enforcesTimeout,
     Runnable admissionCheck) {
 
   /** Returns a route without parameters or body; {@code methods} is like {@code "GET POST"}. */
@@ -28,7 +27,6 @@ public record Route(
         List.of(methods.split(" ", -1)),
         List.of(paths),
         Set.of(),
-        false,
         false,
         false,
         false,
@@ -52,80 +50,28 @@ public record Route(
         acceptsBody,
         isMonitoring,
         isSearch,
-        enforcesTimeout,
-        admissionCheck);
-  }
-
-  /**
-   * Returns this route as one that the server answers at its {@code timeout} parameter, for a
-   * handler that does not read it. The handler's work continues.
-   */
-  public Route withEnforcedTimeout() {
-    return new Route(
-        role,
-        methods,
-        paths,
-        parameters,
-        acceptsBody,
-        isMonitoring,
-        isSearch,
-        true,
         admissionCheck);
   }
 
   /** Returns this route with an optional JSON body. */
   public Route withBody() {
     return new Route(
-        role,
-        methods,
-        paths,
-        parameters,
-        true,
-        isMonitoring,
-        isSearch,
-        enforcesTimeout,
-        admissionCheck);
+        role, methods, paths, parameters, true, isMonitoring, isSearch, admissionCheck);
   }
 
   /** Returns this route with a check that may throw a 429 before the body is stored. */
   public Route withAdmissionCheck(Runnable check) {
-    return new Route(
-        role,
-        methods,
-        paths,
-        parameters,
-        acceptsBody,
-        isMonitoring,
-        isSearch,
-        enforcesTimeout,
-        check);
+    return new Route(role, methods, paths, parameters, acceptsBody, isMonitoring, isSearch, check);
   }
 
   /** Returns this route as one whose shed requests count as rejected searches. */
   public Route asSearch() {
     return new Route(
-        role,
-        methods,
-        paths,
-        parameters,
-        acceptsBody,
-        isMonitoring,
-        true,
-        enforcesTimeout,
-        admissionCheck);
+        role, methods, paths, parameters, acceptsBody, isMonitoring, true, admissionCheck);
   }
 
   /** Returns this route as one that answers even when the node's request memory is exhausted. */
   public Route asMonitoring() {
-    return new Route(
-        role,
-        methods,
-        paths,
-        parameters,
-        acceptsBody,
-        true,
-        isSearch,
-        enforcesTimeout,
-        admissionCheck);
+    return new Route(role, methods, paths, parameters, acceptsBody, true, isSearch, admissionCheck);
   }
 }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,8 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request is answered, and its memory released, if its handler stalls or throws. */
 class ExchangeTest {
@@ -66,92 +67,37 @@ class ExchangeTest {
 
   @AfterEach
   void stopServer() throws IOException {
-    clusterReply.cancel(false);
     await().pollDelay(Duration.ZERO).until(() -> budget.getUsedBytes() == 0);
     connection.close();
     server.close();
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          PUT /shop | {}
-          DELETE /shop | ''
-          PUT /shop/_mapping | {"properties":{}}
-          PUT /shop/_settings | {"max_result_window":5}
-          PUT /shop/_block/write | ''
-          POST /_aliases | {"actions":[{"add":{"index":"shop","alias":"a"}}]}
-          PUT /shop/_alias/a | ''
-          DELETE /shop/_alias/a | ''
-          POST /_snapshot/backups/_verify | ''
-          PUT /_snapshot/backups/first | {}
-          """)
-  void stalledChangeHasAnUnknownOutcomeAtItsTimeout(String request, String body)
-      throws IOException {
-    Response response =
-        connection.send(formatJsonRequest(request + "?timeout=5ms", body)).readResponse();
-
-    assertThat(response.status()).isEqualTo(500);
-    assertThat(response.body()).contains("write_outcome_unknown", "[timeout] of [5ms]");
-    assertThat(clusterReply).isNotDone();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"/shop", "/_mapping", "/_settings", "/_snapshot", "/_snapshot/_status"})
-  void stalledReadIsUnavailableAtItsTimeout(String path) throws IOException {
-    connection.send(formatHead("GET " + path + "?timeout=5ms"));
-
-    assertThat(connection.readResponse().status()).isEqualTo(503);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "",
-        "?timeout=0",
-        "?timeout=0s",
-        "?timeout=-1",
-        "?timeout=-1ms",
-        "?timeout=1h",
-        "?master_timeout=1ms"
-      })
-  void slowChangeIsAcknowledgedUnlessAPositiveTimeoutPasses(String query) throws IOException {
-    connection.send(formatHead("PUT /shop" + query));
+  @Test
+  @ExpectedToFail(
+      value = "administrative requests ignore their timeout",
+      withExceptions = AssertionError.class)
+  void stalledChangeIsAnsweredAtItsTimeout() throws IOException {
+    connection.send(formatHead("PUT /shop?timeout=1ms"));
     await().pollDelay(Duration.ZERO).until(() -> clusterReply.getNumberOfDependents() > 0);
-    clusterReply.completeOnTimeout(null, 50, TimeUnit.MILLISECONDS);
+    clusterReply.completeOnTimeout(null, 1, TimeUnit.SECONDS);
 
-    assertThat(connection.readResponse().status()).isEqualTo(200);
+    assertThat(connection.readResponse().body()).doesNotContain("\"acknowledged\":true");
   }
 
   @Test
-  void resultAfterTheTimeoutIsNotSent() throws IOException {
-    assertThat(connection.send(formatHead("PUT /first?timeout=1ms")).readResponse().status())
-        .isEqualTo(500);
+  void waitingChangeReservesItsParsedSize() throws IOException {
+    String body =
+        "{\"settings\":{\"analysis.filter.words\":{\"type\":\"stop\",\"stopwords\":"
+            + Collections.nCopies(10_000, "\"a\"")
+            + "}}}";
+
+    connection.send(formatJsonRequest("PUT /shop", body));
+    await().pollDelay(Duration.ZERO).until(() -> clusterReply.getNumberOfDependents() > 0);
+    long usedBytes = budget.getUsedBytes();
     clusterReply.complete(null);
 
-    assertThat(connection.send(formatHead("PUT /second")).readResponse().body()).contains("second");
-  }
-
-  @Test
-  void changeHoldsItsMemoryWhileItContinuesAfterTheTimeout() throws IOException {
-    String body = "{}" + " ".repeat(30_000);
-
-    connection.send(formatJsonRequest("PUT /shop?timeout=1ms", body)).readResponse();
-    assertThat(connection.send(formatHead("PUT /shop?timeout=soon")).readResponse().status())
-        .isEqualTo(400);
-
-    await().during(Duration.ofMillis(200)).until(() -> budget.getUsedBytes() >= body.length());
-  }
-
-  @Test
-  void malformedTimeoutIsRefusedBeforeTheChangeStarts() throws IOException {
-    Response response = connection.send(formatHead("PUT /shop?timeout=soon")).readResponse();
-
-    assertThat(response.status()).isEqualTo(400);
-    assertThat(response.body()).contains("[timeout]", "[soon]");
-    assertThat(clusterReply.getNumberOfDependents()).isZero();
+    assertThat(connection.readResponse().status()).isEqualTo(200);
+    assertThat(usedBytes).as("a string has over 40 bytes").isGreaterThan(400_000);
   }
 
   @ParameterizedTest

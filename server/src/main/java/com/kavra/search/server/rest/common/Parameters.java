@@ -10,7 +10,7 @@ public final class Parameters {
   public static final List<String> SOURCE_FILTER =
       List.of("_source", "_source_includes", "_source_excludes");
 
-  /** Accepted by index operations. Only {@code timeout} has an effect. */
+  /** Accepted by index operations. They wait for the controller with a deadline of their own. */
   public static final List<String> CONTROLLER_TIMEOUTS =
       List.of("timeout", "cluster_manager_timeout", "master_timeout");
 

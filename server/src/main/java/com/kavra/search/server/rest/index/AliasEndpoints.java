@@ -42,22 +42,14 @@ public final class AliasEndpoints {
   public void register(Router router) {
     String[] aliasPaths = {"/{index}/_alias/{name}", "/{index}/_aliases/{name}"};
     router.register(
-        Route.of(Role.ADMIN, "POST", "/_aliases")
-            .withParameters(CONTROLLER_TIMEOUTS)
-            .withEnforcedTimeout()
-            .withBody(),
+        Route.of(Role.ADMIN, "POST", "/_aliases").withParameters(CONTROLLER_TIMEOUTS).withBody(),
         request ->
             update(JsonCursor.parse(request.getRequiredBody(), AliasEndpoints::readActions)));
     router.register(
-        Route.of(Role.ADMIN, "PUT POST", aliasPaths)
-            .withParameters(CONTROLLER_TIMEOUTS)
-            .withEnforcedTimeout()
-            .withBody(),
+        Route.of(Role.ADMIN, "PUT POST", aliasPaths).withParameters(CONTROLLER_TIMEOUTS).withBody(),
         this::putAlias);
     router.register(
-        Route.of(Role.ADMIN, "DELETE", aliasPaths)
-            .withParameters(CONTROLLER_TIMEOUTS)
-            .withEnforcedTimeout(),
+        Route.of(Role.ADMIN, "DELETE", aliasPaths).withParameters(CONTROLLER_TIMEOUTS),
         this::deleteAliases);
     router.register(
         Route.of(

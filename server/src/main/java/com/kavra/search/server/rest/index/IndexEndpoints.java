@@ -71,8 +71,7 @@ public final class IndexEndpoints {
   private static Route createRoute(Role role, String methods, String... paths) {
     return Route.of(role, methods, paths)
         .withParameters(IndexSelector.PARAMETERS)
-        .withParameters(CONTROLLER_TIMEOUTS)
-        .withEnforcedTimeout();
+        .withParameters(CONTROLLER_TIMEOUTS);
   }
 
   private CompletableFuture<RestResponse> createIndex(RestRequest request) {

@@ -43,9 +43,7 @@ public record RepositoryEndpoints(ClusterMapSource mapSource, RepositoryAdmin ad
   }
 
   static Route createRoute(Role role, String methods, String... paths) {
-    return Route.of(role, methods, paths)
-        .withParameters(Parameters.CONTROLLER_TIMEOUTS)
-        .withEnforcedTimeout();
+    return Route.of(role, methods, paths).withParameters(Parameters.CONTROLLER_TIMEOUTS);
   }
 
   /** Parses the body, which is an empty object if absent. Parts of it go into the cluster map. */
