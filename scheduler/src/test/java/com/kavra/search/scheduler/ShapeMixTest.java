@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Generated mixes of light and costly shapes on the search workers, in simulated time (P4). */
 final class ShapeMixTest {
@@ -148,6 +149,19 @@ final class ShapeMixTest {
           hasFlood ? List.of(light, COSTLY) : List.of(light), PHASE_DURATION.multipliedBy(3));
 
       assertThat(workers.countRefusals(List.of(light))).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      "until its code is compiled, a process queues more searches than it serves in 6 s")
+  void coldProcessAcceptsSearchesThatLaterNeedHalfOfTheCpu() {
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.setCompiling(true);
+      workers.setSlowdown(_ -> workers.countCompletions(List.of(LIGHT)) < 1500 ? 20 : 1);
+      workers.runTraffic(List.of(LIGHT), PHASE_DURATION);
+
+      assertThat(workers.countRefusals(List.of(LIGHT))).isZero();
     }
   }
 
