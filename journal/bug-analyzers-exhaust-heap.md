@@ -9,3 +9,5 @@
 **Fix.** `AnalyzerSizes` estimates the pairs and the copies. They count against the limit on definitions, before the controller builds them for validation, and against the 2 MB of recent updates. Stored definitions open as before.
 
 **Test.** `LargeDefinitionScenarioTest.analyzersThatExceedTheHeapAreRefusedBeforeTheyAreBuilt` and `LargeMapTest.historyOfSmallUpdatesWithLargeAnalyzersIsShort`.
+
+An independent tester (a model) then ended a node with synonyms behind an `edge_ngram` tokenizer, which expands each rule before it is built. The estimate now includes n-grams and path hierarchies (`synonymsThatTheirTokenizerExpandsPastTheHeapAreRefused`). A filter that lengthens the rules is still not counted.

@@ -7,6 +7,7 @@ import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.AnalyzerSizes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,6 +37,10 @@ final class AnalyzerPreloader {
           streamSettings(context.getMap(), request)
               .filter(analysis -> !analysis.isEmpty())
               .toList();
+      DefinitionLimits.PROCESS.checkRoomForAnalyzers(
+          context.getMap(),
+          settings.stream().mapToLong(AnalyzerSizes::estimateExpansionBytes).sum()
+              - estimateExistingBytes(context.getMap(), request));
     } catch (KavraException _) {
       return completedFuture(List.of());
     }
@@ -44,6 +49,19 @@ final class AnalyzerPreloader {
         : CompletableFuture.runAsync(
                 () -> settings.forEach(IndexAnalyzers::forSettings), buildExecutor)
             .handleAsync((_, _) -> settings, context.getExecutor());
+  }
+
+  /** Returns what the analyzers of the indices of {@code request} count before it. */
+  private static long estimateExistingBytes(ClusterMap map, ControllerRequest request) {
+    Stream<AnalysisSettings> settings =
+        switch (request) {
+          case ControllerRequest.CreateIndex _ -> Stream.empty();
+          case ControllerRequest.UpdateSettings update ->
+              map.getNameResolver().resolveExpression(update.expression()).stream()
+                  .map(index -> index.schema().analysis());
+          default -> streamSettings(map, request);
+        };
+    return settings.mapToLong(AnalyzerSizes::estimateExpansionBytes).sum();
   }
 
   private static Stream<AnalysisSettings> streamSettings(

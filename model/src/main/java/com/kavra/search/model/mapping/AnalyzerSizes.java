@@ -5,15 +5,20 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Estimates the heap of analyzers without building them. */
 public final class AnalyzerSizes {
   private static final int BYTES_PER_SYNONYM_PAIR = 3;
   private static final int BYTES_PER_VALUE = 24;
   private static final long BYTES_PER_CHARACTER = 3;
+
+  /** Includes the arrays of the build. */
+  private static final long BYTES_PER_GRAM_CHARACTER = 6;
 
   private AnalyzerSizes() {}
 
@@ -24,7 +29,10 @@ public final class AnalyzerSizes {
   public static long estimateExpansionBytes(AnalysisSettings settings) {
     return estimateComponentBytes(settings, "filter", settings.filters())
         + estimateComponentBytes(settings, "char_filter", settings.charFilters())
-        + estimateComponentBytes(settings, "tokenizer", settings.tokenizers());
+        + estimateComponentBytes(settings, "tokenizer", settings.tokenizers())
+        + settings.analyzers().values().stream()
+            .mapToLong(analyzer -> estimateSynonymGramBytes(settings, analyzer))
+            .sum();
   }
 
   static long countSynonymPairs(Definition definition) {
@@ -50,6 +58,44 @@ public final class AnalyzerSizes {
       }
     }
     return totalBytes;
+  }
+
+  /**
+   * Synonym rules pass through the tokenizer of their analyzer, which may repeat each character.
+   */
+  private static long estimateSynonymGramBytes(AnalysisSettings settings, Definition analyzer) {
+    String tokenizerName = analyzer.getValue("tokenizer", "");
+    Definition tokenizer =
+        settings.tokenizers().getOrDefault(tokenizerName, Definition.ofType(tokenizerName));
+    Map<String, Definition> filtersByName = settings.filters();
+    return analyzer.getValues("filter").stream()
+        .map(filtersByName::get)
+        .filter(Objects::nonNull)
+        .flatMap(filter -> filter.getValues("synonyms").stream())
+        .flatMap(String::lines)
+        .mapToLong(
+            rule -> BYTES_PER_GRAM_CHARACTER * rule.length() * countRepetitions(tokenizer, rule))
+        .sum();
+  }
+
+  /** Returns about how many tokens have each character of {@code rule}, or 0 if only one has. */
+  private static long countRepetitions(Definition tokenizer, String rule) {
+    long maxGram = Math.min(rule.length(), getGramLength(tokenizer, "max_gram", 2));
+    return switch (tokenizer.getValue("type", "")) {
+      case "edge_ngram" -> maxGram / 2 + 1;
+      case "ngram" -> Math.max(0, maxGram - getGramLength(tokenizer, "min_gram", 1) + 1) * maxGram;
+      case "path_hierarchy" ->
+          CharMatcher.anyOf(tokenizer.getValue("delimiter", "/")).countIn(rule) / 2;
+      default -> 0;
+    };
+  }
+
+  /** The analyzer's validation refuses a value that is no number. */
+  private static int getGramLength(Definition tokenizer, String parameter, int defaultLength) {
+    return Math.clamp(
+        Objects.requireNonNullElse(Ints.tryParse(tokenizer.getValue(parameter, "")), defaultLength),
+        0,
+        Short.MAX_VALUE);
   }
 
   private static long estimateCopyBytes(Definition component) {

@@ -23,17 +23,24 @@ final class LargeDefinitionScenarioTest {
     assertThat(cluster.getNewestMap().getIndices().size()).isZero();
   }
 
-  /**
-   * Each of the 2,000 analyzers would build 4M pairs. The undefined filter ends a build that
-   * starts.
-   */
+  /** Each of the 2,000 analyzers would build 4M pairs, far more than the heap of the test holds. */
   @Test
   void analyzersThatExceedTheHeapAreRefusedBeforeTheyAreBuilt() {
     String settings =
         "{'analysis': {'filter': {'wide': {'type': 'synonym', 'synonyms': ['%s']}}, 'analyzer': {%s}}}"
             .formatted(
                 joinItems("word%d"),
-                joinItems("'a%d': {'tokenizer': 'standard', 'filter': ['wide', 'undefined']}"));
+                joinItems("'a%d': {'tokenizer': 'standard', 'filter': ['wide']}"));
+
+    assertThatThrownBy(() -> client.createIndex("first", settings, "{}"))
+        .hasMessageContaining("a quarter of the controller's heap");
+  }
+
+  @Test
+  void synonymsThatTheirTokenizerExpandsPastTheHeapAreRefused() {
+    String settings =
+        "{'analysis': {'tokenizer': {'grams': {'type': 'edge_ngram', 'max_gram': 500}}, 'filter': {'long': {'type': 'synonym', 'undefined': 1, 'synonyms': [%s]}}, 'analyzer': {'a': {'tokenizer': 'grams', 'filter': ['long']}}}}"
+            .formatted(joinItems("'word%d," + "x".repeat(500) + "'"));
 
     assertThatThrownBy(() -> client.createIndex("first", settings, "{}"))
         .hasMessageContaining("a quarter of the controller's heap");
