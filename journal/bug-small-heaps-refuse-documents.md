@@ -17,7 +17,10 @@ in four runs. Two other loads did end a node, so the twelve copies are back:
 - Eight clients with a text value of 14.5 MB.
 - An independent tester (a model) paused a follower during 12 writes of 14 MB to six indices. In one of three runs it exited while it caught up.
 
-A follower now takes no entry of over 2 MiB while the logs of its node hold H/8 (`LogStore.hasMemoryFor`). Six copies were not tried again with that.
+A follower now takes no entry of over 2 MiB while the logs of its node hold H/8 (`LogStore.hasMemoryFor`). 
+With that, a limit on the leaders' queues, and seven copies, the paused follower survived one run, but the eight clients with text ended a node again.
+Its dump had 15 copies: 7 on the applying thread (entry, command, batch, source, string, tokens, record), 1 in the buffer, 2 in frames being
+received, 2 in the leader's batches, 2 in the coordinator and 1 other. Decoding without copies would save 2. The transport would also have to delay frames, which was not tried.
 
 Two more changes stay. A chunk is frozen at once after a document of its own size, which otherwise kept the next one out for 10 s.
 Jackson takes up to 8 bytes a character for a string that is not ASCII, and `DecodedText` counts that against a document's third

@@ -93,3 +93,16 @@ This load fills the index definitions until they are refused, and the columns to
 at a time for up to 5 s, and pauses and resumes indexing. Meanwhile 14 clients make 24 shards parse documents of 100,000 values again, add text and
 documents of up to 8 MB, send bulks with a timeout of 200 ms, change an alias and search. It ended nodes for two reasons:
 [expired writes](bug-expired-writes-exhaust-heap.md), and [the sum itself](bug-unrefusable-limits-exceed-heap.md).
+
+After the fixes no node exited, and each cluster turned green after a kill. Each row is one run, on heavily loaded cores:
+
+| Nodes | Heap, MB | Definitions | Most heap in use after a full collection, MB |
+|---|---|---|---|
+| 1 | 256, G1 | Stop words | 218 |
+| 3 | 256, G1 | Stop words | 216 |
+| 3 | 256, G1 | Stop words | 235 |
+| 1 | 256, Serial | Fields | 167 |
+| 1 | 512, G1 | Stop words | 446 |
+| 3 | 512, G1 | Stop words | 445 |
+
+The load did not fill sessions or term statistics, or widen the columns. Those cannot yield either, so the sum is measured, not proven.
