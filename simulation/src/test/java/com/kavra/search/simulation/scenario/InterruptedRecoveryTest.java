@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteRequest;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A recovery keeps every remaining document, also if it is interrupted at any step and repeated.
@@ -134,31 +136,82 @@ final class InterruptedRecoveryTest {
     assertRecovered(client, RecoveryCase.DAMAGED_LOGS);
   }
 
-  /** The second run suspends the shard again, just before the first records it as recovered. */
   @Test
   void recoveryThatOverlapsAnotherFailsAndCanBeRepeated() {
     NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
-    SimulatedCluster cluster = client.cluster();
-    Hold records = startRecoveryAndHoldItsRecord(client);
-    NodeClient second = NodeClient.connectToController(cluster);
-    AtomicInteger forceCount = new AtomicInteger();
-    Hold resumptions =
-        cluster
-            .getNetwork()
-            .holdMessages(
-                message ->
-                    message.typeName().equals("recovery.force_sole_voter")
-                        && forceCount.incrementAndGet() == 2);
-    CompletableFuture<?> recovery = second.startRecovery();
-    cluster.getSimulator().waitUntil(() -> resumptions.getHeldCount() > 0);
+    NodeClient second = runOverlappingRecoveries(client);
 
-    records.release();
-    cluster.getSimulator().runFor(Duration.ofSeconds(1));
-    resumptions.release();
-
-    assertThat(second.awaitStatus(recovery)).isEqualTo(409);
     second.runRecovery();
     assertRecovered(client, RecoveryCase.DAMAGED_IMPORTS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the run that succeeds marks the recovery as finished",
+      withExceptions = AssertionError.class)
+  void healthIsNotGreenWhileOverlappingRecoveriesLeaveAShardSuspended() {
+    NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
+    runOverlappingRecoveries(client);
+    client.cluster().getSimulator().runFor(Duration.ofMinutes(1));
+
+    Health health =
+        client.cluster().getSimulator().waitFor(client.getAdmin().fetchStatus()).health();
+    int searchStatus = client.awaitStatus(client.startSearch(INDEX));
+
+    assertThat(health != Health.GREEN || searchStatus == 200)
+        .as("health is %s, and a search gets %d", health, searchStatus)
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the source drops its complete copy, because the target reports the activation",
+      withExceptions = AssertionError.class)
+  void reopenedSourceKeepsAPartitionThatItsTargetActivatedWithoutFiles() {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    fixture.abandonFencedSourceAfterActivation();
+    NodeClient client = fixture.getClient();
+
+    client.runRecovery();
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(10));
+
+    assertThat(client.countDocuments(INDEX)).isEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing stored shows that a search replica had caught up",
+      withExceptions = AssertionError.class)
+  void restartedSearchReplicaSurvivesBeforeTheMapListsItAsServing() {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    fixture.restartUnlistedSearchReplica();
+    NodeClient client = fixture.getClient();
+
+    client.runRecovery();
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(10));
+
+    assertThat(client.planRecovery().groups()).as("the groups that are still lost").isEmpty();
+    assertThat(client.countDocuments(INDEX)).isEqualTo(20);
+  }
+
+  /** The plan says "No copy is left" for a group without candidates. */
+  @Test
+  @ExpectedToFail(
+      value = "a node reports a closed replica like a damaged one",
+      withExceptions = AssertionError.class)
+  void planListsClosedCopiesIfTheSurvivorStaysUnreadable() {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    List<DiskImage> intactVotes = fixture.damageLogsOfAMajority();
+    NodeClient client = fixture.getClient();
+    ShardId shard = client.planRecovery().groups().getFirst().shard().id();
+    runRecoveryUntilSuspension(client);
+    client.cluster().getNodes().forEach(SimulatedNode::crash);
+    intactVotes.forEach(DiskImage::restore);
+    RecoveryFixture.damageLogs(List.of(client.node()), ShardService.toGroupId(shard));
+    client.cluster().getNodes().forEach(SimulatedNode::ensureRunning);
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(15));
+
+    assertThat(client.planRecovery().groups().getFirst().candidates()).hasSize(2);
   }
 
   /** If the restarted peers formed their old majority, they would pass the survivor's term. */
@@ -249,6 +302,37 @@ final class InterruptedRecoveryTest {
         .getSimulator()
         .waitUntil(() -> recovery.isDone() || stepCount.get() >= maxStepCount);
     return stepCount.get();
+  }
+
+  /**
+   * The second run suspends the shard again, just before the first records it as recovered. Returns
+   * the client of the second.
+   */
+  private static NodeClient runOverlappingRecoveries(NodeClient client) {
+    SimulatedCluster cluster = client.cluster();
+    ShardId shard = client.planRecovery().groups().getFirst().shard().id();
+    Hold records = startRecoveryAndHoldItsRecord(client);
+    // The network cannot hold a message from the survivor to itself.
+    List<SimulatedNode> otherNodes = new ArrayList<>(cluster.getNodes());
+    otherNodes.removeAll(List.of(client.node(), cluster.findLeader(shard).orElseThrow()));
+    NodeClient second = new NodeClient(cluster, otherNodes.getFirst());
+    AtomicInteger forceCount = new AtomicInteger();
+    Hold resumptions =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().equals("recovery.force_sole_voter")
+                        && forceCount.incrementAndGet() == 2);
+    CompletableFuture<?> recovery = second.startRecovery();
+    cluster.getSimulator().waitUntil(() -> resumptions.getHeldCount() > 0);
+
+    records.release();
+    cluster.getSimulator().runFor(Duration.ofSeconds(1));
+    resumptions.release();
+
+    assertThat(second.awaitStatus(recovery)).isEqualTo(409);
+    return second;
   }
 
   private static Hold startRecoveryAndHoldItsRecord(NodeClient client) {

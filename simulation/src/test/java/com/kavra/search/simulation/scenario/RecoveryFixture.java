@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.scenario;
 
+import static com.google.common.base.Preconditions.checkState;
 import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -160,6 +161,27 @@ final class RecoveryFixture {
         cluster.getNodes().stream().filter(node -> isVoterRunning || !node.equals(voter)).toList());
   }
 
+  /** Every voter is lost. The search replica has caught up, but the map does not show that. */
+  void restartUnlistedSearchReplica() {
+    startCluster(/* nodeCount= */ 4, "{'max_voters': 3, 'partitions_per_generation': 1}");
+    List<SimulatedNode> otherNodes =
+        cluster.getNodes().stream().filter(node -> node.findReplica(source) == null).toList();
+    client.getAdmin().updateSettings(INDEX, parseJson("{'number_of_replicas': 3}"));
+    simulator.waitUntil(
+        () -> otherNodes.stream().anyMatch(node -> node.findReplica(source) != null));
+    Hold polls =
+        cluster.getNetwork().holdMessages(message -> message.typeName().equals("membership.poll"));
+    simulator.runFor(Duration.ofSeconds(2));
+    checkState(
+        otherNodes.stream()
+            .flatMap(node -> node.getReplicas().stream())
+            .anyMatch(replica -> replica.getGroup().getStatus().isRecovered()));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    polls.stopHolding();
+    checkState(cluster.getNewestMap().getShard(source).getServingReplicas().size() == 3);
+    startNodes(otherNodes);
+  }
+
   /** The source has dropped the partition. The target's survivor lacks {@code lostCommand}. */
   void abandonSourceAfterMove(Class<? extends ShardCommand> lostCommand) {
     startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
@@ -188,14 +210,34 @@ final class RecoveryFixture {
     SimulatedNode survivor = selectTargetSurvivor();
     survivor.crash();
     Hold activations = startMoveAndHold(ShardCommand.Activate.class);
-    Hold leases =
-        cluster
-            .getNetwork()
-            .holdMessages(message -> message.typeName().equals("group.lease_checkpoint"));
-    startNodes(List.of(survivor));
-    assertThat(survivor.findReplica(target).getGroup().needsCheckpoint()).isTrue();
+    Hold leases = startWithoutImportFiles(survivor);
     cluster.getNodes().forEach(SimulatedNode::crash);
     activations.stopHolding();
+    leases.stopHolding();
+    abandonSource(survivor);
+  }
+
+  /**
+   * The target's survivor has the entries of the import and the activation, without the files. The
+   * source is still fenced, and owns another partition.
+   */
+  void abandonFencedSourceAfterActivation() {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 4);
+    SimulatedNode survivor = selectTargetSurvivor();
+    survivor.crash();
+    Hold activations = startMoveAndHold(ShardCommand.Activate.class);
+    Hold leases = startWithoutImportFiles(survivor);
+    activations.release();
+    simulator.waitUntil(
+        () ->
+            listHosts(target).stream()
+                .anyMatch(host -> host.getPartitionPhase(PARTITION) == PartitionPhase.ACTIVE));
+    checkState(
+        listHosts(source).stream()
+            .allMatch(host -> host.getPartitionPhase(PARTITION) == PartitionPhase.FENCED));
+    listHosts(source).forEach(SimulatedNode::crash);
+    simulator.runFor(Duration.ofSeconds(1));
+    cluster.getNodes().forEach(SimulatedNode::crash);
     leases.stopHolding();
     abandonSource(survivor);
   }
@@ -209,6 +251,17 @@ final class RecoveryFixture {
           client.fillIndex(INDEX, 40);
         });
     abandonSource(selectTargetSurvivor());
+  }
+
+  /** Returns the hold that keeps {@code survivor} from copying a checkpoint. */
+  private Hold startWithoutImportFiles(SimulatedNode survivor) {
+    Hold leases =
+        cluster
+            .getNetwork()
+            .holdMessages(message -> message.typeName().equals("group.lease_checkpoint"));
+    startNodes(List.of(survivor));
+    assertThat(survivor.findReplica(target).getGroup().needsCheckpoint()).isTrue();
+    return leases;
   }
 
   /** Runs a recovery while the source's logs are damaged, and then repairs them. */
