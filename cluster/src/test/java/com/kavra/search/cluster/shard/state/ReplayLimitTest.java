@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ReplayLimitTest {
   private static final PartitionId PARTITION = new PartitionId(0, 0);
@@ -48,6 +49,24 @@ final class ReplayLimitTest {
     shard.upgradeWithEntries(createEntry(V1), createEntry(V2));
 
     assertThat(shard.getDocument(PARTITION, "V2").sequenceNumber()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing records which replica answered under 0.2.0",
+      withExceptions = AssertionError.class)
+  void replicasThatDivergedUnderRelease2Converge() throws IOException {
+    shard.upgradeWithEntries(createEntry(V1), createEntry(V2));
+    try (TestShard peer = new TestShard(directory, 2)) {
+      // Its checkpoint covers the first entry, which 0.1.0 refused.
+      peer.applyCommand(new ShardCommand.CreatePartitions(List.of(PARTITION)));
+      peer.writeCheckpoint();
+      peer.truncateLog();
+      peer.upgradeWithEntries(createEntry(peer, V2));
+
+      assertThat(shard.getDocument(PARTITION, "V2").sequenceNumber())
+          .isEqualTo(peer.getDocument(PARTITION, "V2").sequenceNumber());
+    }
   }
 
   @Test
@@ -166,6 +185,10 @@ final class ReplayLimitTest {
 
   /** Indexes a document named after {@code version}, which only the rules of version 1 refuse. */
   private ShardEntry createEntry(EntryVersion version) {
+    return createEntry(shard, version);
+  }
+
+  private static ShardEntry createEntry(TestShard shard, EntryVersion version) {
     WriteAction paddedNumber = new WriteAction.Index("{\"price\":\" 3\"}".getBytes(UTF_8));
     return new ShardEntry.Writes(
         1,
