@@ -165,7 +165,8 @@ final class Replicator {
   void sendUpdates() {
     while (!isProbing
         && !isPaused
-        && !isReadingDisk
+        // A peer may have supplied the entries of a read that hangs.
+        && (!isReadingDisk || nextIndex >= store.getFirstCachedIndex())
         && windowBytes < MAX_WINDOW_BYTES
         && canCatchUpFromLog()
         && nextIndex <= getLastSendableIndex()) {

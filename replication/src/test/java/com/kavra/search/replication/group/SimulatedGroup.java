@@ -6,6 +6,7 @@ import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
+import com.kavra.search.replication.log.ReplicatedLog;
 import com.kavra.search.replication.simulated.SimulatedMachine;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
@@ -35,6 +36,7 @@ final class SimulatedGroup {
     SimulatedProcess process;
     ListStateMachine stateMachine;
     ReplicationService service;
+    ReplicatedLog log;
     private CompletableFuture<ReplicatedGroup<Integer>> opening;
 
     private Node(int number) {
@@ -64,7 +66,7 @@ final class SimulatedGroup {
       service =
           new ReplicationService(
               boot.transport(),
-              boot.logFactory(),
+              new CapturingLogFactory(boot.logFactory(), opened -> log = opened),
               process.createSerialExecutor(),
               process.getFileExecutor(),
               () -> readQueueDelay.toNanos(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.simulated.Simulator;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A move whose source's voters have the disk reserve, but no space to export the partition. */
 final class FullSourceScenarioTest {
@@ -68,6 +70,25 @@ final class FullSourceScenarioTest {
       assertThat(fetchStatus().moves().getFirst().status().failure()).contains("out of disk space");
       simulator.runFor(Duration.ofSeconds(1));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new controller reports no failure before the source has answered it",
+      withExceptions = AssertionError.class)
+  void moveReportsItsCauseAfterAChangeOfController() {
+    cluster
+        .getNetwork()
+        .holdMessages(message -> message.body() instanceof ShardMessages.MoveRequest);
+    // The network cannot hold the request of a controller that leads the source.
+    do {
+      SimulatedNode controller = cluster.findController().orElseThrow();
+      controller.getProcess().pause();
+      simulator.waitUntil(() -> !cluster.findController().orElse(controller).equals(controller));
+      controller.getProcess().resume();
+    } while (cluster.findController().equals(cluster.findLeader(getMappedOwner())));
+
+    assertThat(fetchStatus().moves().getFirst().status().failure()).contains("out of disk space");
   }
 
   @Test

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Gives one of six nodes a fault that does not end, at one step of an operation. Every group keeps
@@ -107,11 +106,7 @@ final class LastingFaultTest {
     new Run(/* seed= */ 19358, Operation.VOTER_CHANGE, LastingFault.FULL_DISK).checkFaultAtStep(27);
   }
 
-  /** It depends on the schedule of its seed, which unrelated changes can alter. */
-  @Tag("long")
   @Test
-  @ExpectedToFail(
-      "a controller whose disk hangs while it adds a metadata voter may never hand over")
   void metadataVoterChangeEndsIfTheDiskOfTheControllerHangs() {
     new Run(/* seed= */ 20006, Operation.VOTER_CHANGE, LastingFault.HUNG_DISK).checkFaultAtStep(17);
   }
