@@ -32,6 +32,7 @@ In the second and third, installing a peer's checkpoint first stores the limit o
   If it is lost first, a survivor that followed 0.2.0 [continues](bug-upgrade-majority-waits-for-one-node.md). Others need `kavra recover`.
 
 **Limits.** Replicas that already differed under 0.2.0 and hold all of its entries still differ. Nothing records which of them answered.
+`ReplayLimitTest.replicasThatDivergedUnderRelease2Converge` is expected to fail.
 
 **Cost.** Each log is read twice at the first start. A replica that is new or behind at the upgrade may copy a checkpoint instead of entries.
 

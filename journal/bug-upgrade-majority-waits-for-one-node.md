@@ -13,6 +13,6 @@ have under 0.2.0, and the others copy its checkpoint. A replica whose log had no
 **Rejected.** Never limiting such a replica: one that 0.2.0 had caught up in part would keep its wrong state.
 
 **Cost.** While a majority copies the checkpoint, the shard is unavailable. Stopping writes before the upgrade avoids that. The reproduction limits
-the copy to 1 MB/s, so the shard returns after 35 s, and its wait of 30 s was raised to 60 s.
+the copy to 1 MB/s, so the shard returns after 35 s. That script waits 30 s, and so still fails; a copy that waits 60 s passes.
 
 **Test.** `GroupReplicaTest.oneReplicaWaivesAnOptionalCheckpointOnlyOnceItsSourceIsLost`, `ReplayLimitTest`.

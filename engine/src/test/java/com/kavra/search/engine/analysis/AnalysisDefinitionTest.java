@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A new definition means what it does in OpenSearch. A stored one opens and keeps its terms. */
@@ -184,6 +186,22 @@ final class AnalysisDefinitionTest {
     assertThatThrownBy(() -> unexpanded.merge(update)).hasMessageContaining("5000000 pairs");
     assertThatThrownBy(() -> createFilterSettings(filter.formatted(true, "=>")))
         .hasMessageContaining("5000000 pairs");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the estimate ignores filters that lengthen synonym rules",
+      withExceptions = AssertionError.class)
+  void sizeEstimateCountsSynonymRulesAsAnalyzed() {
+    String analysis =
+        """
+    {"char_filter": {"c": {"type": "mapping", "mappings": ["a => %s"]}},
+     "filter": {"f": {"type": "synonym_graph", "synonyms": ["%s, b"]}},
+     "analyzer": {"s": {"char_filter": "c", "tokenizer": "whitespace", "filter": "f"}}}"""
+            .formatted("x".repeat(1000), "a".repeat(100));
+
+    assertThat(AnalyzerSizes.estimateExpansionBytes(parseSettings(analysis).getAnalysis()))
+        .isGreaterThanOrEqualTo(100_000);
   }
 
   private static void assertRefusedOnlyInARequest(
