@@ -10,9 +10,7 @@
 **Cause.** Queries used the rule of documents, that `""` is `false`. The slop was a constant. `missing` was validated again after its conversion
 to milliseconds. An unmapped field's result had the same kind as a date's.
 
-**Fix.** Each case follows OpenSearch. A merge drops the empty buckets of an unmapped field if another index maps it. One difference is
+**Fix.** Each case follows OpenSearch. An index without the field [uses another's definition](bug-aggregation-over-unmapped-index.md). One difference is
 listed instead: a query string's wildcard searches a keyword that has only doc values, as OpenSearch's prefixes and regular expressions do.
-
-**Cost.** If no index maps the field, a `date_histogram` ignores bounds that it cannot parse.
 
 **Test.** `ReferenceResponsesIT`, from "empty text on a boolean field" to "order by a metric without values".

@@ -725,3 +725,12 @@ empty missing boolean:
     - path: _search?filter_path=aggregations
       body: {aggs: {a: {terms: {field: used, missing: ''}}}}
       expected: {status: 400}
+
+invalid bound of an unmapped date:
+  indices:
+    - definition: {mappings: {properties: {}}}
+      documents: [{}]
+  requests:
+    - path: _search?filter_path=aggregations
+      body: {aggs: {days: {date_histogram: {field: day, calendar_interval: day, extended_bounds: {min: '16/03/2026'}}}}}
+      expected: {status: 400}

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -38,7 +37,8 @@ class ReferenceResponsesIT {
   @BeforeAll
   static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws IOException {
-    cluster = TestCluster.start(directory, 1);
+    // A second node compiles searches from the messages of the coordinator.
+    cluster = TestCluster.start(directory, 2);
   }
 
   @AfterAll
@@ -134,6 +134,57 @@ class ReferenceResponsesIT {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          date, format: yyyyMMdd   | "20260316"
+          date, format: dd/MM/yyyy | "16/03/2026"
+          long                     | "01"
+          float                    | 0.1
+          boolean                  | "true"
+          keyword                  | 1
+          """)
+  void indexWithoutTheFieldAggregatesLikeDocumentsWithoutAValue(String type, String value) {
+    String mappedIndex =
+        "{definition: {mappings: {properties: {item: {type: %s}}}}, documents: [{group: 1, item: %s}, %%s]}"
+            .formatted(type, value);
+    String documentsWithoutValue = "{group: 1}, {group: 2}";
+    String oneIndex = createIndices("[%s]".formatted(mappedIndex.formatted(documentsWithoutValue)));
+    String twoIndices =
+        createIndices(
+            "[{definition: {}, documents: [%s]}, %s]"
+                .formatted(documentsWithoutValue, mappedIndex.formatted("")));
+    String aggregations =
+        """
+        a: {terms: {$FIELD}}, b: {terms: {$FIELD, exclude: [$VALUE]}}, c: {cardinality: {$FIELD}}
+        """;
+    if (!type.equals("keyword")) {
+      aggregations += ", d: {stats: {$FIELD}}, e: {range: {$FIELD, ranges: [{from: '20260101'}]}}";
+    }
+    if (type.startsWith("date")) {
+      aggregations +=
+          """
+          , f: {date_histogram: {$FIELD, calendar_interval: year}},
+          g: {date_histogram: {field: item, calendar_interval: year,
+            extended_bounds: {min: $VALUE, max: $VALUE}}}
+          """;
+    }
+    String body =
+        new YAMLMapper()
+            .readTree(
+                "{aggs: {%1$s, groups: {terms: {field: group}, aggs: {%1$s}}}}"
+                    .formatted(aggregations)
+                    .replace("$FIELD", "field: item, missing: $VALUE")
+                    .replace("$VALUE", value))
+            .toString();
+    JsonNode expected =
+        sendRequest(oneIndex + "/_search?typed_keys", body).required("aggregations");
+    assertThat(sendRequest(twoIndices + "/_search?typed_keys", body).path("aggregations"))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"<b>, <b>sofa&lt; &lt;i&gt;", "*, *sofa< <i>"})
   void phraseSuggestionIsEscapedBetweenHtmlTags(String tag, String expected) {
     String index =
@@ -160,7 +211,6 @@ class ReferenceResponsesIT {
   }
 
   @Test
-  @ExpectedToFail("an index without the field hashes [missing] by its JSON type")
   void cardinalityCountsAQuotedMissingNumberOnce() {
     assertThat(countMissingValues("long", "\"1\"")).isOne();
   }

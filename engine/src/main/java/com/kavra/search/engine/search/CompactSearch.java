@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.engine.search.aggregation.FallbackFields;
 import com.kavra.search.engine.search.plan.QueryPlanCodec;
 import com.kavra.search.engine.search.plan.WeightTable;
 import com.kavra.search.model.IndexId;
@@ -59,6 +60,7 @@ public final class CompactSearch {
         readRequest(reader, SearchQuery.MATCH_ALL),
         indexId,
         schema,
+        FallbackFields.NONE,
         /* nowMillis= */ 0,
         WeightTable.readFrom(reader, schema),
         QueryPlanCodec.readPlan(reader));

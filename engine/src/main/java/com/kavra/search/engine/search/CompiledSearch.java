@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.search.aggregation.AggregationPlan;
+import com.kavra.search.engine.search.aggregation.FallbackFields;
 import com.kavra.search.engine.search.highlight.Highlighter;
 import com.kavra.search.engine.search.plan.CostEstimator;
 import com.kavra.search.engine.search.plan.QueryCompiler;
@@ -33,6 +34,7 @@ public final class CompiledSearch {
   private final QueryPlan postFilter;
   private final @Nullable EncodedRange sortedRange;
   private final List<AggregationPlan> aggregations;
+  private final FallbackFields fallbackFields;
   private final WeightTable weights;
   private final List<HitContent> contents;
   private final List<InnerHitsPlan> innerHits;
@@ -44,12 +46,14 @@ public final class CompiledSearch {
       SearchRequest request,
       IndexId indexId,
       IndexSchema schema,
+      FallbackFields fallbackFields,
       long nowMillis,
       WeightTable weights,
       @Nullable QueryPlan compiledQuery) {
     request.checkWindow(schema.maxResultWindow());
     this.request = request;
     this.indexId = indexId;
+    this.fallbackFields = fallbackFields;
     this.weights = weights;
     QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis, request.isDerived());
     sort = SortPlan.compile(request, compiler);
@@ -67,7 +71,8 @@ public final class CompiledSearch {
         sort.columns().getFirst() instanceof NumericSortColumn column
             ? query.findRequiredRange(column.getFieldName())
             : null;
-    aggregations = AggregationPlan.compileAll(request, indexId, schema.mapping(), compiler);
+    aggregations =
+        AggregationPlan.compileAll(request, indexId, schema.mapping(), fallbackFields, compiler);
     contents = HitContent.compileAll(request, schema, query);
     innerHits = InnerHitsPlan.compileAll(request, schema, compiler);
     collapseField =
@@ -89,8 +94,23 @@ public final class CompiledSearch {
    * @param nowMillis the value of {@code now} in date math, the same on every node
    */
   public static CompiledSearch compile(
+      SearchRequest request,
+      IndexId indexId,
+      IndexSchema schema,
+      FallbackFields fallbackFields,
+      long nowMillis) {
+    return new CompiledSearch(
+        request, indexId, schema, fallbackFields, nowMillis, new WeightTable(schema), null);
+  }
+
+  /** Compiles a search of only one index. */
+  public static CompiledSearch compile(
       SearchRequest request, IndexId indexId, IndexSchema schema, long nowMillis) {
-    return new CompiledSearch(request, indexId, schema, nowMillis, new WeightTable(schema), null);
+    return compile(request, indexId, schema, FallbackFields.NONE, nowMillis);
+  }
+
+  public FallbackFields getFallbackFields() {
+    return fallbackFields;
   }
 
   public SearchRequest getRequest() {

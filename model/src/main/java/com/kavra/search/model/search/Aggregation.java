@@ -13,6 +13,11 @@ public sealed interface Aggregation {
   /** Returns the key of the result in the response. */
   String name();
 
+  /** Returns the name of the field whose values are read, or an empty string if there is none. */
+  default String field() {
+    return "";
+  }
+
   /** Returns the aggregations that are computed for each bucket. */
   default List<Aggregation> subAggregations() {
     return List.of();

@@ -9,6 +9,7 @@ import com.kavra.search.client.RestClient;
 import com.kavra.search.cluster.search.protocol.PartitionSet;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
+import com.kavra.search.engine.search.aggregation.FallbackFields;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -49,6 +50,7 @@ final class SubRequestCostIT {
       new QueryRequest(
           "{\"sort\":[\"price\"]}".getBytes(UTF_8),
           0,
+          FallbackFields.NONE,
           new long[0],
           SearchClass.SIMPLE,
           /* costClass= */ 0,

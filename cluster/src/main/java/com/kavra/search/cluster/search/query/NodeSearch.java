@@ -310,6 +310,7 @@ final class NodeSearch {
                   SearchRequestParser.parse(request.json()),
                   read.getIndexId(),
                   schema,
+                  request.fallbackFields(),
                   request.nowMillis());
       compiled = search;
     }

@@ -194,6 +194,7 @@ final class QueryPhase {
                 new QueryRequest(
                     context.search().json(),
                     context.nowMillis(),
+                    compiled.getFallbackFields(),
                     index.statistics().values(),
                     context.searchClass(),
                     costClass,

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.query;
 import com.google.common.base.Suppliers;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.aggregation.FallbackFields;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.scheduler.SearchClass;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 record QueryRequest(
     byte[] json,
     long nowMillis,
+    FallbackFields fallbackFields,
     long[] statistics,
     SearchClass searchClass,
     int costClass,
@@ -38,6 +40,7 @@ record QueryRequest(
       Codec.of(
           (writer, request) -> {
             writer.writeByteArray(request.json).writeLong(request.nowMillis);
+            FallbackFields.CODEC.write(writer, request.fallbackFields);
             ReadMessages.COUNTS_CODEC.write(writer, request.statistics);
             QueryLimits.CODEC.write(
                 writer.writeEnum(request.searchClass).writeVarInt(request.costClass),
@@ -51,6 +54,7 @@ record QueryRequest(
               new QueryRequest(
                   reader.readByteArray(),
                   reader.readLong(),
+                  FallbackFields.CODEC.read(reader),
                   ReadMessages.COUNTS_CODEC.read(reader),
                   reader.readEnum(SEARCH_CLASSES),
                   reader.readVarInt(),
@@ -69,6 +73,7 @@ record QueryRequest(
     return new QueryRequest(
         json,
         nowMillis,
+        fallbackFields,
         statistics,
         SearchClass.EXPENSIVE,
         costClass,

@@ -3,11 +3,13 @@ package com.kavra.search.cluster.search.query;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.engine.search.aggregation.FallbackFields;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.ParsingCost;
@@ -113,10 +115,15 @@ final class SearchCompiler {
   private static List<CompiledSearch> compileForEachIndex(
       ReadScope scope, ParsedSearch search, List<IndexMetadata> indices, long nowMillis) {
     List<CompiledSearch> searches = new ArrayList<>(indices.size());
+    FallbackFields fallbackFields =
+        FallbackFields.selectFields(
+            search.request().aggregations(),
+            Lists.transform(indices, index -> index.schema().mapping()));
     for (IndexMetadata index : indices) {
       CurrentTask.pollPreemption();
       CompiledSearch compiled =
-          CompiledSearch.compile(search.request(), index.id(), index.schema(), nowMillis);
+          CompiledSearch.compile(
+              search.request(), index.id(), index.schema(), fallbackFields, nowMillis);
       // The values of the first copy are reserved with the body.
       long byteCount =
           compiled.estimateMemoryBytes()

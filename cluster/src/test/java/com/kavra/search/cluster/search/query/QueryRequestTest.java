@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.search.CompactSearch;
 import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.aggregation.FallbackFields;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -27,6 +28,7 @@ final class QueryRequestTest {
         new QueryRequest(
             search.json(),
             0,
+            FallbackFields.NONE,
             new long[0],
             SearchClass.SIMPLE,
             /* costClass= */ 0,

@@ -5,6 +5,7 @@ import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.Scalar;
@@ -20,7 +21,11 @@ import java.util.function.Supplier;
  * @param scoredQuery gives the scores of the aggregated documents
  */
 record AggregationCompiler(
-    IndexId indexId, Mapping mapping, QueryCompiler queries, Supplier<QueryPlan> scoredQuery) {
+    IndexId indexId,
+    Mapping mapping,
+    FallbackFields fallbackFields,
+    QueryCompiler queries,
+    Supplier<QueryPlan> scoredQuery) {
   /**
    * @param hasFixedParents whether the buckets of the ancestors exist whatever the documents are
    */
@@ -55,7 +60,11 @@ record AggregationCompiler(
     return switch (parent) {
       case Aggregation.Global _ ->
           new AggregationCompiler(
-              indexId, mapping, queries, () -> queries.compileScoring(SearchQuery.MATCH_ALL));
+              indexId,
+              mapping,
+              fallbackFields,
+              queries,
+              () -> queries.compileScoring(SearchQuery.MATCH_ALL));
       case Aggregation.Nested(_, String path, _) -> {
         // An unmapped path has no elements.
         boolean isUnmapped =
@@ -63,6 +72,7 @@ record AggregationCompiler(
         yield new AggregationCompiler(
             indexId,
             mapping,
+            fallbackFields,
             isUnmapped ? queries.withLevel(path) : queries.enterLevel(path),
             scoredQuery);
       }
@@ -79,7 +89,8 @@ record AggregationCompiler(
               "[path] of aggregation [%s] must be a nested object that encloses [%s], got [%s]",
               name, level, path);
         }
-        yield new AggregationCompiler(indexId, mapping, queries.withLevel(path), scoredQuery);
+        yield new AggregationCompiler(
+            indexId, mapping, fallbackFields, queries.withLevel(path), scoredQuery);
       }
       default -> this;
     };
@@ -124,24 +135,25 @@ record AggregationCompiler(
   }
 
   private FieldValues resolveValues(Aggregation aggregation) {
+    FieldMapping field = fallbackFields.findField(mapping, aggregation.field());
     FieldValues values =
         switch (aggregation) {
           case Aggregation.Terms terms ->
-              FieldValues.resolveTerms(mapping, terms.field(), terms.missing());
+              FieldValues.resolveTerms(field, terms.field(), terms.missing());
           case Aggregation.Range range ->
-              FieldValues.resolve(mapping, range.field(), range.missing());
+              FieldValues.resolve(field, range.field(), range.missing());
           case Aggregation.Histogram histogram ->
-              FieldValues.resolve(mapping, histogram.field(), histogram.missing());
+              FieldValues.resolve(field, histogram.field(), histogram.missing());
           case Aggregation.Metric metric ->
-              FieldValues.resolve(mapping, metric.field(), metric.missing());
+              FieldValues.resolve(field, metric.field(), metric.missing());
           case Aggregation.Cardinality cardinality ->
               cardinality.missing() instanceof Scalar.Text
-                  ? FieldValues.resolveTerms(mapping, cardinality.field(), cardinality.missing())
-                  : FieldValues.resolve(mapping, cardinality.field(), cardinality.missing());
+                  ? FieldValues.resolveTerms(field, cardinality.field(), cardinality.missing())
+                  : FieldValues.resolve(field, cardinality.field(), cardinality.missing());
           case Aggregation.DateHistogram histogram ->
-              DateHistogramAggregator.resolveValues(histogram, mapping, queries.getNowMillis());
+              DateHistogramAggregator.resolveValues(histogram, field, queries.getNowMillis());
           case Aggregation.SingleBucket _, Aggregation.Filters _, Aggregation.TopHits _ ->
-              FieldValues.resolve(mapping, "", null);
+              FieldValues.resolve(null, "", null);
         };
     boolean acceptsKeywords =
         aggregation instanceof Aggregation.Terms

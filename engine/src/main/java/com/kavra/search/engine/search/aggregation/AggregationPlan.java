@@ -26,12 +26,17 @@ public record AggregationPlan(
 
   /** Resolves the aggregations of {@code request}, or throws a 400. */
   public static List<AggregationPlan> compileAll(
-      SearchRequest request, IndexId indexId, Mapping mapping, QueryCompiler compiler) {
+      SearchRequest request,
+      IndexId indexId,
+      Mapping mapping,
+      FallbackFields fallbackFields,
+      QueryCompiler compiler) {
     return request.aggregations().isEmpty()
         ? List.of()
         : new AggregationCompiler(
                 indexId,
                 mapping,
+                fallbackFields,
                 compiler,
                 Suppliers.memoize(
                     () -> compiler.createRepeatCompiler().compileScoring(request.query())))

@@ -8,14 +8,12 @@ import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.DateMath;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
-import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.DateRounding;
@@ -25,6 +23,7 @@ import java.math.RoundingMode;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keys a date by the start of its interval. */
 final class DateHistogramAggregator extends KeyedAggregator {
@@ -68,8 +67,8 @@ final class DateHistogramAggregator extends KeyedAggregator {
 
   /** Returns the field's values with the format of the keys, or throws a 400. */
   static FieldValues resolveValues(
-      Aggregation.DateHistogram definition, Mapping mapping, long nowMillis) {
-    FieldValues values = FieldValues.resolve(mapping, definition.field(), null);
+      Aggregation.DateHistogram definition, @Nullable FieldMapping field, long nowMillis) {
+    FieldValues values = FieldValues.resolve(field, definition.field(), null);
     ValueFormat fieldFormat = values.format();
     String pattern =
         requireNonNullElse(
@@ -96,8 +95,6 @@ final class DateHistogramAggregator extends KeyedAggregator {
                     definition,
                     pattern,
                     nowMillis));
-    ValueFormat.Kind kind =
-        values.isUnmapped() ? ValueFormat.Kind.UNMAPPED_DATE : ValueFormat.Kind.DATE;
     // The missing value is in milliseconds by now, whatever the format of the field is.
     FieldMapping readField =
         values.isUnmapped() || values.field().type() == FieldType.DATE
@@ -105,26 +102,10 @@ final class DateHistogramAggregator extends KeyedAggregator {
                 0, values.field().name(), FieldType.LONG, FieldOptions.DEFAULTS, null)
             : values.field();
     return new FieldValues(
-        values.storedField(), readField, new ValueFormat(kind, pattern), missing);
+        values.storedField(), readField, new ValueFormat(ValueFormat.Kind.DATE, pattern), missing);
   }
 
   static AggregationPlan.Factory compileFactory(
-      Aggregation.DateHistogram definition, FieldValues values, long nowMillis) {
-    try {
-      return compileBounds(definition, values, nowMillis);
-    } catch (KavraException e) {
-      if (values.format().kind() != ValueFormat.Kind.UNMAPPED_DATE
-          || definition.format() != null
-          || values.missing() != null) {
-        throw e;
-      }
-      // The bounds may have the format of an index that maps the field.
-      return (plan, budget, _) ->
-          new DateHistogramAggregator(plan, definition, new long[0], EncodedRange.EMPTY, budget);
-    }
-  }
-
-  private static AggregationPlan.Factory compileBounds(
       Aggregation.DateHistogram definition, FieldValues values, long nowMillis) {
     // A bound names an interval as it is before the offset shifts it.
     DateRounding rounding = definition.rounding();

@@ -11,7 +11,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
-import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import java.util.Objects;
 import java.util.Set;
@@ -47,8 +46,9 @@ public record FieldValues(
     void accept(int[] documents, int[] parents, long[] values, int count);
   }
 
-  static FieldValues resolve(Mapping mapping, String fieldName, @Nullable Scalar missing) {
-    FieldMapping field = mapping.findField(fieldName);
+  /** {@code field} is null if no searched index maps {@code fieldName}. */
+  static FieldValues resolve(
+      @Nullable FieldMapping field, String fieldName, @Nullable Scalar missing) {
     if (field == null && METADATA_FIELDS.contains(fieldName)) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "aggregations do not support field [%s]", fieldName);
@@ -79,13 +79,11 @@ public record FieldValues(
     return values;
   }
 
-  /**
-   * Like {@link #resolve}. The {@code missing} of an unmapped field is a string, until its bucket
-   * is merged with those of an index that maps the field.
-   */
-  static FieldValues resolveTerms(Mapping mapping, String fieldName, @Nullable Scalar missing) {
-    FieldValues values = resolve(mapping, fieldName, missing);
-    if (missing == null || mapping.findField(fieldName) != null) {
+  /** Like {@link #resolve}. The {@code missing} of an unmapped field is a string. */
+  static FieldValues resolveTerms(
+      @Nullable FieldMapping field, String fieldName, @Nullable Scalar missing) {
+    FieldValues values = resolve(field, fieldName, missing);
+    if (missing == null || field != null) {
       return values;
     }
     FieldMapping substitute =

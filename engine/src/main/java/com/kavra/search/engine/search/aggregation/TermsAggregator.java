@@ -70,10 +70,7 @@ final class TermsAggregator extends KeyedAggregator {
     this.definition = definition;
     this.keys =
         TermKeys.create(
-            plan.values(),
-            selector,
-            // The hash of an unmapped key depends on the type that other indices give it.
-            selection == null || plan.values().isUnmapped() ? TermsSelection.ALL : selection);
+            plan.values(), selector, selection == null ? TermsSelection.ALL : selection);
   }
 
   @Override

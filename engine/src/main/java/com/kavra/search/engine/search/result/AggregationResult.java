@@ -51,7 +51,7 @@ public sealed interface AggregationResult {
     public String getTypeName() {
       return switch (format.kind()) {
         case UNMAPPED, KEYWORD -> "sterms";
-        case INTEGRAL, BOOLEAN, DATE, UNMAPPED_DATE -> "lterms";
+        case INTEGRAL, BOOLEAN, DATE -> "lterms";
         case DECIMAL -> "dterms";
       };
     }

@@ -50,35 +50,6 @@ public sealed interface PartialAggregation
       this(format, omittedDocCount, buckets, MissingBuckets.NONE);
     }
 
-    /** Gives the only key of an unmapped field, its {@code missing}, the type of {@code target}. */
-    private Buckets convertKeys(ValueFormat target) {
-      if (format.kind() == ValueFormat.Kind.UNMAPPED_DATE
-          && target.kind() == ValueFormat.Kind.DATE) {
-        // Its empty buckets come from bounds that were read without the format of the field.
-        return new Buckets(
-            target,
-            omittedDocCount,
-            buckets.stream().filter(bucket -> bucket.docCount() > 0).toList(),
-            missing);
-      }
-      if (!format.equals(ValueFormat.UNMAPPED)
-          || buckets.size() != 1
-          || !(buckets.getFirst().key() instanceof SortValue.OfString(String text))) {
-        return this;
-      }
-      PartialBucket bucket = buckets.getFirst();
-      return new Buckets(
-          target,
-          omittedDocCount,
-          List.of(
-              new PartialBucket(
-                  target.parseKey(text),
-                  bucket.docCount(),
-                  bucket.maxMissingDocCount(),
-                  bucket.subAggregations())),
-          missing);
-    }
-
     /** Returns the sum of the counts of all buckets, listed or not. */
     long sumDocCounts() {
       long docCount = omittedDocCount;
@@ -129,7 +100,7 @@ public sealed interface PartialAggregation
         yield new Buckets(
             mergedFormat,
             left.omittedDocCount() + right.omittedDocCount(),
-            mergeBuckets(left.convertKeys(mergedFormat), right.convertKeys(mergedFormat)),
+            mergeBuckets(left, right),
             left.missing().add(right.missing()));
       }
     };

@@ -85,15 +85,7 @@ public final class TermsResolver {
     for (int depth = 1; depth < pass.selection().path().size(); depth++) {
       buckets = (Buckets) buckets.buckets().getFirst().subAggregations().getFirst();
     }
-    // An index that does not map the field returns its missing value in every pass.
-    List<PartialBucket> selected =
-        buckets.buckets().stream()
-            .filter(
-                bucket -> pass.selection().selectsHash(TermsSelection.computeHash(bucket.key())))
-            .toList();
-    finishPass(
-        pass,
-        new Buckets(buckets.format(), buckets.omittedDocCount(), selected, buckets.missing()));
+    finishPass(pass, buckets);
   }
 
   public List<PartialAggregation> getAggregations() {

@@ -4,8 +4,8 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.search.Aggregation;
-import java.math.BigDecimal;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +17,18 @@ import org.jspecify.annotations.Nullable;
 public record ValueFormat(Kind kind, String datePattern) {
   public static final ValueFormat UNMAPPED = new ValueFormat(Kind.UNMAPPED, "");
 
+  /** Where indices disagree, the greatest format applies. */
+  public static final Comparator<ValueFormat> PRECEDENCE =
+      Comparator.comparing(ValueFormat::kind).thenComparing(ValueFormat::datePattern);
+
   static final Codec<ValueFormat> CODEC =
       Codec.of(
           (writer, format) -> writer.writeEnum(format.kind).writeString(format.datePattern),
           reader -> new ValueFormat(reader.readEnum(Kind.values()), reader.readString()));
 
-  /** The families of field types. Where indices disagree, the later constant applies. */
+  /** The families of field types, in ascending {@link #PRECEDENCE}. */
   public enum Kind {
     UNMAPPED,
-    /** The keys of a date histogram of an unmapped field. */
-    UNMAPPED_DATE,
     BOOLEAN,
     DATE,
     INTEGRAL,
@@ -55,22 +57,8 @@ public record ValueFormat(Kind kind, String datePattern) {
     }
     return switch (kind) {
       case BOOLEAN -> Boolean.toString(value != 0);
-      case DATE, UNMAPPED_DATE ->
-          DateFormat.forPattern(datePattern).formatMillis((long) value, ZoneOffset.UTC);
+      case DATE -> DateFormat.forPattern(datePattern).formatMillis((long) value, ZoneOffset.UTC);
       case UNMAPPED, INTEGRAL, DECIMAL, KEYWORD -> null;
-    };
-  }
-
-  /** Returns the bucket key of {@code text}, which a field of this format has accepted. */
-  SortValue parseKey(String text) {
-    return switch (kind) {
-      case UNMAPPED, KEYWORD -> new SortValue.OfString(text);
-      case BOOLEAN -> new SortValue.OfLong(Boolean.parseBoolean(text) ? 1 : 0);
-      case DATE, UNMAPPED_DATE ->
-          new SortValue.OfLong(
-              DateFormat.withWeekDates(datePattern).parseMillis(text, /* roundUp= */ false));
-      case INTEGRAL -> new SortValue.OfLong(new BigDecimal(text.trim()).longValue());
-      case DECIMAL -> new SortValue.OfDouble(Double.parseDouble(text));
     };
   }
 
@@ -87,7 +75,6 @@ public record ValueFormat(Kind kind, String datePattern) {
   }
 
   ValueFormat merge(ValueFormat other) {
-    int order = kind.compareTo(other.kind);
-    return (order != 0 ? order : datePattern.compareTo(other.datePattern)) >= 0 ? this : other;
+    return PRECEDENCE.compare(this, other) >= 0 ? this : other;
   }
 }
