@@ -16,7 +16,7 @@ undone: the part number `1001-12` became a date too, and later ones were refused
 entries of version 3, since the type selects a template. The remaining difference is listed. The rounding is
 a loop.
 
-**Elsewhere.** A quoted `query_string` with a synonym has the scores of OpenSearch 3.5. `match_phrase_prefix` has its hits and order, with the listed difference in the weight of a prefix.
+**Elsewhere.** A quoted `query_string` with a synonym has the scores of OpenSearch 3.5. `match_phrase_prefix` has its hits and order.
 
 **Test.** `ReferenceResponsesIT`: "phrase with synonyms", "default quote analyzer", "source excludes", "request options",
 "daylight saving gap", "month detection". Also `sortIgnoresTrailingDotOfFieldName`.

@@ -12,4 +12,8 @@ that is not indexed. `filter_path` knew neither spaces nor `\.`. A lone extended
 deletion by a negated `exists` would delete every document. Since a date format can reorder ranges, a `range` aggregation
 with sub-aggregations or several values tests every range.
 
+**What stays.** In OpenSearch 3.5, an exclusion in `filter_path` also drops every empty array and object on its path, although it names
+none of them. With `-**.x`, a source's `[[], [1]]` becomes `[[1]]` and `"tags": []` vanishes, so a client that writes the document back
+changes it. `GET _alias?filter_path=-**.filter` answers `{}` for an index with an alias. These are wrong answers, so Kavra Search keeps such values.
+
 **Test.** `ReferenceResponsesIT`: "analyzed numbers", "request options", "query string options", "date histogram bounds".

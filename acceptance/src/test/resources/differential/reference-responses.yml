@@ -734,3 +734,39 @@ invalid bound of an unmapped date:
     - path: _search?filter_path=aggregations
       body: {aggs: {days: {date_histogram: {field: day, calendar_interval: day, extended_bounds: {min: '16/03/2026'}}}}}
       expected: {status: 400}
+
+weight of a phrase prefix:
+  indices:
+    - definition: {mappings: {properties: {title: {type: text}}}}
+      documents: [{title: oak table}, {title: oak table top}, {title: oak bench}, {title: lamp}]
+  requests:
+    - path: _search?filter_path=hits.max_score
+      body: {query: {match_phrase_prefix: {title: oak table}}}
+      expected: {hits: {max_score: 0.4771918}}
+    - path: _search?filter_path=hits.max_score
+      body: {query: {match_phrase_prefix: {title: oak ben}}}
+      expected: {hits: {max_score: 0.7093853}}
+
+suggestions from other field types:
+  indices:
+    - definition: {mappings: {properties: {brand: {type: keyword}, folded: {type: keyword, normalizer: lowercase}, code: {type: keyword, index: false}, note: {type: text, index: false}, stock: {type: long}}}}
+      documents: [{brand: Oak Tree, folded: Oak Tree, code: Oak Tree, note: Oak Tree, stock: 12345}, {brand: Oak Tree, folded: Oak Tree, code: Oak Tree, note: Oak Tree, stock: 12345}, {brand: Oak Trek, folded: Oak Trek, code: Oak Trek, note: Oak Trek, stock: 12345}]
+  requests:
+    - path: _search?filter_path=suggest.words,suggest.phrases.**.text
+      body: {suggest: {text: Oak Tre, words: {term: {field: brand}}, phrases: {phrase: {field: brand}}}}
+      expected: {suggest: {phrases: [{text: Oak Tre, options: [{text: Oak Tree}, {text: Oak Trek}]}], words: [{text: Oak Tre, offset: 0, length: 7, options: [{text: Oak Tree, score: 0.85714287, freq: 2}, {text: Oak Trek, score: 0.85714287, freq: 1}]}]}}
+    - path: _search?filter_path=suggest.words,suggest.phrases.**.text
+      body: {suggest: {text: Oak Trek, words: {term: {field: brand}}, phrases: {phrase: {field: brand}}}}
+      expected: {suggest: {phrases: [{text: Oak Trek}], words: [{text: Oak Trek, offset: 0, length: 8, options: []}]}}
+    - path: _search?filter_path=suggest.words,suggest.phrases.**.text
+      body: {suggest: {text: OAK Tre, words: {term: {field: folded}}, phrases: {phrase: {field: folded}}}}
+      expected: {suggest: {phrases: [{text: OAK Tre, options: [{text: oak tree}, {text: oak trek}]}], words: [{text: oak tre, offset: 0, length: 7, options: [{text: oak tree, score: 0.85714287, freq: 2}, {text: oak trek, score: 0.85714287, freq: 1}]}]}}
+    - path: _search?filter_path=suggest.words,suggest.phrases.**.text
+      body: {suggest: {text: Oak Tre, words: {term: {field: code}}, phrases: {phrase: {field: code}}}}
+      expected: {suggest: {phrases: [{text: Oak Tre}], words: [{text: Oak Tre, offset: 0, length: 7, options: []}]}}
+    - path: _search?filter_path=suggest.words,suggest.phrases.**.text
+      body: {suggest: {text: treb, words: {term: {field: note}}, phrases: {phrase: {field: note}}}}
+      expected: {suggest: {phrases: [{text: treb}], words: [{text: treb, offset: 0, length: 4, options: []}]}}
+    - path: _search?filter_path=suggest.words,suggest.phrases.**.text
+      body: {suggest: {text: '12346', words: {term: {field: stock}}, phrases: {phrase: {field: stock}}}}
+      expected: {suggest: {phrases: [{text: '12346'}], words: [{text: '12346', offset: 0, length: 5, options: []}]}}

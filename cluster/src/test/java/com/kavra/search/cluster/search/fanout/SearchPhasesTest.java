@@ -203,7 +203,7 @@ class SearchPhasesTest {
             MemoryBudget.createUnlimited().openAccount());
 
     assertThatThrownBy(() -> cluster.simulator.waitFor(response))
-        .hasMessageContaining("needs a text field");
+        .hasMessageContaining("is not mapped");
     assertThat(cluster.nodes.getLast().sliceCount).isEqualTo(1);
   }
 

@@ -31,7 +31,7 @@ public record StatisticsKey(
                   reader.readString(),
                   reader.readNullable(PATTERN_CODEC::read)));
 
-  /** What is counted, always in a text field. */
+  /** What is counted, in a text field or, for a suggestion, a keyword field. */
   public enum Kind {
     /** The documents that have a token in the field. */
     DOCUMENT_COUNT,

@@ -236,10 +236,12 @@ final class TextQueryCompiler {
     String fieldName = target.field().name();
     Set<PostingsKey> keys = new LinkedHashSet<>();
     List<String> terms = new ArrayList<>();
+    List<String> prefixes = new ArrayList<>();
     for (AnalyzedText path : paths) {
       if (path instanceof AnalyzedText.Phrase(List<PhraseSlot> slots)) {
         keys.add(new PostingsKey.Phrase(fieldName, slots, 0, matching.isPrefix()));
-        terms.addAll(listWeightedTerms(slots, matching));
+        terms.addAll(listWholeTerms(slots, matching));
+        prefixes.addAll(listPrefixes(slots, matching));
       } else {
         List<String> synonyms = ((AnalyzedText.Word) path).terms();
         keys.add(new PostingsKey.TermSum(fieldName, createWordPattern(synonyms, matching)));
@@ -252,6 +254,7 @@ final class TextQueryCompiler {
         weights.addPhraseWeight(
             fieldName,
             terms.stream().distinct().toList(),
+            prefixes,
             /* hasAlternatives= */ true,
             target.boost().factor()));
   }
@@ -440,8 +443,8 @@ final class TextQueryCompiler {
       throw ErrorType.INVALID_QUERY.createException(
           "field [%s] has no positions, so it cannot match a phrase", fieldName);
     }
-    List<String> weightedTerms = listWeightedTerms(slots, matching);
-    clauses.addClauses(weightedTerms.size());
+    List<String> wholeTerms = listWholeTerms(slots, matching);
+    clauses.addClauses(wholeTerms.size());
     boolean hasAlternatives = slots.stream().anyMatch(slot -> slot.terms().size() > 1);
     PostingsKey key =
         new PostingsKey.Phrase(fieldName, slots, matching.slop(), matching.isPrefix());
@@ -449,12 +452,19 @@ final class TextQueryCompiler {
         ? new QueryPlan.Weighted(
             key,
             weights.addPhraseWeight(
-                fieldName, weightedTerms, hasAlternatives, target.boost().factor()))
+                fieldName,
+                wholeTerms,
+                listPrefixes(slots, matching),
+                hasAlternatives,
+                target.boost().factor()))
         : new QueryPlan.InPostings(key);
   }
 
-  /** A prefix is not a term, so it has no document frequency and adds nothing to the weight. */
-  private static List<String> listWeightedTerms(List<PhraseSlot> slots, Matching matching) {
+  private static List<String> listPrefixes(List<PhraseSlot> slots, Matching matching) {
+    return matching.isPrefix() ? slots.getLast().terms() : List.of();
+  }
+
+  private static List<String> listWholeTerms(List<PhraseSlot> slots, Matching matching) {
     List<String> terms = new ArrayList<>();
     for (PhraseSlot slot : slots.subList(0, slots.size() - (matching.isPrefix() ? 1 : 0))) {
       terms.addAll(slot.terms());

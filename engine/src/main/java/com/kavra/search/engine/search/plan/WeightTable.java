@@ -31,8 +31,10 @@ public final class WeightTable {
    *
    * @param fieldIndex the index of the field's document count, which its token count follows
    * @param frequencyGroups indexes of document frequencies, of which each group's highest is used
+   * @param endsWithPrefix whether the last group is the prefix of a phrase
    */
-  private record Entry(int fieldIndex, int[][] frequencyGroups, float boost) {}
+  private record Entry(
+      int fieldIndex, int[][] frequencyGroups, float boost, boolean endsWithPrefix) {}
 
   public WeightTable(IndexSchema schema) {
     this.schema = schema;
@@ -48,7 +50,8 @@ public final class WeightTable {
         groups[i] = new int[reader.readVarInt()];
         Arrays.setAll(groups[i], _ -> reader.readVarInt());
       }
-      table.entries.add(new Entry(reader.readVarInt(), groups, reader.readFloat()));
+      table.entries.add(
+          new Entry(reader.readVarInt(), groups, reader.readFloat(), reader.readBoolean()));
     }
     return table;
   }
@@ -63,7 +66,10 @@ public final class WeightTable {
           writer.writeVarInt(keyIndex);
         }
       }
-      writer.writeVarInt(entry.fieldIndex).writeFloat(entry.boost);
+      writer
+          .writeVarInt(entry.fieldIndex)
+          .writeFloat(entry.boost)
+          .writeBoolean(entry.endsWithPrefix);
     }
   }
 
@@ -109,11 +115,17 @@ public final class WeightTable {
     return weights;
   }
 
-  /** Returns the document frequency of the rarest term of a weight. */
+  /**
+   * Returns the document frequency of the rarest term of a weight. The prefix of a phrase is left
+   * out, since its expansions can be more frequent.
+   */
   public long getLowestFrequency(int weightIndex, long[] statistics) {
     long lowestFrequency = Long.MAX_VALUE;
-    for (int[] group : entries.get(weightIndex).frequencyGroups) {
-      lowestFrequency = Math.min(lowestFrequency, getHighestFrequency(group, statistics));
+    Entry entry = entries.get(weightIndex);
+    int groupCount = entry.frequencyGroups.length - (entry.endsWithPrefix ? 1 : 0);
+    for (int i = 0; i < groupCount; i++) {
+      lowestFrequency =
+          Math.min(lowestFrequency, getHighestFrequency(entry.frequencyGroups[i], statistics));
     }
     return lowestFrequency;
   }
@@ -132,17 +144,31 @@ public final class WeightTable {
     return addEntry(FeatureStatistics.getFieldName(field), new int[0][], 0);
   }
 
-  /** Adds the weight of a phrase, which sums over its terms, and returns its index. */
-  int addPhraseWeight(String field, List<String> terms, boolean hasAlternatives, float boost) {
+  /**
+   * Adds the weight of a phrase, which sums over its terms, and returns its index.
+   *
+   * @param prefixes the terms in the last slot of a phrase prefix, which count as one more term
+   */
+  int addPhraseWeight(
+      String field,
+      List<String> terms,
+      List<String> prefixes,
+      boolean hasAlternatives,
+      float boost) {
     StatisticsKey.Kind kind =
         hasAlternatives
             ? StatisticsKey.Kind.EXACT_FREQUENCY
             : StatisticsKey.Kind.DOCUMENT_FREQUENCY;
-    int[][] groups = new int[terms.size()][];
-    for (int i = 0; i < groups.length; i++) {
+    boolean endsWithPrefix = !prefixes.isEmpty();
+    int[][] groups = new int[terms.size() + (endsWithPrefix ? 1 : 0)][];
+    for (int i = 0; i < terms.size(); i++) {
       groups[i] = new int[] {addKey(new StatisticsKey(kind, field, terms.get(i)))};
     }
-    return addEntry(field, groups, boost);
+    if (endsWithPrefix) {
+      groups[terms.size()] =
+          prefixes.stream().distinct().mapToInt(prefix -> addFrequencyKey(field, prefix)).toArray();
+    }
+    return addEntry(field, groups, boost, endsWithPrefix);
   }
 
   /**
@@ -183,9 +209,13 @@ public final class WeightTable {
   }
 
   private int addEntry(String field, int[][] frequencyGroups, float boost) {
+    return addEntry(field, frequencyGroups, boost, /* endsWithPrefix= */ false);
+  }
+
+  private int addEntry(String field, int[][] frequencyGroups, float boost, boolean endsWithPrefix) {
     int fieldIndex = addKey(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field, ""));
     addKey(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field, ""));
-    entries.add(new Entry(fieldIndex, frequencyGroups, boost));
+    entries.add(new Entry(fieldIndex, frequencyGroups, boost, endsWithPrefix));
     return entries.size() - 1;
   }
 

@@ -42,14 +42,15 @@ public final class Suggester {
   private final String field;
   private final List<Token> tokens;
   private final boolean hasShingles;
+  private final boolean isText;
+  private final boolean hasIndexedTerms;
 
   /** Analyzes the text, or throws a 400. */
   public Suggester(Suggestion suggestion, IndexSchema schema, CountSource counts) {
     FieldMapping mapped = schema.mapping().findField(suggestion.field());
-    if (mapped == null || mapped.type() != FieldType.TEXT) {
+    if (mapped == null) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "suggestion [%s] needs a text field, but [%s] is %s",
-          suggestion.name(), suggestion.field(), mapped == null ? "not mapped" : mapped.type());
+          "field [%s] of suggestion [%s] is not mapped", suggestion.field(), suggestion.name());
     }
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
     TextAnalyzer analyzer =
@@ -60,6 +61,8 @@ public final class Suggester {
     this.counts = counts;
     options = suggestion.candidates();
     field = mapped.name();
+    isText = mapped.type() == FieldType.TEXT;
+    hasIndexedTerms = mapped.isIndexed() && !mapped.type().isNumeric();
     tokens = analyzer.listTokens(List.of(suggestion.text()));
     if (tokens.size() > MAX_TOKEN_COUNT) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
@@ -70,10 +73,15 @@ public final class Suggester {
   }
 
   public CompletableFuture<List<SuggestionEntry>> findCorrections() {
+    if (!hasIndexedTerms) {
+      return completedFuture(
+          suggestion.phrase() == null
+              ? tokens.stream().map(word -> createEntry(word, Map.of())).toList()
+              : createPhraseEntries(List.of()));
+    }
     List<Token> words = suggestion.phrase() == null ? tokens : listPhraseWords();
     List<String> terms = words.stream().map(Token::term).distinct().toList();
-    return counts
-        .lookUpKeys(Lists.transform(terms, this::createKey))
+    return lookUpFrequencies(Lists.transform(terms, this::createKey))
         .thenCompose(
             frequencies -> {
               // A frequency of 1 also stands for 0.
@@ -99,14 +107,19 @@ public final class Suggester {
                             Lists.transform(words, Token::term),
                             candidates)
                         .findCorrections(counts)
-                        .thenApply(
-                            corrections ->
-                                List.of(
-                                    new SuggestionEntry(
-                                        suggestion.text(),
-                                        0,
-                                        suggestion.text().length(),
-                                        corrections))));
+                        .thenApply(this::createPhraseEntries));
+  }
+
+  /** The statistics in a node's memory cover only text fields. */
+  private CompletableFuture<long[]> lookUpFrequencies(List<StatisticsKey> keys) {
+    return isText
+        ? counts.lookUpKeys(keys)
+        : counts.countKeys(keys).thenApply(table -> table.getValues(keys));
+  }
+
+  private List<SuggestionEntry> createPhraseEntries(List<Correction> corrections) {
+    return List.of(
+        new SuggestionEntry(suggestion.text(), 0, suggestion.text().length(), corrections));
   }
 
   /** Returns the first single word at each position. */

@@ -203,11 +203,7 @@ final class NaiveQueries {
           document ->
               document.listTerms(field).stream().filter(term -> term.startsWith(text)).count());
     }
-    long[] frequencies =
-        words.stream()
-            .limit(words.size() - (isPrefix ? 1 : 0))
-            .mapToLong(word -> countDocuments(field, word))
-            .toArray();
+    long[] frequencies = words.stream().mapToLong(word -> countDocuments(field, word)).toArray();
     return scoreBm25(
         field,
         boost,
