@@ -14,13 +14,16 @@ the controller.
 ## Fix
 
 The status of a move has a `failure`, which names a failed export or a target without space, and makes its source yellow. The
-controller keeps it through changes of leader.
+controller keeps it through changes of the source's leader.
+
+At first it was only in the controller's memory, so a new controller reported no failure, and green, until the source answered.
+Now the map records when a failure starts and ends. Its text may change with each retry, so later texts are not recorded.
 
 The move still continues by itself once there is space. Aborting it would free nothing, and the planner would start it again.
 
 ## Cost
 
-None known.
+One map update when a failure starts, and one when it ends. A move in the map has one more field.
 
 ## Test
 

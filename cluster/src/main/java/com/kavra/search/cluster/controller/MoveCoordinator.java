@@ -71,7 +71,8 @@ final class MoveCoordinator {
   }
 
   MoveStatus getStatus(MoveInfo move) {
-    return statuses.getOrDefault(move.id(), MoveStatus.of(MovePhase.EXPORTING));
+    return statuses.getOrDefault(
+        move.id(), MoveStatus.of(MovePhase.EXPORTING).withFailure(move.failure()));
   }
 
   boolean hasFailingMove(ClusterMap map, ShardId source) {
@@ -84,6 +85,15 @@ final class MoveCoordinator {
     map.getMoves()
         .forEach(
             move -> context.tasks().startTask("move " + move.id(), () -> followMove(move.id())));
+    context.commitIfNeeded("record move failures", this::planFailureRecords);
+  }
+
+  /** Records only that a failure starts or ends, because its text may change with each retry. */
+  private List<MapChange.PutMove> planFailureRecords(ClusterMap map) {
+    return map.getMoves().stream()
+        .filter(move -> (move.failure() == null) != (getStatus(move).failure() == null))
+        .map(move -> new MapChange.PutMove(move.withFailure(getStatus(move).failure())))
+        .toList();
   }
 
   private CompletableFuture<Void> followMove(long moveId) {
@@ -100,8 +110,11 @@ final class MoveCoordinator {
             : context.shardClient().startMove(source, id, map.getShard(move.target()));
     return reply.thenComposeAsync(
         status -> {
-          // A new leader of the source has not tried to export yet.
-          boolean keepsFailure = status.phase() == MovePhase.EXPORTING && status.failure() == null;
+          // A new leader of the source has not tried to export, or polled the target, yet.
+          boolean keepsFailure =
+              status.failure() == null
+                  && (status.phase() == MovePhase.EXPORTING
+                      || (status.phase() == MovePhase.COPYING && status.copiedBytes() == 0));
           statuses.put(
               moveId, keepsFailure ? status.withFailure(getStatus(move).failure()) : status);
           if (!status.phase().isFinal()) {

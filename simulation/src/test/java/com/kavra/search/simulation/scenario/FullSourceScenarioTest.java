@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A move whose source's voters have the disk reserve, but no space to export the partition. */
 final class FullSourceScenarioTest {
@@ -73,9 +72,6 @@ final class FullSourceScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new controller reports no failure before the source has answered it",
-      withExceptions = AssertionError.class)
   void moveReportsItsCauseAfterAChangeOfController() {
     cluster
         .getNetwork()
@@ -88,7 +84,12 @@ final class FullSourceScenarioTest {
       controller.getProcess().resume();
     } while (cluster.findController().equals(cluster.findLeader(getMappedOwner())));
 
-    assertThat(fetchStatus().moves().getFirst().status().failure()).contains("out of disk space");
+    ClusterStatus status = fetchStatus();
+    assertThat(status.moves().getFirst().status().failure()).contains("out of disk space");
+    assertThat(status.shards())
+        .filteredOn(shard -> shard.id().equals(getMappedOwner()))
+        .singleElement()
+        .matches(shard -> shard.health() != Health.GREEN);
   }
 
   @Test
