@@ -6,7 +6,8 @@
 
 **Cause.** The planner does not know heaps or column sizes.
 
-**Fix.** None was tried.
+**Fix.** None was tried. Substitutes, as for [a full disk](bug-almost-full-node-stalls-changes.md), do not suffice: the node has room again once its
+copy has left, so the copy would move back and forth, and it could take the substitute's other shards past their limit. The layout would have to weigh nodes by heap.
 
 **Cost.** None.
 

@@ -33,6 +33,9 @@ final class LoadReports implements ReplicaStates {
 
   private static final int JOIN_RETRY_INTERVALS = 10;
 
+  /** Leaves time for a merge or a checkpoint to free space. */
+  private static final int MAX_FULL_DISK_INTERVALS = 30;
+
   private final Map<NodeId, Map<GroupId, ReplicaReport>> reportsByNode = new HashMap<>();
   private final Map<NodeId, List<GroupId>> unusableReplicasByNode = new HashMap<>();
   private final Map<NodeId, Integer> maxReplicaCounts = new HashMap<>();
@@ -41,6 +44,9 @@ final class LoadReports implements ReplicaStates {
   private final Map<Replica, Integer> failedJoiners = new HashMap<>();
 
   private final Set<NodeId> nodesWithFailingDisk = new HashSet<>();
+
+  /** For each node that lacks the disk reserve, the number of poll intervals since it had it. */
+  private final Map<NodeId, Integer> fullDiskIntervalCounts = new HashMap<>();
 
   /** For how many poll intervals in a row each replica was out of contact with its leader. */
   private Map<Replica, Integer> disconnectedIntervalCounts = Map.of();
@@ -81,6 +87,11 @@ final class LoadReports implements ReplicaStates {
     } else {
       nodesWithFailingDisk.remove(nodeId);
     }
+    if (nodeReport.lacksDiskReserve()) {
+      fullDiskIntervalCounts.putIfAbsent(nodeId, 0);
+    } else {
+      fullDiskIntervalCounts.remove(nodeId);
+    }
     reportsByNode.put(
         nodeId,
         reports.stream().collect(Collectors.toMap(ReplicaReport::groupId, report -> report)));
@@ -92,6 +103,7 @@ final class LoadReports implements ReplicaStates {
     unusableReplicasByNode.remove(nodeId);
     maxReplicaCounts.remove(nodeId);
     failedJoiners.keySet().removeIf(joiner -> joiner.nodeId().equals(nodeId));
+    fullDiskIntervalCounts.remove(nodeId);
     nodesWithFailingDisk.remove(nodeId);
   }
 
@@ -179,23 +191,31 @@ final class LoadReports implements ReplicaStates {
   }
 
   @Override
+  public boolean hasLastingFullDisk(NodeId nodeId) {
+    return fullDiskIntervalCounts.getOrDefault(nodeId, 0) > MAX_FULL_DISK_INTERVALS;
+  }
+
+  @Override
   public int getMaxReplicaCount(NodeId nodeId) {
     return maxReplicaCounts.getOrDefault(nodeId, Integer.MAX_VALUE);
   }
 
   @Override
   public boolean hasFailedToJoin(NodeId nodeId, GroupId groupId) {
-    return failedJoiners.containsKey(new Replica(nodeId, groupId));
+    return fullDiskIntervalCounts.containsKey(nodeId)
+        || failedJoiners.containsKey(new Replica(nodeId, groupId));
   }
 
   @Override
   public boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId) {
-    return failedJoiners.getOrDefault(new Replica(nodeId, groupId), JOIN_RETRY_INTERVALS)
-        < JOIN_RETRY_INTERVALS;
+    return fullDiskIntervalCounts.containsKey(nodeId)
+        || failedJoiners.getOrDefault(new Replica(nodeId, groupId), JOIN_RETRY_INTERVALS)
+            < JOIN_RETRY_INTERVALS;
   }
 
   /** Called at the start of each poll interval. */
   void ageJoinFailures() {
+    fullDiskIntervalCounts.replaceAll((_, intervalCount) -> intervalCount + 1);
     failedJoiners.replaceAll(
         (_, intervalCount) -> Math.min(intervalCount + 1, JOIN_RETRY_INTERVALS));
   }

@@ -58,6 +58,7 @@ public final class DataDirectory {
   private final StoredMembership initialMembership;
   private final StoredEpochs initialEpochs;
   private final List<NodeId> initiallyExpelledNodes;
+  private volatile long freeBytes = Long.MAX_VALUE;
   private int nextEpochFile;
 
   private DataDirectory(Path root) {
@@ -231,6 +232,16 @@ public final class DataDirectory {
   void writeEpochs(StoredEpochs epochs) {
     getEpochFile(root.resolve(MEMBER), nextEpochFile).overwrite(epochs);
     nextEpochFile = (nextEpochFile + 1) % EPOCH_FILE_COUNT;
+    try {
+      freeBytes = Files.getFileStore(root).getUsableSpace();
+    } catch (IOException e) {
+      LOGGER.debug("Cannot read the free space of {}; the next write tries again", root, e);
+    }
+  }
+
+  /** Returns the free disk space as of the last {@link #writeEpochs}, without blocking. */
+  long getFreeBytes() {
+    return freeBytes;
   }
 
   /** Makes the next {@link #open} quarantine the current member. */

@@ -38,6 +38,7 @@ public final class MembershipMessages {
    * @param unusableReplicas the groups whose replica must be deleted and copied again
    * @param maxReplicaCount how many open replicas its memory holds
    * @param hasFailingDisk whether writes to its data directory fail or hang
+   * @param lacksDiskReserve true from when it loses the disk reserve until twice that is free
    * @param reachesController false if its own requests to the sender of the poll fail
    */
   public record NodeReport(
@@ -46,6 +47,7 @@ public final class MembershipMessages {
       List<GroupId> unusableReplicas,
       int maxReplicaCount,
       boolean hasFailingDisk,
+      boolean lacksDiskReserve,
       boolean reachesController) {}
 
   /**

@@ -40,6 +40,7 @@ public final class MembershipService {
   private final MapExchange mapExchange;
   private final NodeInfo localNode;
   private final int maxReplicaCount;
+  private final long diskReserveBytes;
   private final ClusterJoiner joiner;
   private final DiskEpochMonitor epochMonitor;
   private final ReplicaReconciler reconciler;
@@ -49,6 +50,7 @@ public final class MembershipService {
   private ClusterMap previousMap = ClusterMap.EMPTY;
   private int checksWithoutPoll;
   private boolean quarantineDeleted;
+  private boolean lacksDiskReserve;
   private @Nullable CompletableFuture<Void> stopping;
 
   public MembershipService(
@@ -65,6 +67,7 @@ public final class MembershipService {
     this.mapExchange = mapExchange;
     this.localNode = localNode;
     maxReplicaCount = host.getMaxReplicaCount();
+    diskReserveBytes = host.getDiskReserveBytes();
     checkIdentityUnchanged(directory.getInitialMap().findNode(localNode.id()), localNode);
     joiner =
         new ClusterJoiner(
@@ -163,12 +166,19 @@ public final class MembershipService {
       NodeId controller, Poll poll, Supplier<List<ReplicaReport>> getReports) {
     checksWithoutPoll = 0;
     localMap.applyUpdates(poll.updates());
+    List<ReplicaReport> reports = getReports.get();
+    // With little more than the reserve, each copy would be downloaded and then abandoned.
+    long requiredBytes = lacksDiskReserve ? 2 * diskReserveBytes : diskReserveBytes;
+    lacksDiskReserve =
+        directory.getFreeBytes() < requiredBytes
+            || reports.stream().anyMatch(ReplicaReport::lacksSpaceToJoin);
     return new NodeReport(
         localMap.getMap().getVersion(),
-        getReports.get(),
+        reports,
         reconciler.getUnusableReplicas(),
         maxReplicaCount,
         epochMonitor.isDiskFailing(),
+        lacksDiskReserve,
         outboundCheck.checkLink(controller));
   }
 

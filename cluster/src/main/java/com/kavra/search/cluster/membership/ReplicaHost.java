@@ -35,5 +35,8 @@ public interface ReplicaHost {
   /** Returns how many open replicas the memory of this node holds. */
   int getMaxReplicaCount();
 
+  /** Returns the free disk space without which this node cannot join a group. */
+  long getDiskReserveBytes();
+
   DurableIndexes getDurableIndexes();
 }

@@ -139,6 +139,11 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   @Override
+  public long getDiskReserveBytes() {
+    return replication.getDiskReserveBytes();
+  }
+
+  @Override
   public DurableIndexes getDurableIndexes() {
     return replication.getDurableIndexes();
   }

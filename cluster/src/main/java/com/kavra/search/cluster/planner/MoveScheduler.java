@@ -82,7 +82,7 @@ public final class MoveScheduler {
     // The balancer deals slots to the targets in turn, so a batch spreads over them.
     for (PlannedMove planned :
         plannedMoves.stream().sorted(comparing(move -> move.partitions().getFirst())).toList()) {
-      if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis))
+      if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis), states)
           || !scheduler.keepsUsableCopies(planned, states)) {
         continue;
       }
@@ -103,11 +103,11 @@ public final class MoveScheduler {
     return changes;
   }
 
-  private boolean canStart(PlannedMove move, Batch batch) {
+  private boolean canStart(PlannedMove move, Batch batch, ReplicaStates states) {
     ShardInfo target = map.getShard(move.target());
     return target.state() == ShardState.ACTIVE
-        && isReady(map.getShard(move.source()))
-        && isReady(target)
+        && isReady(map.getShard(move.source()), states)
+        && isReady(target, states)
         && getNodes(move.source(), move.target()).allMatch(node -> hasCapacity(node, batch))
         && fitsBatch(move.partitions(), batch);
   }
@@ -183,8 +183,9 @@ public final class MoveScheduler {
   }
 
   /** Voter changes go first, because they restore redundancy. */
-  private boolean isReady(ShardInfo shard) {
-    return shard.hasPlannedVoters() && VoterPlanner.canMakeProgress(map, shard);
+  private boolean isReady(ShardInfo shard, ReplicaStates states) {
+    return VoterPlanner.hasPlannedVotersOrSubstitutes(map, shard, states)
+        && VoterPlanner.canMakeProgress(map, shard);
   }
 
   private Stream<NodeId> getNodes(ShardId source, ShardId target) {

@@ -20,9 +20,18 @@ public interface ReplicaStates {
   /** Returns how many open replicas the memory of the node holds. */
   int getMaxReplicaCount(NodeId nodeId);
 
-  /** Returns whether the last attempt to make the node a voter of the group was abandoned. */
+  /**
+   * Returns whether the node has lacked the disk reserve for so long that its unusable copies are
+   * replaced.
+   */
+  boolean hasLastingFullDisk(NodeId nodeId);
+
+  /**
+   * Returns whether the last attempt to make the node a voter of the group was abandoned, or the
+   * node lacks the disk reserve that an attempt needs.
+   */
   boolean hasFailedToJoin(NodeId nodeId, GroupId groupId);
 
-  /** Returns whether that was in the last few seconds. */
+  /** Returns whether that was in the last few seconds, or the node lacks the disk reserve. */
   boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId);
 }

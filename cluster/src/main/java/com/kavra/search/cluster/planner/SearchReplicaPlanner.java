@@ -6,11 +6,15 @@ import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.SearchReplicas;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -60,7 +64,8 @@ public final class SearchReplicaPlanner {
     }
     GroupId groupId = ShardService.toGroupId(shard.id());
     Predicate<NodeId> isIntact = host -> !states.needsReplacement(host, groupId);
-    List<NodeId> neededHosts = findNeededHosts(shard, groupId);
+    ShardInfo planned = substituteFullHosts(shard, groupId);
+    List<NodeId> neededHosts = findNeededHosts(planned, groupId);
     SearchReplicas retained =
         shard.membership().searchReplicas().retainHosts(isIntact.and(neededHosts::contains));
     List<NodeId> hosts = new ArrayList<>(retained.hosts());
@@ -68,7 +73,7 @@ public final class SearchReplicaPlanner {
         hosts.stream()
             .filter(host -> retained.serving().contains(host) || states.isUsable(host, groupId))
             .toList();
-    for (NodeId host : shard.plannedSearchReplicas()) {
+    for (NodeId host : planned.plannedSearchReplicas()) {
       if (!shard.membership().isHostedBy(host)
           && map.isReachable(host)
           && isIntact.test(host)
@@ -78,6 +83,33 @@ public final class SearchReplicaPlanner {
       }
     }
     return new SearchReplicas(hosts, serving);
+  }
+
+  /**
+   * Returns {@code shard} with a substitute planned for each search replica that a full disk keeps
+   * unusable. The map keeps the original plan.
+   */
+  private ShardInfo substituteFullHosts(ShardInfo shard, GroupId groupId) {
+    List<NodeId> hosts = new ArrayList<>(shard.getPlannedHosts());
+    for (NodeId host : shard.plannedSearchReplicas()) {
+      if (states.hasLastingFullDisk(host) && !states.isUsable(host, groupId)) {
+        map.getNodes().stream()
+            .filter(node -> !hosts.contains(node.id()) && canSubstitute(node, shard, groupId))
+            .map(NodeInfo::id)
+            .max(Comparator.comparing(shard.membership()::isHostedBy))
+            .ifPresent(substitute -> Collections.replaceAll(hosts, host, substitute));
+      }
+    }
+    return shard.withPlannedHosts(shard.plannedVoters(), hosts);
+  }
+
+  private boolean canSubstitute(NodeInfo node, ShardInfo shard, GroupId groupId) {
+    return node.state() == NodeState.ACTIVE
+        && (node.reachable() || shard.membership().isHostedBy(node.id()))
+        && !shard.membership().getVotersAndJoiners().contains(node.id())
+        && !states.hasFailingDisk(node.id())
+        && !states.hasLastingFullDisk(node.id())
+        && !states.needsReplacement(node.id(), groupId);
   }
 
   /** Returns the planned hosts, and a usable search replica for each copy that is missing. */

@@ -124,6 +124,22 @@ public final class VoterPlanner {
     return !map.isShardAbandoned(shard.id()) && hasReachableMajority(map, shard.getVoters());
   }
 
+  /**
+   * Returns whether each planned node votes, or has failed to join and has an active substitute.
+   */
+  static boolean hasPlannedVotersOrSubstitutes(
+      ClusterMap map, ShardInfo shard, ReplicaStates states) {
+    List<NodeId> voters = shard.getVoters();
+    List<NodeId> plannedVoters = shard.plannedVoters();
+    GroupId groupId = ShardService.toGroupId(shard.id());
+    return !shard.membership().isChanging()
+        && voters.size() == plannedVoters.size()
+        && plannedVoters.stream()
+            .allMatch(nodeId -> voters.contains(nodeId) || states.hasFailedToJoin(nodeId, groupId))
+        && voters.stream()
+            .allMatch(nodeId -> plannedVoters.contains(nodeId) || isActive(map, nodeId));
+  }
+
   /** Shards that a planned node has failed to join take turns, after the others. */
   private static List<ShardInfo> sortRetriesLast(ClusterMap map, ReplicaStates states) {
     Predicate<ShardInfo> isRetry =
@@ -195,8 +211,10 @@ public final class VoterPlanner {
             !voters.contains(nodeId)
                 || (map.isReachable(nodeId) && states.isUsable(nodeId, groupId));
     Optional<NodeId> damagedVoter = voters.stream().filter(needsReplacement).findFirst();
+    Optional<NodeId> fullVoter =
+        voters.stream().filter(states::hasLastingFullDisk).filter(canVote.negate()).findFirst();
     if (membership.isChanging()
-        || (voters.equals(plannedVoters) && damagedVoter.isEmpty())
+        || (voters.equals(plannedVoters) && damagedVoter.isEmpty() && fullVoter.isEmpty())
         || !isMajority(voters, canVote)) {
       return Optional.empty();
     }
@@ -217,12 +235,8 @@ public final class VoterPlanner {
                 && !states.hasFailingDisk(nodeId)
                 && !needsReplacement.test(nodeId)
                 && canReceiveCopy.test(nodeId);
-    selectJoiner(
-            map,
-            membership,
-            plannedVoters,
-            canJoin,
-            nodeId -> states.hasFailedToJoin(nodeId, groupId))
+    Predicate<NodeId> hasFailedToJoin = nodeId -> states.hasFailedToJoin(nodeId, groupId);
+    selectJoiner(map, membership, plannedVoters, canJoin, hasFailedToJoin)
         .ifPresent(nextVoters::add);
     long spareVoterCount = nextVoters.stream().filter(canVote).count() - plannedVoters.size();
     long missingSearchReplicaCount =
@@ -246,6 +260,11 @@ public final class VoterPlanner {
                 .thenComparing(nodeId -> nodeId.equals(membership.leader())))
         .filter(isSpare)
         .ifPresent(nextVoters::remove);
+    if (nextVoters.equals(voters) && fullVoter.isPresent()) {
+      listSubstitutes(map, membership, canJoin, hasFailedToJoin)
+          .findFirst()
+          .ifPresent(substitute -> Collections.replaceAll(nextVoters, fullVoter.get(), substitute));
+    }
     return nextVoters.equals(voters)
         ? Optional.empty()
         : Optional.of(membership.withNextVoters(nextVoters));
@@ -270,14 +289,23 @@ public final class VoterPlanner {
             && plannedVoters.stream().allMatch(hasFailedToJoin.or(voters::contains));
     Stream<NodeId> substitutes =
         needsSubstitute
-            ? map.getNodes().stream()
-                .map(NodeInfo::id)
-                .filter(canJoin.and(hasFailedToJoin.negate()))
+            ? listSubstitutes(map, membership, canJoin, hasFailedToJoin)
             : Stream.empty();
     return Stream.concat(
-            rotateJoiners(substitutes, membership),
-            rotateJoiners(plannedVoters.stream().filter(canJoin), membership))
+            substitutes, rotateJoiners(plannedVoters.stream().filter(canJoin), membership))
         .findFirst();
+  }
+
+  /** Lists search replicas last, because their promotion adds no copy. */
+  private static Stream<NodeId> listSubstitutes(
+      ClusterMap map,
+      GroupMembership membership,
+      Predicate<NodeId> canJoin,
+      Predicate<NodeId> hasFailedToJoin) {
+    return rotateJoiners(
+            map.getNodes().stream().map(NodeInfo::id).filter(canJoin.and(hasFailedToJoin.negate())),
+            membership)
+        .sorted(Comparator.comparing(membership::isHostedBy));
   }
 
   private static boolean isActive(ClusterMap map, NodeId nodeId) {

@@ -71,6 +71,11 @@ final class PlacementModel implements ReplicaStates {
   }
 
   @Override
+  public boolean hasLastingFullDisk(NodeId nodeId) {
+    return false;
+  }
+
+  @Override
   public boolean needsReplacement(NodeId nodeId, GroupId groupId) {
     return false;
   }

@@ -87,6 +87,11 @@ public final class ReplicationService {
     return logFactory.getMaxLogCount();
   }
 
+  /** Returns the free disk space without which this node cannot join a group. */
+  public long getDiskReserveBytes() {
+    return logFactory.getDiskReserveBytes();
+  }
+
   public DurableIndexes getDurableIndexes() {
     return durableIndexes;
   }

@@ -63,6 +63,11 @@ public interface LogFactory {
     return Integer.MAX_VALUE;
   }
 
+  /** Returns the free disk space without which this node cannot join a group. */
+  default long getDiskReserveBytes() {
+    return 0;
+  }
+
   /** Returns the heap of the entries that the open logs cache. */
   default long getMemoryBytes() {
     return 0;

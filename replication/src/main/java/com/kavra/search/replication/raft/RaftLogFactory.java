@@ -122,6 +122,11 @@ public final class RaftLogFactory implements LogFactory {
     return memory.getUsedBytes();
   }
 
+  @Override
+  public long getDiskReserveBytes() {
+    return settings.storage().minFreeDiskBytes();
+  }
+
   private LogStore openStore(
       Path directory, List<NodeId> foundingVoters, LogCheckpoint checkpoint, long minimumIndex) {
     try {

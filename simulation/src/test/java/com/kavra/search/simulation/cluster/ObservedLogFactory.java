@@ -50,6 +50,11 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
   }
 
   @Override
+  public long getDiskReserveBytes() {
+    return factory.getDiskReserveBytes();
+  }
+
+  @Override
   public void forEachEntry(Path directory, Consumer<LogEntry> consumer) throws IOException {
     factory.forEachEntry(directory, consumer);
   }

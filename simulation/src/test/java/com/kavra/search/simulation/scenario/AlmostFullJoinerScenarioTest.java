@@ -8,12 +8,13 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drain's planned joiner has space for a checkpoint, but not the reserve to receive entries. */
 final class AlmostFullJoinerScenarioTest {
   private final SingleShardScenario scenario = new SingleShardScenario(/* seed= */ 1, 5);
   private SimulatedNode drained;
+  private SimulatedNode joiner;
+  private boolean isJoinerFull = true;
 
   @BeforeEach
   void drainAndWrite() {
@@ -23,7 +24,7 @@ final class AlmostFullJoinerScenarioTest {
     NodeClient client = NodeClient.connectToController(scenario.cluster);
     client.getAdmin().drainNodes(List.of(drained.getName()));
     scenario.simulator.waitUntil(() -> scenario.getShard().membership().isChanging());
-    SimulatedNode joiner =
+    joiner =
         scenario.cluster.getNodes().stream()
             .filter(
                 node ->
@@ -37,7 +38,7 @@ final class AlmostFullJoinerScenarioTest {
         .getNetwork()
         .addListener(
             message -> {
-              if (message.fromHost().equals(joiner.getName())) {
+              if (isJoinerFull && message.fromHost().equals(joiner.getName())) {
                 joiner.getMachine().fillDisk(/* freeBytes= */ 12 << 10);
               }
             });
@@ -62,9 +63,17 @@ final class AlmostFullJoinerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "the layout keeps a node without disk space, so moves into its shards never start")
-  void layoutAvoidsTheJoiner() {
-    assertThat(scenario.getShard().plannedVoters()).isEqualTo(scenario.getShard().getVoters());
+  void joinerIsNotRetriedUntilItHasSpace() {
+    long changeNumber = scenario.getShard().membership().changeNumber();
+    scenario.runSeconds(120);
+    assertThat(scenario.getShard().membership().changeNumber()).isEqualTo(changeNumber);
+    assertThat(scenario.getShard().membership().isChanging()).isFalse();
+
+    isJoinerFull = false;
+    joiner.getMachine().freeDisk();
+    scenario.runSeconds(10);
+    assertThat(scenario.getShard().getVoters())
+        .contains(joiner.getId())
+        .isEqualTo(scenario.getShard().plannedVoters());
   }
 }

@@ -107,6 +107,11 @@ final class LastingFaultTest {
   }
 
   @Test
+  void drainEndsIfTheTargetOfItsMoveHasASubstituteForAFullNode() {
+    new Run(/* seed= */ 20008, Operation.DRAIN, LastingFault.FULL_DISK).checkFaultAtStep(17);
+  }
+
+  @Test
   void metadataVoterChangeEndsIfTheDiskOfTheControllerHangs() {
     new Run(/* seed= */ 20006, Operation.VOTER_CHANGE, LastingFault.HUNG_DISK).checkFaultAtStep(17);
   }
