@@ -14,12 +14,14 @@ import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ChangeBatch;
+import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult.SourceState;
 import com.kavra.search.cluster.shard.protocol.CommandResult.TargetState;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.state.OutgoingMove;
 import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.IdCursor;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -28,7 +30,10 @@ import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.files.AsyncSemaphore;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -46,6 +51,7 @@ import org.slf4j.LoggerFactory;
  * target's answer        next step
  * ACTIVATED              source: Drop
  * ABORTED                source: Reclaim
+ * INCOMPLETE             target: ApplyChanges until it has every id, then source: Drop
  * any, abort requested   target: Abort
  * NOT_STARTED            export, download, then target: Import
  * IMPORTING              warm-up, target: ApplyChanges until the rest fits one batch,
@@ -68,6 +74,9 @@ final class MoveDriver {
   /** So many documents may be sent after the fence, if they never fit one batch. */
   private static final int SMALL_BACKLOG_DOCUMENT_COUNT = 8;
 
+  /** At most 512 KiB of ids in one log entry. */
+  private static final int BATCH_ID_COUNT = 1024;
+
   private final ShardReplica source;
   private final MoveContext context;
   private final ExportBatcher batcher;
@@ -77,6 +86,11 @@ final class MoveDriver {
   private final ShardLocation target;
   private final long term;
   private final CatchUpControl catchUp = new CatchUpControl();
+
+  /** The ids from {@link #idCursor} that an incomplete target is not known to have. */
+  private final Set<String> missingIds = new LinkedHashSet<>();
+
+  private @Nullable IdCursor idCursor;
   private @Nullable PartitionExport export;
   private @Nullable String catchUpFailure;
   private ShardLocation lastTargetVoters;
@@ -109,6 +123,7 @@ final class MoveDriver {
   }
 
   void start() {
+    closeIdCursor();
     wasCaughtUp = false;
     smallBacklogCount = 0;
     sendToTarget(new ShardCommand.InspectImport(move));
@@ -116,6 +131,7 @@ final class MoveDriver {
 
   void stop() {
     isStopped = true;
+    closeIdCursor();
     discardExport();
   }
 
@@ -164,6 +180,7 @@ final class MoveDriver {
     switch (state.phase()) {
       case ACTIVATED -> finishMove(new ShardCommand.Drop(move));
       case ABORTED -> finishMove(new ShardCommand.Reclaim(move));
+      case INCOMPLETE -> findMissingDocuments(state);
       case NOT_STARTED -> {
         if (outgoing.isAbortRequested()) {
           source.scheduleWhileOpen(RETRY_DELAY, () -> sendToTarget(new ShardCommand.Abort(move)));
@@ -184,6 +201,52 @@ final class MoveDriver {
           sendChanges(state);
         }
       }
+    }
+  }
+
+  /** The target's counter does not show its progress, so it is asked for each id. */
+  private void findMissingDocuments(TargetState state) {
+    isImported = true;
+    if (idCursor == null) {
+      idCursor = getEngine().openIdCursor(move.partition());
+    }
+    if (missingIds.isEmpty() && !missingIds.addAll(idCursor.readIds(BATCH_ID_COUNT))) {
+      finishMove(new ShardCommand.Drop(move));
+      return;
+    }
+    continueAfter(
+        context
+            .shardClient()
+            .execute(
+                target,
+                new ShardCommand.FindIds(move.partition(), List.copyOf(missingIds)),
+                CommandResult.FoundIds.class),
+        found -> {
+          found.ids().forEach(missingIds::remove);
+          sendMissingDocuments(state);
+        });
+  }
+
+  private void sendMissingDocuments(TargetState state) {
+    BinaryWriter states = new BinaryWriter();
+    for (String id : missingIds) {
+      if (!tryAddDocument(states, id)) {
+        break;
+      }
+    }
+    ChangeBatch changes = createBatch(state, state.nextSequenceNumber(), states);
+    if (changes.encodedStates().length > MAX_PART_BYTES) {
+      sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
+    } else {
+      sendToTarget(new ShardCommand.ApplyChanges(move, changes));
+    }
+  }
+
+  private void closeIdCursor() {
+    if (idCursor != null) {
+      idCursor.close();
+      idCursor = null;
+      missingIds.clear();
     }
   }
 
@@ -320,20 +383,29 @@ final class MoveDriver {
   }
 
   private ChangeBatch collectChanges(TargetState state, long endSequenceNumber) {
-    IndexSchema schema = getMetadata().getSchema();
     BinaryWriter states = new BinaryWriter();
-    long batchEnd = endSequenceNumber;
     for (Map.Entry<Long, String> change :
         outgoing.getChangedIds(state.nextSequenceNumber()).entrySet()) {
-      DocumentState document =
-          requireNonNull(getEngine().getDocumentState(move.partition(), change.getValue()));
-      int sourceBytes = document.source() == null ? 0 : document.source().length;
-      if (states.getSize() > 0 && states.getSize() + sourceBytes > catchUp.getBatchBytes()) {
-        batchEnd = change.getKey();
-        break;
+      if (!tryAddDocument(states, change.getValue())) {
+        return createBatch(state, change.getKey(), states);
       }
-      DocumentState.CODEC.write(states, document);
     }
+    return createBatch(state, endSequenceNumber, states);
+  }
+
+  /** Appends the state of {@code id} to {@code states}, unless that batch is full. */
+  private boolean tryAddDocument(BinaryWriter states, String id) {
+    DocumentState document = requireNonNull(getEngine().getDocumentState(move.partition(), id));
+    int sourceBytes = document.source() == null ? 0 : document.source().length;
+    if (states.getSize() > 0 && states.getSize() + sourceBytes > catchUp.getBatchBytes()) {
+      return false;
+    }
+    DocumentState.CODEC.write(states, document);
+    return true;
+  }
+
+  private ChangeBatch createBatch(TargetState state, long batchEnd, BinaryWriter states) {
+    IndexSchema schema = getMetadata().getSchema();
     return new ChangeBatch(
         state.nextSequenceNumber(),
         batchEnd,

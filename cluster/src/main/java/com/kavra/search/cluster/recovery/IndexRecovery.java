@@ -3,6 +3,7 @@ package com.kavra.search.cluster.recovery;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.IndexRepair;
 import com.kavra.search.cluster.planner.CreationPacing;
 import com.kavra.search.cluster.recovery.GroupRecovery.Survivor;
@@ -14,6 +15,7 @@ import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult.ShardContent;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -21,6 +23,8 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -48,7 +52,8 @@ final class IndexRecovery {
   private final SortedMap<ShardId, LostGroup> lostGroups = new TreeMap<>();
   private final SortedMap<ShardId, Survivor> survivors = new TreeMap<>();
   private Set<ShardId> incompleteOwners = Set.of();
-  private List<MoveInfo> importsToAbort = List.of();
+  private Map<ShardId, List<ShardCommand>> importCommands = Map.of();
+  private boolean hasIncompleteImport;
 
   IndexRecovery(
       GroupRecovery groups,
@@ -80,14 +85,14 @@ final class IndexRecovery {
     return groups.retryWhileUnavailable(() -> surveyShards(groups.mapSource().getMap()));
   }
 
-  /** Runs the steps after {@link #suspendShards}, and returns whether a shard is left suspended. */
+  /** Runs the steps after {@link #suspendShards}, and returns whether another plan must follow. */
   CompletableFuture<Boolean> recoverIndex() {
     return groups
         .retryWhileUnavailable(this::skipNumbersOfFencedSources)
         .thenCompose(_ -> groups.retryWhileUnavailable(this::repairIndex))
         .thenCompose(_ -> awaitAll(survivors.keySet().stream().map(this::resumeShard)))
         .thenCompose(_ -> groups.retryWhileUnavailable(this::suspendIncompleteOwners))
-        .thenApply(_ -> !incompleteOwners.isEmpty());
+        .thenApply(_ -> hasIncompleteImport || !incompleteOwners.isEmpty());
   }
 
   /** The next plan lists these shards as lost, and so gives them the partitions of the map. */
@@ -170,10 +175,19 @@ final class IndexRecovery {
         || repair.schema().epoch() != survey.map().getNewestDefinition(indexId).schema().epoch()) {
       return groups.admin().repairIndex(repair).thenCompose(_ -> repairIndex());
     }
+    Optional<MoveInfo> incompleteImport = survey.findIncompleteImport();
+    hasIncompleteImport = incompleteImport.isPresent();
+    // A suspended shard runs no move, so the next plan waits in that case.
+    if (incompleteImport.isPresent() && survivors.isEmpty()) {
+      MoveInfo move = incompleteImport.get();
+      throw ErrorType.UNAVAILABLE.createException(
+          "shard %s is still copying partition %s to shard %s; run the recovery again",
+          move.source(), move.partition(), move.target());
+    }
     if (groups.plan().canForceVoters()) {
       incompleteOwners = survey.findIncompleteOwners();
     }
-    importsToAbort = survey.listImportsToAbort();
+    importCommands = Maps.toMap(survivors.keySet(), survey::planImportCommands);
     return removeDuplicates(survey);
   }
 
@@ -253,7 +267,10 @@ final class IndexRecovery {
                   : groups.continueGroup(
                       requireNonNull(survivors.get(shardId)),
                       ShardRepair.createCommands(
-                          map, shard, importsToAbort, groups.environment().random()));
+                          map,
+                          shard,
+                          importCommands.getOrDefault(shardId, List.of()),
+                          groups.environment().random()));
             });
   }
 

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.CommandResult.PartitionContent;
 import com.kavra.search.cluster.shard.protocol.CommandResult.ShardContent;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -59,6 +60,14 @@ record IndexSurvey(
       return isSuspended
           && later.content.id().generation() > content.id().generation()
           && !(later.shardId.equals(shardId) && getPhase().isOwned() && later.getPhase().isOwned());
+    }
+
+    /** Returns whether this copy holds only what was written after its export. */
+    boolean isActivatedWithoutFiles() {
+      return getState().lacksImportedDocuments()
+          || (!content.isComplete()
+              && getPhase() == PartitionPhase.ACTIVE
+              && getState().hasCompletedMove(getState().epoch()));
     }
 
     PartitionPhase getPhase() {
@@ -124,15 +133,23 @@ record IndexSurvey(
               ShardId owner = map.getRouting(indexId).findShard(partition);
               List<Copy> active =
                   copies.stream()
+                      .filter(copy -> !copy.isSuspended())
                       .filter(
-                          copy -> !copy.isSuspended() && copy.getPhase() == PartitionPhase.ACTIVE)
+                          copy ->
+                              copy.getPhase() == PartitionPhase.ACTIVE
+                                  || copy.getState().lacksImportedDocuments())
                       .toList();
               boolean mayBeMoving =
                   copies.stream()
                       .anyMatch(
                           copy ->
                               isInLaterMove(copy) || map.findMove(copy.getState().epoch()) != null);
-              if (!mayBeMoving && active.stream().anyMatch(copy -> copy.shardId().equals(owner))) {
+              if (!mayBeMoving
+                  && active.stream()
+                      .anyMatch(
+                          copy ->
+                              copy.shardId().equals(owner)
+                                  && copy.getPhase() == PartitionPhase.ACTIVE)) {
                 active.stream()
                     .filter(copy -> !copy.shardId().equals(owner))
                     .forEach(secondOwners::add);
@@ -141,30 +158,51 @@ record IndexSurvey(
     return secondOwners;
   }
 
-  /** Returns the moves that a reopened source would continue into an import without its files. */
-  List<MoveInfo> listImportsToAbort() {
+  /**
+   * Returns the commands for the lost shard {@code target} that keep a reopened source from
+   * dropping a partition in favour of an import without its files.
+   */
+  List<ShardCommand> planImportCommands(ShardId target) {
+    List<ShardCommand> commands = new ArrayList<>();
+    for (MoveInfo move : map.getMoves()) {
+      if (move.target().equals(target) && hasNoCopy(move.source())) {
+        findContent(target, move.partition())
+            .filter(content -> !content.isComplete())
+            .map(PartitionContent::state)
+            .ifPresent(
+                state -> {
+                  if (state.isInPhase(PartitionPhase.IMPORTING, move.id())) {
+                    commands.add(new ShardCommand.Abort(ShardRepair.getMoveId(move)));
+                  } else if (state.isInPhase(PartitionPhase.ACTIVE, move.id())) {
+                    commands.add(new ShardCommand.HidePartition(ShardRepair.getMoveId(move)));
+                  }
+                });
+      }
+    }
+    return commands;
+  }
+
+  /** Returns a move whose reopened source has yet to send the documents that its target lacks. */
+  Optional<MoveInfo> findIncompleteImport() {
     return map.getMoves().stream()
-        .filter(move -> hasNoCopy(move.source()) && lostShards.contains(move.target()))
-        .filter(
-            move ->
-                findContent(move.target(), move.partition())
-                    .filter(
-                        content ->
-                            !content.isComplete()
-                                && content.state().isInPhase(PartitionPhase.IMPORTING, move.id()))
-                    .isPresent())
-        .toList();
+        .filter(move -> contents.containsKey(move.source()))
+        .filter(move -> lacksImportedDocuments(move.target(), move.partition()))
+        .findFirst();
+  }
+
+  private boolean lacksImportedDocuments(ShardId shardId, PartitionId partition) {
+    return findContent(shardId, partition)
+        .filter(content -> content.state().lacksImportedDocuments())
+        .isPresent();
   }
 
   /**
    * Returns the shards with a majority whose log lacks a partition that the repaired map gives
    * them, unless a shard without a copy may have it. Such a shard has lost a move in a recovery
-   * during which the source was abandoned.
+   * during which the source was abandoned. Also returns the owners of hidden partitions.
    */
   Set<ShardId> findIncompleteOwners() {
-    if (lostShards.stream().anyMatch(this::hasNoCopy)) {
-      return Set.of();
-    }
+    boolean hasEveryShard = lostShards.stream().noneMatch(this::hasNoCopy);
     SortedMap<PartitionId, List<Copy>> copies = groupCopiesByPartition();
     Set<ShardId> owners = new TreeSet<>();
     map.getRouting(indexId)
@@ -173,6 +211,7 @@ record IndexSurvey(
             (owner, partitions) -> {
               for (PartitionId partition : partitions) {
                 if (hasMajority(owner)
+                    && (hasEveryShard || lacksImportedDocuments(owner, partition))
                     && copies.getOrDefault(partition, List.of()).stream()
                         .noneMatch(
                             copy ->
@@ -214,6 +253,14 @@ record IndexSurvey(
   /** Returns whether every copy of a shard is lost. */
   boolean hasNoCopy(ShardId shardId) {
     return lostShards.contains(shardId) && !contents.containsKey(shardId);
+  }
+
+  /** Returns whether a shard has no copy, but files on a member that may become readable. */
+  boolean mayReopen(ShardId shardId) {
+    ShardInfo shard = map.findShard(shardId);
+    return shard != null
+        && hasNoCopy(shardId)
+        && !map.getExpelledNodes().containsAll(shard.membership().getHosts());
   }
 
   boolean hasMajority(ShardId shardId) {

@@ -32,7 +32,7 @@ import java.util.stream.Collectors;
  * <p>A shard that has kept its majority keeps what it owns. Any other partition goes to the
  * suspended shard with the highest {@code _seq_no}, which continues across moves. An abandoned
  * shard that may be reopened yields none to a suspended one, since its log would still own it,
- * unless the map has lost that move.
+ * unless the map has lost that move. Its move into a copy without files stays in the map.
  */
 final class MapRepair {
   private final IndexSurvey survey;
@@ -58,9 +58,8 @@ final class MapRepair {
         survey.map().applyChanges(new MapRepair(survey, Set.of()).planChanges().changes());
     Set<ShardId> reopenableShards =
         map.getShards(survey.indexId()).stream()
-            .filter(shard -> !map.getExpelledNodes().containsAll(shard.membership().getHosts()))
             .map(ShardInfo::id)
-            .filter(shardId -> survey.hasNoCopy(shardId) && IndexSurvey.isShardKept(map, shardId))
+            .filter(shardId -> survey.mayReopen(shardId) && IndexSurvey.isShardKept(map, shardId))
             .collect(Collectors.toSet());
     return new MapRepair(survey, reopenableShards).planChanges();
   }
@@ -143,8 +142,20 @@ final class MapRepair {
   private boolean hasCompleted(MoveInfo move, List<Copy> copies) {
     ShardId witness = survey.hasNoCopy(move.source()) ? move.target() : move.source();
     return copies.stream()
+        .filter(
+            copy -> copy.getState().epoch() != move.id() || !needsDocumentsOf(move.source(), copy))
         .anyMatch(
             copy -> copy.shardId().equals(witness) && copy.getState().hasCompletedMove(move.id()));
+  }
+
+  /** Returns whether {@code source} may have the only copy of what {@code target} lacks. */
+  private boolean needsDocumentsOf(ShardId source, Copy target) {
+    return survey.mayReopen(source) && target.isActivatedWithoutFiles();
+  }
+
+  private boolean needsUnlistedMove(ShardId mappedOwner, Copy target) {
+    return needsDocumentsOf(mappedOwner, target)
+        && map.isUnknownToRecovery(target.getState().epoch());
   }
 
   /** Returns whether the source, which is suspended by now, lacked the partition when asked. */
@@ -176,6 +187,7 @@ final class MapRepair {
         // A fenced source stays the owner in the map until its move has ended.
         .max(
             Comparator.comparing((Copy copy) -> copy.getPhase() == PartitionPhase.FENCED)
+                .thenComparing(copy -> !copy.isActivatedWithoutFiles())
                 .thenComparing(copy -> copy.shardId().equals(mappedOwner)))
         .or(
             () ->
@@ -183,6 +195,7 @@ final class MapRepair {
                     .filter(
                         copy ->
                             copy.isSuspended()
+                                && !needsUnlistedMove(mappedOwner, copy)
                                 && (!reopenableShards.contains(mappedOwner)
                                     || hasCompletedUnknownMove(copy)))
                     .max(
@@ -215,12 +228,19 @@ final class MapRepair {
         .orElse(mappedOwner);
   }
 
-  /** Lists, for an abort, a move that the map has lost and a shard with a majority still runs. */
+  /**
+   * Lists, for an abort, a move that the map has lost, if a shard with a majority still runs it or
+   * a reopened {@code owner} must complete it.
+   */
   private void adoptUnlistedMove(Copy copy, ShardId owner) {
     PartitionState state = copy.getState();
-    if (copy.isSuspended()
-        || !state.phase().hasDocuments()
-        || state.phase() == PartitionPhase.ACTIVE
+    boolean isUnfinished =
+        copy.isActivatedWithoutFiles()
+            ? needsUnlistedMove(owner, copy)
+            : !copy.isSuspended()
+                && state.phase().hasDocuments()
+                && state.phase() != PartitionPhase.ACTIVE;
+    if (!isUnfinished
         || map.findMove(state.epoch()) != null
         || survey.map().findMove(state.epoch()) != null) {
       return;

@@ -150,7 +150,7 @@ final class RecoveryRun {
                     .thenApply(_ -> needsAnotherPlan));
   }
 
-  /** Returns whether {@link IndexRecovery} has left a shard suspended. */
+  /** Returns whether {@link IndexRecovery} needs another plan. */
   private CompletableFuture<Boolean> recoverIndices(ClusterMap map) {
     List<LostGroup> lostGroups = RecoveryPlan.findLostGroups(map, plan.expelledNodes(), surveys);
     Function<IndexId, IndexRecovery> createRecovery =

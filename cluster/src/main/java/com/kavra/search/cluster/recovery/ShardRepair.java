@@ -32,7 +32,7 @@ final class ShardRepair {
    * target's log then decides, as in any abort (I10).
    */
   static List<ShardCommand> createCommands(
-      ClusterMap map, ShardInfo shard, List<MoveInfo> importsToAbort, RandomGenerator random) {
+      ClusterMap map, ShardInfo shard, List<ShardCommand> importCommands, RandomGenerator random) {
     List<MoveInfo> moves =
         map.getMoves().stream().filter(move -> move.involvesShard(shard.id())).toList();
     List<ShardCommand> commands = new ArrayList<>();
@@ -48,10 +48,9 @@ final class ShardRepair {
                 getMoveId(move), ShardLocation.of(map.getShard(move.target()))));
         commands.add(new ShardCommand.Fence(getMoveId(move)));
         commands.add(new ShardCommand.RequestAbort(getMoveId(move)));
-      } else if (importsToAbort.stream().anyMatch(other -> other.id() == move.id())) {
-        commands.add(new ShardCommand.Abort(getMoveId(move)));
       }
     }
+    commands.addAll(importCommands);
     // A recovered map may have lost the shard's earlier recoveries, but has a new lineage.
     commands.add(
         new ShardCommand.ResumeShard(

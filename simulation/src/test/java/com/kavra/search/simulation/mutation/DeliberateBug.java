@@ -44,8 +44,8 @@ enum DeliberateBug {
   LOSE_WRITES_MADE_DURING_THE_COPY(
       new Edit(
           "cluster.shard.state.MoveApplier",
-          "engine.putDocumentState(partition, DocumentState.CODEC.read(reader), version);",
-          "DocumentState.CODEC.read(reader);")),
+          "engine.putDocumentState(partition, document, version);",
+          "")),
   DROP_RETRY_STATE_IN_A_CHECKPOINT(
       new Edit(
           "cluster.shard.state.SessionTable",

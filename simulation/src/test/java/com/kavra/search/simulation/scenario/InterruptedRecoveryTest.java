@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
@@ -164,18 +165,33 @@ final class InterruptedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the source drops its complete copy, because the target reports the activation",
-      withExceptions = AssertionError.class)
   void reopenedSourceKeepsAPartitionThatItsTargetActivatedWithoutFiles() {
     RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
     fixture.abandonFencedSourceAfterActivation();
     NodeClient client = fixture.getClient();
+    assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(503);
 
     client.runRecovery();
     client.cluster().getSimulator().runFor(Duration.ofSeconds(10));
 
     assertThat(client.countDocuments(INDEX)).isEqualTo(20);
+  }
+
+  @Test
+  void hiddenPartitionIsServedOnceItsSourceIsExpelled() {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    fixture.abandonFencedSourceAfterWrites(/* isMoveListed= */ true);
+    NodeClient client = fixture.getClient();
+    List<NodeId> sourceHosts = client.planRecovery().groups().getFirst().membership().getHosts();
+    client.cluster().getNodes().stream()
+        .filter(node -> sourceHosts.contains(node.getId()))
+        .forEach(SimulatedNode::crash);
+
+    client.runRecovery();
+
+    // Only the source had 4 of the 30 documents.
+    assertThat(client.countDocuments(INDEX)).isEqualTo(26);
+    client.fillIndex(INDEX, 50);
   }
 
   @Test

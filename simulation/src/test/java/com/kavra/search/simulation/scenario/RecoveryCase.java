@@ -22,6 +22,12 @@ enum RecoveryCase {
   REOPENED_SOURCE_AND_TARGET_WITHOUT_ACTIVATION(
       20, fixture -> fixture.abandonSourceAfterMove(ShardCommand.Activate.class)),
   REOPENED_SOURCE_AND_TARGET_WITHOUT_FILES(20, RecoveryFixture::abandonSourceDuringMove),
+  REOPENED_SOURCE_AND_WRITES_WITHOUT_FILES(
+      30, fixture -> fixture.abandonFencedSourceAfterWrites(/* isMoveListed= */ true)),
+  REOPENED_SOURCE_AND_UNLISTED_MOVE_WITHOUT_FILES(
+      30, fixture -> fixture.abandonFencedSourceAfterWrites(/* isMoveListed= */ false)),
+  REOPENED_SOURCE_AND_SEALED_PARTITION_WITHOUT_FILES(
+      20, RecoveryFixture::abandonFencedSourceOfSealedPartition),
   REOPENED_SOURCE_AND_MOVE_MISSING_FROM_THE_MAP(40, RecoveryFixture::abandonSourceOfUnlistedMove);
 
   final int expectedCount;

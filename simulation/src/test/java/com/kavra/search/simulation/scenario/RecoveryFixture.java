@@ -16,6 +16,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicationSettings;
@@ -28,7 +29,10 @@ import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.fault.DiskImage;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Builds the state of one {@link RecoveryCase}. Used once. */
@@ -242,6 +246,42 @@ final class RecoveryFixture {
     abandonSource(survivor);
   }
 
+  /** The target has added documents and deleted the first 10, while the source was fenced. */
+  void abandonFencedSourceAfterWrites(boolean isMoveListed) {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    SimulatedNode survivor = selectTargetSurvivor();
+    Runnable move =
+        () ->
+            writeBeforeDrop(
+                survivor,
+                () -> {
+                  writeDocuments(
+                      20, 40, id -> NodeClient.createIndexRequest(INDEX, id, "{'value':0}"));
+                  deleteDocuments(10);
+                });
+    if (isMoveListed) {
+      move.run();
+    } else {
+      crashAndLoseMapChanges(move);
+    }
+    abandonSource(survivor);
+  }
+
+  /** The target has deleted documents that were then created again in the next generation. */
+  void abandonFencedSourceOfSealedPartition() {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    simulator.waitFor(client.getAdmin().rollOverIndex(INDEX));
+    cluster.waitUntilSettled();
+    SimulatedNode survivor = selectTargetSurvivor();
+    writeBeforeDrop(
+        survivor,
+        () -> {
+          deleteDocuments(10);
+          client.fillIndex(INDEX, 20);
+        });
+    abandonSource(survivor);
+  }
+
   /** The source owns another partition, so it is not removed. */
   void abandonSourceOfUnlistedMove() {
     startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 4);
@@ -251,6 +291,54 @@ final class RecoveryFixture {
           client.fillIndex(INDEX, 40);
         });
     abandonSource(selectTargetSurvivor());
+  }
+
+  /**
+   * Runs {@code writes} between a move's activation and its drop, and crashes every node. {@code
+   * survivor} has the target's log, but not the imported files.
+   */
+  private void writeBeforeDrop(SimulatedNode survivor, Runnable writes) {
+    List<ShardCommand> sentActivations = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addListener(
+            message -> {
+              if (message.body() instanceof ShardMessages.CommandRequest request
+                  && request.command() instanceof ShardCommand.Activate) {
+                sentActivations.add(request.command());
+              }
+            });
+    survivor.crash();
+    startMoveAndHold(ShardCommand.Activate.class).stopHolding();
+    Hold commands = holdCommands(ShardCommand.TargetCommand.class);
+    Hold leases = startWithoutImportFiles(survivor);
+    // The network cannot hold a response, so the source's request is applied without one.
+    cluster
+        .findLeader(target)
+        .orElseThrow()
+        .findReplica(target)
+        .appendCommand(sentActivations.getFirst());
+    writes.run();
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(listHosts(source))
+        .allMatch(host -> host.getPartitionPhase(PARTITION) == PartitionPhase.FENCED);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    commands.stopHolding();
+    leases.stopHolding();
+  }
+
+  private void deleteDocuments(int count) {
+    writeDocuments(0, count, id -> NodeClient.createDeleteRequest(INDEX, id));
+  }
+
+  private void writeDocuments(
+      int firstNumber, int endNumber, Function<String, WriteRequest> createRequest) {
+    assertThat(
+            client.executeBulk(
+                IntStream.range(firstNumber, endNumber)
+                    .mapToObj(number -> createRequest.apply("id-" + number))
+                    .toArray(WriteRequest[]::new)))
+        .containsOnly(200);
   }
 
   /** Returns the hold that keeps {@code survivor} from copying a checkpoint. */

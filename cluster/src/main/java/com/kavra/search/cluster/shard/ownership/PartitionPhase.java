@@ -13,6 +13,7 @@ package com.kavra.search.cluster.shard.ownership;
  * IMPORTING                 -- Activate ----------> ACTIVE
  * IMPORTING                 -- Abort -------------> ABSENT
  * ACTIVE                    -- Retire ------------> RETIRED
+ * ACTIVE                    -- HidePartition -----> IMPORTING
  * </pre>
  */
 public enum PartitionPhase {

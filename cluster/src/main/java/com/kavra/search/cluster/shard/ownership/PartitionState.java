@@ -41,6 +41,14 @@ public record PartitionState(
     return completedEpochs.contains(moveEpoch);
   }
 
+  /**
+   * Returns whether a recovery has hidden the partition, because it was activated without its
+   * files. It then holds only the later changes, of which no other copy exists.
+   */
+  public boolean lacksImportedDocuments() {
+    return phase == PartitionPhase.IMPORTING && hasCompletedMove(epoch);
+  }
+
   /** Returns whether the phase is {@code expectedPhase}, as part of move {@code moveEpoch}. */
   public boolean isInPhase(PartitionPhase expectedPhase, long moveEpoch) {
     return phase == expectedPhase && epoch == moveEpoch;

@@ -63,6 +63,8 @@ public sealed interface CommandResult extends EntryResult {
   enum ImportPhase {
     NOT_STARTED,
     IMPORTING,
+    /** Activated, but see {@link PartitionState#lacksImportedDocuments}. */
+    INCOMPLETE,
     ACTIVATED,
     ABORTED
   }

@@ -112,7 +112,14 @@ public sealed interface ShardCommand {
   /** Skips the {@code _seq_no}s that the target may have used, if {@code move} is fenced. */
   record SkipSequenceNumbers(MoveId move) implements RecoveryCommand {}
 
-  /** Drops a partition that is active since {@code move}, because another shard owns it too. */
+  /**
+   * Hides a partition that {@code move} has activated without its files. It then accepts only the
+   * documents that it lacks, and neither {@link Activate} nor {@link Abort}, until {@link
+   * ResetPartitions} assigns it. Appended only with forced voters.
+   */
+  record HidePartition(MoveId move) implements RecoveryCommand {}
+
+  /** Drops a partition that {@code move} has activated, because another shard owns it too. */
   record DisownPartition(MoveId move) implements RecoveryCommand {}
 
   /**

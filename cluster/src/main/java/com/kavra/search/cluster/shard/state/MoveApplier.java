@@ -169,8 +169,12 @@ final class MoveApplier {
       metadata.upgradeSchema(schema, engine);
     }
     BinaryReader reader = new BinaryReader(changes.encodedStates());
+    boolean keepsOwnStates = metadata.getPartitions().getState(partition).lacksImportedDocuments();
     while (reader.getRemainingBytes() > 0) {
-      engine.putDocumentState(partition, DocumentState.CODEC.read(reader), version);
+      DocumentState document = DocumentState.CODEC.read(reader);
+      if (!keepsOwnStates || engine.getDocumentState(partition, document.id()) == null) {
+        engine.putDocumentState(partition, document, version);
+      }
     }
     engine.advanceSequenceNumber(partition, changes.endSequenceNumber());
   }
@@ -197,7 +201,7 @@ final class MoveApplier {
 
   private void activatePartition(ShardCommand.Activate request, EntryVersion version) {
     MoveId move = request.move();
-    if (canApplyChanges(move, request.changes())) {
+    if (canApplyChanges(move, request.changes()) && !getState(move).lacksImportedDocuments()) {
       applyChanges(move.partition(), request.changes(), version);
       putState(
           move,
@@ -210,7 +214,8 @@ final class MoveApplier {
 
   private void abortImport(MoveId move) {
     PartitionState state = getState(move);
-    if (state.isInPhase(PartitionPhase.IMPORTING, move.epoch())) {
+    if (state.isInPhase(PartitionPhase.IMPORTING, move.epoch())
+        && !state.lacksImportedDocuments()) {
       engine.dropPartition(move.partition());
       putState(move, state.withPhase(PartitionPhase.ABSENT, null));
     } else {
@@ -234,7 +239,9 @@ final class MoveApplier {
   private ImportPhase getImportPhase(MoveId move) {
     PartitionState state = getState(move);
     if (state.hasCompletedMove(move.epoch())) {
-      return ImportPhase.ACTIVATED;
+      return state.epoch() == move.epoch() && state.lacksImportedDocuments()
+          ? ImportPhase.INCOMPLETE
+          : ImportPhase.ACTIVATED;
     }
     if (state.isInPhase(PartitionPhase.IMPORTING, move.epoch())) {
       return ImportPhase.IMPORTING;

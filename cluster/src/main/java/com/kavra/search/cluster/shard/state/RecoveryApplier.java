@@ -56,9 +56,18 @@ final class RecoveryApplier {
         }
         yield new CommandResult.Done();
       }
-      case ShardCommand.DisownPartition(MoveId move) -> {
+      case ShardCommand.HidePartition(MoveId move) -> {
         PartitionState state = metadata.getPartitions().getState(move.partition());
         if (state.isInPhase(PartitionPhase.ACTIVE, move.epoch())) {
+          metadata.putPartitionState(
+              move.partition(), state.withPhase(PartitionPhase.IMPORTING, null));
+        }
+        yield new CommandResult.Done();
+      }
+      case ShardCommand.DisownPartition(MoveId move) -> {
+        PartitionState state = metadata.getPartitions().getState(move.partition());
+        if (state.epoch() == move.epoch()
+            && (state.phase() == PartitionPhase.ACTIVE || state.lacksImportedDocuments())) {
           engine.dropPartition(move.partition());
           metadata.putPartitionState(
               move.partition(), state.withPhase(PartitionPhase.ABSENT, null));
