@@ -8,8 +8,6 @@
 
 **Fix.** Without a known survivor, the recovery waits for the joiners to open, and continues from one whose stored vote shows that it caught up.
 
-**Remaining.** A search replica stores no such mark. One that restarts before the map lists it as serving is still ignored.
-
 **Cost.** A joiner that never opens delays the recovery by 5 minutes.
 
 **Test.** `InterruptedRecoveryTest`, cases `RESTARTED_JOINER_AND_*`.

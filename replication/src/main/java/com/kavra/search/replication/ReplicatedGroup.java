@@ -109,10 +109,10 @@ public interface ReplicatedGroup<R> {
   boolean needsCheckpoint();
 
   /**
-   * Returns whether this replica is a founder or has caught up as a joiner, also before a restart.
-   * Needs the built-in log.
+   * Returns whether this replica is a founder or has caught up as a joiner or learner, also before
+   * a restart. Needs the built-in log.
    */
-  boolean isAdmitted();
+  boolean hasCaughtUp();
 
   /** Returns whether this replica, as a joiner, receives no entries for lack of disk space. */
   boolean lacksSpaceToJoin();

@@ -139,7 +139,8 @@ record GroupRecovery(
   }
 
   /**
-   * Without a known survivor, a shard continues only from a joiner that caught up before a restart.
+   * Without a known survivor, a shard continues only from a new copy that caught up before a
+   * restart.
    */
   private CompletableFuture<Optional<ReplicaPosition>> awaitPosition(
       NodeId nodeId, LostGroup group) {
@@ -149,7 +150,7 @@ record GroupRecovery(
         ? answer
         : answer.handle(
             (position, failure) ->
-                failure == null ? position.filter(ReplicaPosition::isAdmitted) : Optional.empty());
+                failure == null ? position.filter(ReplicaPosition::hasCaughtUp) : Optional.empty());
   }
 
   /**

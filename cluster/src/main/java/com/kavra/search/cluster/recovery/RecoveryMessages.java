@@ -76,7 +76,7 @@ final class RecoveryMessages {
       LogPosition lastEntry,
       int preparedImportCount,
       long appliedIndex,
-      boolean isAdmitted) {}
+      boolean hasCaughtUp) {}
 
   /** {@code peers} are the other replicas that remain. */
   record ForceRequest(

@@ -194,7 +194,7 @@ public record RecoveryParticipant(
                 group.getLastLogPosition(),
                 count,
                 group.getAppliedIndex(),
-                group.isAdmitted()));
+                group.hasCaughtUp()));
   }
 
   /** Answers when the removal ends, or with false after {@link #REMOVAL_POLL_TIMEOUT}. */

@@ -217,8 +217,8 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
-  public boolean isAdmitted() {
-    return log.isAdmitted();
+  public boolean hasCaughtUp() {
+    return log.hasCaughtUp();
   }
 
   @Override

@@ -66,11 +66,8 @@ public interface ReplicatedLog {
 
   LogPosition getLastPosition();
 
-  /**
-   * Returns whether this member is a founder, or has ever caught up with a leader that was adding
-   * it.
-   */
-  boolean isAdmitted();
+  /** Returns whether this member is a founder, or has ever caught up as a joiner or learner. */
+  boolean hasCaughtUp();
 
   /**
    * Returns whether a leader withholds entries from this member as a joiner, for lack of disk

@@ -31,6 +31,7 @@ final class Follower implements Role {
   private long verifiedIndex;
 
   private long admissionIndex;
+  private long learnerCatchUpIndex;
   private long reportedIndex;
   private boolean isResponseDue;
 
@@ -151,6 +152,8 @@ final class Follower implements Role {
       Vote vote = store.getVote();
       store.setVote(new Vote(vote.term(), vote.votedFor(), true));
       isResponseDue = true;
+    } else if (isLearner && !store.getVote().hasCaughtUp()) {
+      recordLearnerProgress(append);
     }
     if (append.isHeartbeat() || (!entries.isEmpty() && newEntries.isEmpty())) {
       sendResponse(AppendResponse.NONE, AppendResponse.NONE);
@@ -163,6 +166,18 @@ final class Follower implements Role {
       admissionIndex = append.commitIndex();
     }
     return admissionIndex > 0 && verifiedIndex >= admissionIndex;
+  }
+
+  /** The vote may become durable before deferred entries, so only durable entries count. */
+  private void recordLearnerProgress(Append append) {
+    if (learnerCatchUpIndex == 0) {
+      learnerCatchUpIndex = append.commitIndex();
+    }
+    if (learnerCatchUpIndex > 0 && getMatchIndex() >= learnerCatchUpIndex) {
+      Vote vote = store.getVote();
+      store.setVote(
+          new Vote(vote.term(), vote.votedFor(), vote.isAdmitted(), /* hasCaughtUp= */ true));
+    }
   }
 
   private void receiveCheckpointNotice(CheckpointNotice notice) {

@@ -133,9 +133,9 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean isAdmitted() {
+  public boolean hasCaughtUp() {
     synchronized (store) {
-      return store.getVote().isAdmitted();
+      return store.getVote().hasCaughtUp();
     }
   }
 

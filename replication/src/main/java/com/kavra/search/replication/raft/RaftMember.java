@@ -17,7 +17,6 @@ import com.kavra.search.replication.raft.RaftMessage.VoteRequest;
 import com.kavra.search.replication.raft.RaftMessage.VoteResponse;
 import com.kavra.search.replication.raft.storage.LogOutline;
 import com.kavra.search.replication.raft.storage.LogStore;
-import com.kavra.search.replication.raft.storage.Vote;
 import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
 import java.time.Duration;
 import java.util.List;
@@ -205,7 +204,7 @@ final class RaftMember implements LogStore.Listener {
   void setTerm(long term, @Nullable NodeId votedFor) {
     leaderlessTermCount += term > getTerm() ? 1 : 0;
     isVoteResponsePending = false;
-    store.setVote(new Vote(term, votedFor, store.getVote().isAdmitted()));
+    store.setVote(store.getVote().withTerm(term, votedFor));
   }
 
   void advanceCommitIndex(long index) {

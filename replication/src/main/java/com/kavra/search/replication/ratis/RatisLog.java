@@ -340,7 +340,7 @@ final class RatisLog implements ReplicatedLog {
   public void probeDisk() {}
 
   @Override
-  public boolean isAdmitted() {
+  public boolean hasCaughtUp() {
     throw new UnsupportedOperationException("Ratis cannot change voters without a majority");
   }
 

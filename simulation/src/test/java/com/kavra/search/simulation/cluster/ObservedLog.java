@@ -100,8 +100,8 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
-  public boolean isAdmitted() {
-    return log.isAdmitted();
+  public boolean hasCaughtUp() {
+    return log.hasCaughtUp();
   }
 
   @Override

@@ -195,9 +195,6 @@ final class InterruptedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing stored shows that a search replica had caught up",
-      withExceptions = AssertionError.class)
   void restartedSearchReplicaSurvivesBeforeTheMapListsItAsServing() {
     RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
     fixture.restartUnlistedSearchReplica();

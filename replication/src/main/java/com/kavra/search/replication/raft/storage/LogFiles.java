@@ -1,5 +1,6 @@
 package com.kavra.search.replication.raft.storage;
 
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.replication.CorruptLogException;
@@ -68,8 +69,15 @@ final class LogFiles implements Closeable {
     DurableFiles.syncDirectory(directory);
     byte[] bytes = UnreadableLogException.readFile(voteFile);
     BinaryReader reader = Checksums.openBlock(voteFile, VOTE_MAGIC, bytes, bytes.length);
+    long term = reader.readLong();
+    NodeId votedFor = reader.readNullable(NodeIdCodecs.NODE::read);
+    boolean isAdmitted = reader.readBoolean();
+    // Stored format versions 1 and 2 lack the last field.
     return new Vote(
-        reader.readLong(), reader.readNullable(NodeIdCodecs.NODE::read), reader.readBoolean());
+        term,
+        votedFor,
+        isAdmitted,
+        reader.getRemainingBytes() > 0 ? reader.readBoolean() : isAdmitted);
   }
 
   synchronized void writeVote(Vote vote) throws IOException {
@@ -77,7 +85,8 @@ final class LogFiles implements Closeable {
         Checksums.startBlock(VOTE_MAGIC)
             .writeLong(vote.term())
             .writeNullable(vote.votedFor(), NodeIdCodecs.NODE::write)
-            .writeBoolean(vote.isAdmitted());
+            .writeBoolean(vote.isAdmitted())
+            .writeBoolean(vote.hasCaughtUp());
     DurableFiles.writeAtomically(directory.resolve(VOTE_FILE_NAME), Checksums.finishBlock(block));
   }
 

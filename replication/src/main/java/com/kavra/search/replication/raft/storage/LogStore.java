@@ -121,7 +121,7 @@ public final class LogStore {
       outline.recordCommittedVoters(
           checkpoint.index(), checkpoint.index() == 0 ? foundingVoters : checkpoint.voters());
       if (vote.term() < outline.getLastTerm()) {
-        vote = new Vote(outline.getLastTerm(), null, vote.isAdmitted());
+        vote = vote.withTerm(outline.getLastTerm(), null);
         files.writeVote(vote);
       }
       return new LogStore(files, outline, vote, settings, memory, diskExecutor);
