@@ -131,7 +131,7 @@ final class SchemaCoordinator {
           ShardInfo current = map.findShard(shard.id());
           if (current == null
               || current.state() != ShardState.CREATING
-              || isBeingDeleted(map, shard.indexId())
+              || map.isBeingDeleted(shard.indexId())
               || map.getNewestDefinition(shard.indexId()).schema().epoch()
                   != definition.schema().epoch()) {
             return List.of();
@@ -246,11 +246,6 @@ final class SchemaCoordinator {
 
   private static boolean isPending(ClusterMap map, SchemaChange change) {
     return map.getSchemaChanges().stream().anyMatch(pending -> pending.id() == change.id());
-  }
-
-  private static boolean isBeingDeleted(ClusterMap map, IndexId indexId) {
-    return map.getSchemaChanges().stream()
-        .anyMatch(change -> change.deletedIndices().contains(indexId));
   }
 
   /** One try at recording a request. Afterwards it names the change to wait for, if any. */

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.ClusterStatus.MoveProgress;
 import com.kavra.search.cluster.ClusterStatus.ShardStatus;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.HealthSummary;
+import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.planner.VoterPlanner;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the map with the latest reports into a {@link ClusterStatus}, on the control executor.
@@ -114,6 +116,14 @@ final class StatusBuilder {
     return hosts.stream().allMatch(host -> context.reports().isHealthy(host, groupId));
   }
 
+  private boolean isSuspendedByRecovery(ClusterMap map, ShardInfo shard, @Nullable NodeId leader) {
+    ReplicaReport report =
+        leader == null
+            ? null
+            : context.reports().findReport(leader, ShardService.toGroupId(shard.id()));
+    return report != null && report.suspended() && !map.isBeingDeleted(shard.indexId());
+  }
+
   private ShardStatus describeShard(ClusterMap mapBeforePolls, ClusterMap map, ShardInfo shard) {
     NodeId leader = context.reports().findLeader(shard);
     List<NodeId> activeReplicas = context.reports().getActiveReplicas(shard);
@@ -131,6 +141,7 @@ final class StatusBuilder {
     } else {
       health =
           activeReplicas.size() < copyCount
+                  || isSuspendedByRecovery(map, shard, leader)
                   || moves.hasFailingMove(map, shard.id())
                   || !areHealthy(shard.getServingReplicas(), ShardService.toGroupId(shard.id()))
               ? Health.YELLOW

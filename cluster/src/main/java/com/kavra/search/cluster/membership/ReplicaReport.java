@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the leader that the replica follows, or itself once it accepts writes
  * @param serving whether the replica runs and has caught up since it was opened
+ * @param suspended on a leader, whether a recovery or deletion has suspended the shard
  * @param stalled whether its disk or writer thread makes no progress
  * @param warmingUp whether its node is warming up
  * @param copyingCheckpoint whether it downloads or installs a peer's checkpoint
@@ -24,6 +25,7 @@ public record ReplicaReport(
     long term,
     @Nullable NodeId leader,
     boolean serving,
+    boolean suspended,
     boolean stalled,
     boolean warmingUp,
     boolean copyingCheckpoint,

@@ -157,6 +157,7 @@ final class LocalReplicas implements ReplicaHost {
               MetadataReplica.GROUP_ID,
               metadataGroup,
               metadataGroup.getStatus(),
+              /* isSuspended= */ false,
               metadataGroup.getAppliedIndex(),
               0,
               List.of()));
@@ -212,6 +213,7 @@ final class LocalReplicas implements ReplicaHost {
         ShardService.toGroupId(report.shardId()),
         replica.getGroup(),
         report.group(),
+        replica.isSuspendedLeader(),
         report.appliedIndex(),
         report.documentCount(),
         partitionsByGeneration.values().stream()
@@ -223,6 +225,7 @@ final class LocalReplicas implements ReplicaHost {
       GroupId groupId,
       ReplicatedGroup<?> group,
       GroupStatus status,
+      boolean isSuspended,
       long appliedIndex,
       long documentCount,
       List<GenerationLoad> generations) {
@@ -236,6 +239,7 @@ final class LocalReplicas implements ReplicaHost {
         status.term(),
         isElectedButNotReady ? null : status.leader(),
         status.isRecovered() && status.failure() == null,
+        isSuspended,
         group.isStalled(),
         !groupId.equals(MetadataReplica.GROUP_ID) && !warmUpState.hasFullCapacity(),
         group.isCopyingCheckpoint(),

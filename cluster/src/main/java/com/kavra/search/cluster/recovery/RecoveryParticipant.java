@@ -16,7 +16,6 @@ import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
-import com.kavra.search.cluster.shard.state.ShardSnapshot;
 import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
@@ -135,22 +134,11 @@ public record RecoveryParticipant(
         group -> group.getStatus().isLeader() && group.getStatus().voters().size() > 1);
   }
 
-  /** Omits followers, which may be replaying an earlier recovery. */
   private List<GroupId> listSuspendedGroups() {
-    List<GroupId> groupIds = new ArrayList<>();
-    for (ShardReplica replica : shardService.getReplicas()) {
-      ShardSnapshot snapshot =
-          replica.getGroup().getStatus().isLeader()
-              ? replica.getStateMachine().acquireSnapshot()
-              : null;
-      if (snapshot != null) {
-        if (snapshot.isIndexDeleted()) {
-          groupIds.add(ShardService.toGroupId(replica.getShardId()));
-        }
-        snapshot.release();
-      }
-    }
-    return groupIds;
+    return shardService.getReplicas().stream()
+        .filter(ShardReplica::isSuspendedLeader)
+        .map(replica -> ShardService.toGroupId(replica.getShardId()))
+        .toList();
   }
 
   private List<SoleVoterGroup> listSoleVoterGroups() {

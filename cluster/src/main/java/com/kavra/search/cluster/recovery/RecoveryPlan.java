@@ -144,7 +144,7 @@ public record RecoveryPlan(
     // Each replica waits for a checkpoint that no other can supply.
     boolean isDeadlocked =
         !survivors.isEmpty() && Sets.union(blockedNodes, damagedNodes).containsAll(survivors);
-    boolean isBeingDeleted = shard != null && ShardRepair.isBeingDeleted(map, shard);
+    boolean isBeingDeleted = shard != null && map.isBeingDeleted(shard.indexId());
     if (isDeadlocked
         || running.stream()
             .map(surveys::get)

@@ -58,7 +58,7 @@ final class ShardRepair {
                 + shard.membership().getRecoveryCount()
                 + 1,
             random.nextInt(MAX_RANDOM_SKIP_COUNT)));
-    if (isBeingDeleted(map, shard)) {
+    if (map.isBeingDeleted(shard.indexId())) {
       commands.add(new ShardCommand.DeleteIndex());
     }
     return commands;
@@ -88,12 +88,6 @@ final class ShardRepair {
                                         : List.<MapChange>of()))
                 .toList())
         .thenApply(changes -> map.applyChanges(changes.stream().flatMap(List::stream).toList()));
-  }
-
-  static boolean isBeingDeleted(ClusterMap map, ShardInfo shard) {
-    return map.findSchemaChange(shard.indexId())
-        .filter(change -> change.deletedIndices().contains(shard.indexId()))
-        .isPresent();
   }
 
   static MoveId getMoveId(MoveInfo move) {

@@ -146,6 +146,20 @@ public final class ShardReplica implements ReadableReplica {
     return stateMachine;
   }
 
+  /**
+   * Returns whether this replica leads a shard that a recovery or deletion has suspended. A
+   * follower may only be replaying an earlier recovery.
+   */
+  public boolean isSuspendedLeader() {
+    ShardSnapshot snapshot = group.getStatus().isLeader() ? stateMachine.acquireSnapshot() : null;
+    if (snapshot == null) {
+      return false;
+    }
+    boolean isSuspended = snapshot.isIndexDeleted();
+    snapshot.release();
+    return isSuspended;
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

@@ -318,6 +318,11 @@ public final class ClusterMap {
             .anyMatch(job -> job.getRestoredIndexIds().contains(index.id()));
   }
 
+  public boolean isBeingDeleted(IndexId indexId) {
+    return getSchemaChanges().stream()
+        .anyMatch(change -> change.deletedIndices().contains(indexId));
+  }
+
   /**
    * Returns the map after {@code update}, which must be based on this version or be a whole map.
    */

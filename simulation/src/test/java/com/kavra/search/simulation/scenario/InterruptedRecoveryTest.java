@@ -147,9 +147,6 @@ final class InterruptedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the run that succeeds marks the recovery as finished",
-      withExceptions = AssertionError.class)
   void healthIsNotGreenWhileOverlappingRecoveriesLeaveAShardSuspended() {
     NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
     runOverlappingRecoveries(client);
