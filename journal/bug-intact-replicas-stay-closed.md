@@ -1,13 +1,18 @@
-# A recovery plan reports no copy beside intact closed replicas
+# A recovery plan reported no copy beside intact closed replicas
 
 **Found by** an independent tester (a model).
 
 **How it showed.** The survivor of an interrupted recovery stayed unreadable on a running node, and the replicas that the recovery had closed became readable.
 The plan said "No copy is left", and advised deleting the index.
 
-**Cause.** `ReplicaReconciler` reports a closed replica like a damaged one, so `RecoveryPlan` cannot distinguish them.
+**Cause.** `ReplicaReconciler` reported a closed replica like a damaged one, so `RecoveryPlan` could not distinguish them.
 
-**State.** Open, and no fix was tried. The replicas must stay closed while the survivor may return. To use them,
-[stop its node and run the command twice](../docs/operations.md).
+**Fix.** Each node lists its closed replicas in the survey. The plan names them and the survivor, and says how to use them. The plan of an abandoned
+shard names the copies that it reopens.
 
-**Test.** `InterruptedRecoveryTest.planListsClosedCopiesIfTheSurvivorStaysUnreadable` is expected to fail.
+The closed replicas do not become candidates. The survivor may have acknowledged writes, and continuing from them would delete its files, so the
+operator decides by [stopping its node](../docs/operations.md#recovering-from-a-lost-majority).
+
+**Cost.** One more field in the survey.
+
+**Test.** `InterruptedRecoveryTest.planListsClosedCopiesIfTheSurvivorStaysUnreadable`.

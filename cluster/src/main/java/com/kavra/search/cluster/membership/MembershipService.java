@@ -14,6 +14,7 @@ import com.kavra.search.replication.GroupId;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -129,6 +130,11 @@ public final class MembershipService {
    */
   public List<GroupId> getIrreparableReplicas() {
     return reconciler.getIrreparableReplicas();
+  }
+
+  /** Returns the arguments of each {@link #closeUntilRemoval} that is still in effect. */
+  public Map<GroupId, NodeId> getSurvivorsOfClosedGroups() {
+    return reconciler.getSurvivorsOfClosedGroups();
   }
 
   /** Returns the groups whose replica is closed until a peer supplies a checkpoint. */

@@ -2,11 +2,13 @@ package com.kavra.search.cluster.membership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.membership.StoredMembership.ClosedGroup;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -96,6 +98,10 @@ final class MembershipStore {
 
   @Nullable ClosedGroup findClosedGroup(GroupId groupId) {
     return closedGroups.get(groupId);
+  }
+
+  Map<GroupId, NodeId> getSurvivorsOfClosedGroups() {
+    return new TreeMap<>(Maps.transformValues(closedGroups, ClosedGroup::survivor));
   }
 
   /** Completes when the addition is durable. */

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -134,6 +135,10 @@ final class ReplicaReconciler {
   List<GroupId> getDamagedCheckpoints() {
     return List.copyOf(
         Maps.filterValues(replicas, replica -> replica.hasDamagedCheckpoint).keySet());
+  }
+
+  Map<GroupId, NodeId> getSurvivorsOfClosedGroups() {
+    return store.getSurvivorsOfClosedGroups();
   }
 
   CompletableFuture<Void> storeNewestMap() {

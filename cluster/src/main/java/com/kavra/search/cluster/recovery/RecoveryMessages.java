@@ -66,7 +66,8 @@ final class RecoveryMessages {
       List<GroupId> caughtUpGroups,
       List<GroupId> blockedGroups,
       List<GroupId> suspendedGroups,
-      List<SoleVoterGroup> soleVoterGroups) {}
+      List<SoleVoterGroup> soleVoterGroups,
+      List<RecoveryPlan.ClosedCopy> closedCopies) {}
 
   /** {@code changeNumber} is that of the voter change that left one voter. */
   record SoleVoterGroup(GroupId groupId, long changeNumber) {}

@@ -89,7 +89,8 @@ public record RecoveryParticipant(
                             group.getStatus().isRecovered() && group.getStatus().failure() == null),
                     listGroups(ReplicatedGroup::needsCheckpoint),
                     listSuspendedGroups(),
-                    listSoleVoterGroups())));
+                    listSoleVoterGroups(),
+                    listClosedCopies())));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(RecoveryMessages.GET_POSITION, (_, groupId) -> readPosition(groupId));
     Map<DuplicateCheck, CompletableFuture<Boolean>> removals = new HashMap<>();
@@ -138,6 +139,15 @@ public record RecoveryParticipant(
     return shardService.getReplicas().stream()
         .filter(ShardReplica::isSuspendedLeader)
         .map(replica -> ShardService.toGroupId(replica.getShardId()))
+        .toList();
+  }
+
+  private List<RecoveryPlan.ClosedCopy> listClosedCopies() {
+    return membership.getSurvivorsOfClosedGroups().entrySet().stream()
+        .map(
+            entry ->
+                new RecoveryPlan.ClosedCopy(
+                    entry.getKey(), environment.getLocalNodeId(), entry.getValue()))
         .toList();
   }
 

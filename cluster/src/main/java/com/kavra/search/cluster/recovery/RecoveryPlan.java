@@ -32,7 +32,17 @@ import org.jspecify.annotations.Nullable;
  * @param canForceVoters false if the log library cannot continue a group from a minority
  */
 public record RecoveryPlan(
-    ClusterMap map, List<NodeId> expelledNodes, List<LostGroup> groups, boolean canForceVoters) {
+    ClusterMap map,
+    List<NodeId> expelledNodes,
+    List<LostGroup> groups,
+    List<ClosedCopy> closedCopies,
+    boolean canForceVoters) {
+
+  /**
+   * A replica on {@code host} that an interrupted recovery has closed in favour of {@code
+   * survivor}.
+   */
+  public record ClosedCopy(GroupId groupId, NodeId host, NodeId survivor) {}
 
   /**
    * A group without a majority, or one whose recovery is unfinished.
@@ -59,7 +69,11 @@ public record RecoveryPlan(
             .toList();
     RecoveryPlan plan =
         new RecoveryPlan(
-            map, silentNodes, findLostGroups(map, silentNodes, surveys), canForceVoters);
+            map,
+            silentNodes,
+            findLostGroups(map, silentNodes, surveys),
+            surveys.values().stream().flatMap(survey -> survey.closedCopies().stream()).toList(),
+            canForceVoters);
     if (!canForceVoters && plan.findMetadataGroup().isPresent()) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "recovery of the metadata group needs replication.log=builtin");
@@ -91,6 +105,14 @@ public record RecoveryPlan(
   /** Returns whether there is nothing to recover, and no interrupted recovery to finish. */
   public boolean isEmpty() {
     return groups.isEmpty() && !map.hasUnfinishedRecovery();
+  }
+
+  public List<ClosedCopy> listClosedCopies(LostGroup group) {
+    return closedCopies.stream()
+        .filter(
+            copy ->
+                copy.groupId().equals(group.getId()) && group.membership().isHostedBy(copy.host()))
+        .toList();
   }
 
   Optional<LostGroup> findMetadataGroup() {

@@ -46,9 +46,11 @@ final class RecoveryPlanTest {
     List<NodeId> voters = createIds(1, 2, 3);
     List<GroupId> groups = List.of(MetadataReplica.GROUP_ID);
     Survey damaged =
-        new Survey(1, List.of(), groups, List.of(), List.of(), List.of(), List.of(), List.of());
+        new Survey(
+            1, List.of(), groups, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     Survey blocked =
-        new Survey(1, List.of(), List.of(), List.of(), List.of(), groups, List.of(), List.of());
+        new Survey(
+            1, List.of(), List.of(), List.of(), List.of(), groups, List.of(), List.of(), List.of());
     return RecoveryPlan.findLostGroups(
             ClusterMap.EMPTY.applyChanges(
                 List.of(new MapChange.PutMetadataGroup(GroupMembership.create(voters)))),
@@ -65,10 +67,12 @@ final class RecoveryPlanTest {
         Map.of(
             new NodeId(2),
             new Survey(
-                1, List.of(), List.of(), ledGroups, List.of(), List.of(), List.of(), List.of()),
+                1, List.of(), List.of(), ledGroups, List.of(), List.of(), List.of(), List.of(),
+                List.of()),
             new NodeId(3),
             new Survey(
-                1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of())));
+                1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
+                List.of())));
   }
 
   private static List<NodeId> createIds(long... values) {

@@ -2,6 +2,7 @@ package com.kavra.search.server.admin;
 
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.recovery.RecoveryPlan;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
@@ -10,6 +11,7 @@ import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -89,7 +91,41 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
           .formatted(map.getSortedNodeNames(group.candidates()));
     }
     return group.survivors().isEmpty()
-        ? "No copy is left, so all its documents are lost. Afterwards, delete the index and restore it from a snapshot."
+        ? describeMissingSurvivor(plan, group, shard)
         : "Acknowledged writes and moved-in partitions that no survivor received are lost, and deleted documents may reappear.";
+  }
+
+  private static String describeMissingSurvivor(
+      RecoveryPlan plan, RecoveryPlan.LostGroup group, ShardInfo shard) {
+    ClusterMap map = plan.map();
+    List<NodeId> remainingHosts =
+        group.membership().getHosts().stream()
+            .filter(host -> !plan.expelledNodes().contains(host))
+            .toList();
+    List<RecoveryPlan.ClosedCopy> closedCopies = plan.listClosedCopies(group);
+    List<String> closedHostNames =
+        map.getSortedNodeNames(closedCopies.stream().map(RecoveryPlan.ClosedCopy::host).toList());
+    List<NodeId> earlierSurvivors =
+        closedCopies.stream()
+            .map(RecoveryPlan.ClosedCopy::survivor)
+            .filter(remainingHosts::contains)
+            .distinct()
+            .toList();
+    if (!earlierSurvivors.isEmpty()) {
+      return "An interrupted recovery has closed the copies on %s in favour of the one on %s, which did not open. The shard stays closed, and no copy is deleted, until a later run can read that one. To use the others instead, stop that node before the later run."
+          .formatted(closedHostNames, map.getSortedNodeNames(earlierSurvivors));
+    }
+    if (map.isShardAbandoned(shard.id()) && !remainingHosts.isEmpty()) {
+      return "The copies on %s are opened again. If none is readable, all its documents are lost: delete the index afterwards and restore it from a snapshot."
+          .formatted(map.getSortedNodeNames(remainingHosts));
+    }
+    if (!closedCopies.isEmpty()) {
+      return "An interrupted recovery has closed the copies on %s. Afterwards, run the recovery again to open them."
+          .formatted(closedHostNames);
+    }
+    return remainingHosts.isEmpty()
+        ? "No copy is left, so all its documents are lost. Afterwards, delete the index and restore it from a snapshot."
+        : "No copy is left that opens. If the files on %s become readable, run the recovery again. Otherwise all its documents are lost: delete the index afterwards and restore it from a snapshot."
+            .formatted(map.getSortedNodeNames(remainingHosts));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A recovery keeps every remaining document, also if it is interrupted at any step and repeated.
@@ -204,11 +204,8 @@ final class InterruptedRecoveryTest {
     assertThat(client.countDocuments(INDEX)).isEqualTo(20);
   }
 
-  /** The plan says "No copy is left" for a group without candidates. */
+  /** The closed copies are no candidates, because the survivor may have acknowledged writes. */
   @Test
-  @ExpectedToFail(
-      value = "a node reports a closed replica like a damaged one",
-      withExceptions = AssertionError.class)
   void planListsClosedCopiesIfTheSurvivorStaysUnreadable() {
     RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
     List<DiskImage> intactVotes = fixture.damageLogsOfAMajority();
@@ -221,7 +218,21 @@ final class InterruptedRecoveryTest {
     client.cluster().getNodes().forEach(SimulatedNode::ensureRunning);
     client.cluster().getSimulator().runFor(Duration.ofSeconds(15));
 
-    assertThat(client.planRecovery().groups().getFirst().candidates()).hasSize(2);
+    RecoveryPlan plan = client.planRecovery();
+    List<SimulatedNode> omitted =
+        client.cluster().getNodes().stream().filter(node -> !node.equals(client.node())).toList();
+    assertThat(plan.listClosedCopies(plan.groups().getFirst()))
+        .allMatch(copy -> copy.survivor().equals(client.node().getId()))
+        .map(RecoveryPlan.ClosedCopy::host)
+        .containsExactlyInAnyOrder(omitted.getFirst().getId(), omitted.getLast().getId());
+
+    // The steps that the plan advises.
+    client.runRecovery();
+    client.node().crash();
+    client.cluster().getSimulator().runFor(Duration.ofSeconds(5));
+    NodeClient second = new NodeClient(client.cluster(), omitted.getFirst());
+    second.runRecovery();
+    assertRecovered(second, RecoveryCase.DAMAGED_LOGS);
   }
 
   /** If the restarted peers formed their old majority, they would pass the survivor's term. */
