@@ -11,8 +11,10 @@ import com.kavra.search.replication.log.ReplicatedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Passes each log that {@code delegate} opens to {@code logConsumer}. */
 record CapturingLogFactory(LogFactory delegate, Consumer<ReplicatedLog> logConsumer)
@@ -42,5 +44,26 @@ record CapturingLogFactory(LogFactory delegate, Consumer<ReplicatedLog> logConsu
   @Override
   public void forEachEntry(Path directory, Consumer<LogEntry> consumer) throws IOException {
     delegate.forEachEntry(directory, consumer);
+  }
+
+  @Override
+  public Optional<LogPosition> findLastPosition(Path directory, Predicate<LogEntry> filter)
+      throws IOException {
+    return delegate.findLastPosition(directory, filter);
+  }
+
+  @Override
+  public int getMaxLogCount() {
+    return delegate.getMaxLogCount();
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return delegate.getMemoryBytes();
+  }
+
+  @Override
+  public boolean canForceVoters() {
+    return delegate.canForceVoters();
   }
 }
