@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A recovery keeps every remaining document, also if it is interrupted at any step and repeated.
@@ -135,6 +137,46 @@ final class InterruptedRecoveryTest {
     client.runRecovery();
 
     assertRecovered(client, RecoveryCase.DAMAGED_LOGS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restarted", "unreadable", "lost"})
+  void closedMetadataReplicasAreReplaced(String survivorState) {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    List<DiskImage> intactVotes = fixture.damageMetadataLogsOfAMajority();
+    SimulatedCluster cluster = fixture.getClient().cluster();
+    SimulatedNode survivor = fixture.getClient().node();
+    fixture.getClient().startRecovery();
+    cluster
+        .getSimulator()
+        .waitUntil(
+            () ->
+                survivor
+                        .getClusterNode()
+                        .findGroup(MetadataReplica.GROUP_ID)
+                        .getStatus()
+                        .voters()
+                        .size()
+                    == 1);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    intactVotes.forEach(DiskImage::restore);
+    if (survivorState.equals("unreadable")) {
+      RecoveryFixture.damageLogs(List.of(survivor), MetadataReplica.GROUP_ID);
+    }
+    List<SimulatedNode> remaining =
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(survivor) || !survivorState.equals("lost"))
+            .toList();
+    remaining.forEach(SimulatedNode::ensureRunning);
+    cluster.getSimulator().runFor(Duration.ofSeconds(15));
+    NodeClient client = new NodeClient(cluster, remaining.getFirst());
+
+    client.runRecovery();
+
+    assertRecovered(client, RecoveryCase.DAMAGED_LOGS);
+    client.createIndex("second", "{}", "{}");
+    cluster.getSimulator().runFor(Duration.ofSeconds(30));
+    assertThat(client.planRecovery().closedCopies()).isEmpty();
   }
 
   @Test

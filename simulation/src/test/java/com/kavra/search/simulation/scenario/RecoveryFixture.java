@@ -78,8 +78,18 @@ final class RecoveryFixture {
   /** Returns the intact images of the damaged files. */
   List<DiskImage> damageLogsOfAMajority() {
     startWithTwoShards(/* nodeCount= */ 3, /* slotCount= */ 2);
+    return damageLogsOfOtherNodes(ShardService.toGroupId(source));
+  }
+
+  /** Returns the intact images of the damaged files. */
+  List<DiskImage> damageMetadataLogsOfAMajority() {
+    startWithTwoShards(/* nodeCount= */ 3, /* slotCount= */ 2);
+    return damageLogsOfOtherNodes(MetadataReplica.GROUP_ID);
+  }
+
+  private List<DiskImage> damageLogsOfOtherNodes(GroupId groupId) {
     listOtherNodes().forEach(SimulatedNode::crash);
-    List<DiskImage> intactVotes = damageLogs(listOtherNodes(), ShardService.toGroupId(source));
+    List<DiskImage> intactVotes = damageLogs(listOtherNodes(), groupId);
     startNodes(Stream.concat(Stream.of(client.node()), listOtherNodes().stream()).toList());
     return intactVotes;
   }
