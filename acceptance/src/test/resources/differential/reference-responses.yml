@@ -770,3 +770,12 @@ suggestions from other field types:
     - path: _search?filter_path=suggest.words,suggest.phrases.**.text
       body: {suggest: {text: '12346', words: {term: {field: stock}}, phrases: {phrase: {field: stock}}}}
       expected: {suggest: {phrases: [{text: '12346'}], words: [{text: '12346', offset: 0, length: 5, options: []}]}}
+
+suggestion for a long keyword:
+  indices:
+    - definition: {mappings: {properties: {title: {type: keyword}}}}
+      documents: [{title: Extendable dining table in solid oak with six upholstered chairs and a bench}]
+  requests:
+    - path: _search?filter_path=**.freq
+      body: {suggest: {titles: {text: Extendable dining table in solid oak with six upholstered chairs and a benc, term: {field: title}}}}
+      expected: {suggest: {titles: [{options: [{freq: 1}]}]}}

@@ -33,7 +33,6 @@ public final class Suggester {
   private static final int MAX_CORRECTED_WORD_COUNT = 10;
 
   private static final int MAX_TOKEN_COUNT = 512;
-  private static final int MAX_WORD_LENGTH = 64;
   private static final float MIN_SIMILARITY = 0.5f;
 
   private final Suggestion suggestion;
@@ -188,7 +187,6 @@ public final class Suggester {
 
   private boolean isCorrectable(String term, long frequency) {
     return countCodePoints(term) >= options.minWordLength()
-        && term.length() <= MAX_WORD_LENGTH
         && (double) frequency
             <= (options.mode() == Suggestion.Mode.MISSING
                 ? 0
