@@ -10,4 +10,4 @@
 
 **Test.** `LargeDefinitionScenarioTest.analyzersThatExceedTheHeapAreRefusedBeforeTheyAreBuilt` and `LargeMapTest.historyOfSmallUpdatesWithLargeAnalyzersIsShort`.
 
-An independent tester (a model) then ended a node with synonyms behind an `edge_ngram` tokenizer, which expands each rule before it is built. The estimate now includes n-grams and path hierarchies (`synonymsThatTheirTokenizerExpandsPastTheHeapAreRefused`). A filter that lengthens the rules is still not counted: `AnalysisDefinitionTest.sizeEstimateCountsSynonymRulesAsAnalyzed` is expected to fail.
+An independent tester (a model) then ended a node with synonyms behind an `edge_ngram` tokenizer, which expands each rule before it is built. The estimate now includes n-grams and path hierarchies (`synonymsThatTheirTokenizerExpandsPastTheHeapAreRefused`). Filters that lengthen the rules are [measured](bug-lengthened-synonyms-exhaust-heap.md).

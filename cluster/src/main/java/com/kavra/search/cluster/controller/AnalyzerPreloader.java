@@ -4,10 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.engine.analysis.SynonymSizes;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.AnalysisSettings;
-import com.kavra.search.model.mapping.AnalyzerSizes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -37,31 +38,44 @@ final class AnalyzerPreloader {
           streamSettings(context.getMap(), request)
               .filter(analysis -> !analysis.isEmpty())
               .toList();
-      DefinitionLimits.PROCESS.checkRoomForAnalyzers(
-          context.getMap(),
-          settings.stream().mapToLong(AnalyzerSizes::estimateExpansionBytes).sum()
-              - estimateExistingBytes(context.getMap(), request));
     } catch (KavraException _) {
       return completedFuture(List.of());
     }
     return settings.isEmpty()
         ? completedFuture(settings)
-        : CompletableFuture.runAsync(
-                () -> settings.forEach(IndexAnalyzers::forSettings), buildExecutor)
+        : CompletableFuture.runAsync(() -> buildWithinLimit(request, settings), buildExecutor)
             .handleAsync((_, _) -> settings, context.getExecutor());
+  }
+
+  private void buildWithinLimit(ControllerRequest request, List<AnalysisSettings> settings) {
+    ClusterMap map = context.getMap();
+    long addedBytes =
+        settings.stream().mapToLong(SynonymSizes::measureExpansionBytes).sum()
+            - estimateExistingBytes(map, request);
+    if (addedBytes > 0) {
+      // The limit counts only the growth that this process has measured.
+      map.getIndices()
+          .forEach(
+              index ->
+                  SynonymSizes.measureExpansionBytes(
+                      map.getNewestDefinition(index.id()).schema().analysis()));
+    }
+    DefinitionLimits.PROCESS.checkRoomForAnalyzers(map, addedBytes);
+    settings.forEach(IndexAnalyzers::forSettings);
   }
 
   /** Returns what the analyzers of the indices of {@code request} count before it. */
   private static long estimateExistingBytes(ClusterMap map, ControllerRequest request) {
     Stream<AnalysisSettings> settings =
         switch (request) {
-          case ControllerRequest.CreateIndex _ -> Stream.empty();
+          case ControllerRequest.CreateIndex _, ControllerRequest.StartSnapshotJob _ ->
+              Stream.empty();
           case ControllerRequest.UpdateSettings update ->
               map.getNameResolver().resolveExpression(update.expression()).stream()
                   .map(index -> index.schema().analysis());
           default -> streamSettings(map, request);
         };
-    return settings.mapToLong(AnalyzerSizes::estimateExpansionBytes).sum();
+    return settings.mapToLong(SynonymSizes::measureExpansionBytes).sum();
   }
 
   private static Stream<AnalysisSettings> streamSettings(
@@ -76,6 +90,9 @@ final class AnalyzerPreloader {
               .map(index -> index.schema().analysis());
       case ControllerRequest.AddDynamicFields add ->
           Stream.ofNullable(map.findIndex(add.indexId())).map(index -> index.schema().analysis());
+      case ControllerRequest.StartSnapshotJob start
+          when start.job().task() instanceof SnapshotJob.Restore restore ->
+          restore.indices().stream().map(index -> index.definition().schema().analysis());
       default -> Stream.empty();
     };
   }

@@ -3,11 +3,13 @@ package com.kavra.search.cluster.controller;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.kavra.search.engine.analysis.SynonymSizes;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.EncodedSize;
+import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.ReplicatedGroup;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Bounds the size of index definitions (I12). Every node holds all of them on its heap, and a shard
- * logs its own in one entry. Confined to the control executor.
+ * logs its own in one entry. Thread-safe.
  */
 public final class DefinitionLimits {
   /** Leaves space in an entry for a batch of a move's changes. */
@@ -46,9 +48,23 @@ public final class DefinitionLimits {
     maxMemoryBytes = heapBytes / HEAP_SHARE_DIVISOR;
   }
 
-  /** Returns the heap of {@code definitions}. Thread-safe. */
+  /** Returns the heap of {@code definitions}. */
   public static long sumMemoryBytes(Collection<IndexMetadata> definitions) {
-    return definitions.stream().mapToLong(MEMORY_BYTES_BY_DEFINITION::getUnchecked).sum();
+    return definitions.stream()
+        .mapToLong(
+            index ->
+                MEMORY_BYTES_BY_DEFINITION.getUnchecked(index)
+                    + SynonymSizes.getKnownGrowthBytes(index.schema().analysis()))
+        .sum();
+  }
+
+  /**
+   * Throws a 400 if the analyzers of {@code settings} alone exceed the limit, without building
+   * them.
+   */
+  public static void checkAnalyzerSizes(Collection<AnalysisSettings> settings) {
+    PROCESS.checkTotalMemory(
+        settings.stream().mapToLong(SynonymSizes::measureExpansionBytes).sum());
   }
 
   /** Throws a 400 if a definition grows from {@code current} to {@code planned} past a limit. */

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.engine.analysis.SynonymSizes;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
@@ -18,7 +19,6 @@ import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.AnalysisSettings;
-import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
@@ -75,7 +75,7 @@ final class SchemaChangePlanner {
     }
     new MappingBuilder(index.schema().mapping()).checkFieldLimit(getFieldLimit(index));
     DefinitionLimits.PROCESS.checkRoomForAnalyzers(
-        map, AnalyzerSizes.estimateExpansionBytes(index.schema().analysis()));
+        map, SynonymSizes.measureExpansionBytes(index.schema().analysis()));
     IndexAnalyzers.validate(index.schema().mapping(), index.schema().analysis());
     preparations.add(new MapChange.PutIndex(index));
     preparations.addAll(LayoutPlanner.planNewIndex(map, index));
@@ -173,8 +173,8 @@ final class SchemaChangePlanner {
       Mapping mapping = index.schema().mapping();
       AnalysisSettings analysis = index.schema().mergeAnalysis(update);
       addedBytes +=
-          AnalyzerSizes.estimateExpansionBytes(analysis)
-              - AnalyzerSizes.estimateExpansionBytes(index.schema().analysis());
+          SynonymSizes.measureExpansionBytes(analysis)
+              - SynonymSizes.measureExpansionBytes(index.schema().analysis());
       DefinitionLimits.PROCESS.checkRoomForAnalyzers(map, addedBytes);
       IndexAnalyzers.validateChange(mapping, index.schema().analysis(), analysis);
       changeIndex(index, index.settings().merge(update), analysis, mapping, index.aliases());

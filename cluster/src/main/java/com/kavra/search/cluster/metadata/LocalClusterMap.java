@@ -3,10 +3,12 @@ package com.kavra.search.cluster.metadata;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.kavra.search.engine.analysis.SynonymSizes;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MapUpdate;
+import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
@@ -44,7 +46,11 @@ public final class LocalClusterMap {
   private volatile ClusterMap map;
   private long retainedBytes;
 
-  private record RetainedUpdate(MapUpdate update, int encodedBytes, long memoryBytes) {}
+  private record RetainedUpdate(
+      MapUpdate update,
+      int encodedBytes,
+      long memoryBytes,
+      List<AnalysisSettings> analysisSettings) {}
 
   private record Waiter(Predicate<ClusterMap> condition, CompletableFuture<ClusterMap> result) {}
 
@@ -134,17 +140,30 @@ public final class LocalClusterMap {
       return;
     }
     int encodedBytes = MapUpdate.CODEC.encode(update).length;
-    long memoryBytes = encodedBytes + estimateAnalyzerBytes(update);
-    recentUpdates.add(new RetainedUpdate(update, encodedBytes, memoryBytes));
+    List<AnalysisSettings> analysisSettings = listAnalysisSettings(update);
+    long memoryBytes =
+        encodedBytes
+            + analysisSettings.stream().mapToLong(AnalyzerSizes::estimateExpansionBytes).sum();
+    recentUpdates.add(new RetainedUpdate(update, encodedBytes, memoryBytes, analysisSettings));
     retainedBytes += memoryBytes;
     while (recentUpdates.size()
-        > (retainedBytes > MAX_RETAINED_BYTES ? MIN_RETAINED_UPDATES : MAX_RETAINED_UPDATES)) {
+        > (retainedBytes + sumSynonymGrowthBytes() > MAX_RETAINED_BYTES
+            ? MIN_RETAINED_UPDATES
+            : MAX_RETAINED_UPDATES)) {
       retainedBytes -= recentUpdates.removeFirst().memoryBytes();
     }
   }
 
+  /** The growth is known only once the analyzers are built, which follows their update. */
+  private long sumSynonymGrowthBytes() {
+    return recentUpdates.stream()
+        .flatMap(retained -> retained.analysisSettings().stream())
+        .mapToLong(SynonymSizes::getKnownGrowthBytes)
+        .sum();
+  }
+
   /** The analyzers of a replaced definition stay cached while it is reachable. */
-  private static long estimateAnalyzerBytes(MapUpdate update) {
+  private static List<AnalysisSettings> listAnalysisSettings(MapUpdate update) {
     return update.changes().stream()
         .flatMap(
             change ->
@@ -153,8 +172,8 @@ public final class LocalClusterMap {
                   case MapChange.PutSchemaChange put -> put.change().updatedIndices().stream();
                   default -> Stream.<IndexMetadata>empty();
                 })
-        .mapToLong(index -> AnalyzerSizes.estimateExpansionBytes(index.schema().analysis()))
-        .sum();
+        .map(index -> index.schema().analysis())
+        .toList();
   }
 
   private void notifyListeners(ClusterMap newMap) {

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.snapshot;
 
+import com.google.common.collect.Lists;
+import com.kavra.search.cluster.controller.DefinitionLimits;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
@@ -37,7 +39,9 @@ public record RestoreOptions(
             content.indices().stream()
                 .map(index -> new MapChange.PutIndex(index.definition()))
                 .toList());
-    return selectIndices.apply(storedIndices).stream()
+    List<IndexMetadata> sources = selectIndices.apply(storedIndices);
+    checkAnalyzerSizes(sources);
+    return sources.stream()
         .map(
             source ->
                 new SnapshotJob.RestoredIndex(
@@ -47,6 +51,18 @@ public record RestoreOptions(
                         .map(StoredShard::partitions)
                         .toList()))
         .toList();
+  }
+
+  /** {@link #applySettingChanges} builds both the stored and the changed analyzers on this node. */
+  private void checkAnalyzerSizes(List<IndexMetadata> sources) {
+    List<IndexSchema> schemas =
+        sources.stream()
+            .map(IndexMetadata::schema)
+            .filter(schema -> !schema.mergeAnalysis(settingChanges).equals(schema.analysis()))
+            .toList();
+    DefinitionLimits.checkAnalyzerSizes(Lists.transform(schemas, IndexSchema::analysis));
+    DefinitionLimits.checkAnalyzerSizes(
+        Lists.transform(schemas, schema -> schema.mergeAnalysis(settingChanges)));
   }
 
   private IndexMetadata defineIndex(IndexMetadata source, IndexId indexId) {
@@ -69,7 +85,7 @@ public record RestoreOptions(
       return source;
     }
     IndexSchema schema = source.schema();
-    AnalysisSettings analysis = schema.analysis().merge(settingChanges);
+    AnalysisSettings analysis = schema.mergeAnalysis(settingChanges);
     if (!analysis.equals(schema.analysis())) {
       IndexAnalyzers.validateChange(schema.mapping(), schema.analysis(), analysis);
     }

@@ -95,6 +95,31 @@ final class LargeMapTest {
   }
 
   @Test
+  void historyOfUpdatesWithLengthenedSynonymsIsShort() {
+    IndexSettings settings =
+        new IndexSettings(
+            new TreeMap<>(
+                Map.of(
+                    "index.analysis.analyzer.default.char_filter", List.of("long"),
+                    "index.analysis.analyzer.default.tokenizer", List.of("keyword"),
+                    "index.analysis.analyzer.default.filter", List.of("words"),
+                    "index.analysis.char_filter.long.type", List.of("mapping"),
+                    "index.analysis.char_filter.long.mappings", List.of("a => " + "x".repeat(250)),
+                    "index.analysis.filter.words.type", List.of("synonym"),
+                    "index.analysis.filter.words.synonyms", List.of("a".repeat(80) + ", b"))));
+    IndexMetadata index =
+        IndexMetadata.create(
+            IndexId.generate(new SplittableRandom(1)), "products", 0, settings, Mapping.EMPTY);
+    for (int version = 1; version <= 6; version++) {
+      localMap.applyUpdates(
+          List.of(new MapUpdate(version - 1, version, List.of(new MapChange.PutIndex(index)))));
+      IndexAnalyzers.forSettings(index.schema().analysis());
+    }
+
+    assertThat(localMap.getUpdatesSince(3)).extracting(MapUpdate::baseVersion).containsExactly(0L);
+  }
+
+  @Test
   void decodedDefinitionsShareTheirEqualPartsAndTheirAnalyzers() {
     Codec<IndexMetadata> codec = Codec.ofRecord(IndexMetadata.class);
     IndexMetadata index = createIndex(2);

@@ -8,9 +8,12 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
@@ -53,18 +56,53 @@ record ChainDefinition(
         Lists.transform(definition.getValues("filter"), name -> resolveFilterName(settings, name)));
   }
 
+  /** Returns the chain that validates the filter {@code name} by itself. */
+  static ChainDefinition resolveFilter(AnalysisSettings settings, String name) {
+    return resolve(
+        settings, List.of(), Definition.ofType("whitespace"), List.of(Definition.ofType(name)));
+  }
+
+  /** Sums {@link SynonymFilters#measureGrowthBytes}, and builds no synonym filter. */
+  long measureSynonymGrowthBytes(long maxBytes) {
+    if (maxBytes < 0 || filters.stream().noneMatch(SynonymFilters::isSynonymFilter)) {
+      return 0;
+    }
+    AtomicLong totalBytes = new AtomicLong();
+    buildChain(
+            /* isNormalizer= */ false,
+            (filter, precedingChain) -> {
+              if (!SynonymFilters.isSynonymFilter(filter)) {
+                return createFilter(filter, precedingChain);
+              }
+              totalBytes.addAndGet(
+                  SynonymFilters.measureGrowthBytes(
+                      filter, precedingChain, maxBytes - totalBytes.get()));
+              return UnaryOperator.identity();
+            })
+        .getLuceneAnalyzer()
+        .close();
+    return totalBytes.get();
+  }
+
   /** Builds the analyzer, or throws a 400. */
   TextAnalyzer createAnalyzer() {
-    return buildChain(/* isNormalizer= */ false);
+    return checkArguments(buildChain(/* isNormalizer= */ false, this::createFilter));
   }
 
   /** Like {@link #createAnalyzer}, but every component also applies to a part of a value. */
   TextAnalyzer createNormalizer() {
-    return buildChain(/* isNormalizer= */ true);
+    return checkArguments(buildChain(/* isNormalizer= */ true, this::createFilter));
   }
 
-  private TextAnalyzer buildChain(boolean isNormalizer) {
+  private UnaryOperator<TokenStream> createFilter(
+      ComponentParameters filter, Supplier<Analyzer> precedingChain) {
+    return TokenFilters.createFilter(filter, hasVersion3Rules, precedingChain);
+  }
 
+  private TextAnalyzer buildChain(
+      boolean isNormalizer,
+      BiFunction<ComponentParameters, Supplier<Analyzer>, UnaryOperator<TokenStream>>
+          filterFactory) {
     List<UnaryOperator<Reader>> readers =
         charFilters.stream().map(CharFilters::createCharFilter).toList();
     Supplier<Tokenizer> tokenizerFactory = Tokenizers.createTokenizer(tokenizer);
@@ -75,10 +113,8 @@ record ChainDefinition(
     boolean hasShingles = false;
     for (ComponentParameters filter : filters) {
       UnaryOperator<TokenStream> stage =
-          TokenFilters.createFilter(
-              filter,
-              hasVersion3Rules,
-              () -> new AnalysisChain(readers, tokenizerFactory, ruleStages, List.of()));
+          filterFactory.apply(
+              filter, () -> new AnalysisChain(readers, tokenizerFactory, ruleStages, List.of()));
       stages.add(TokenFilters.boundMemory(filter.getType(), hasVersion3Rules, stage));
       String type = filter.getType();
       UnaryOperator<TokenStream> singleTokenStage =
@@ -97,10 +133,12 @@ record ChainDefinition(
             .mapToObj(readers::get)
             .toList();
     var normalization = new AnalysisChain.Normalization(normalizingReaders, normalizingStages);
-    TextAnalyzer analyzer =
-        new TextAnalyzer(
-            new AnalysisChain(readers, tokenizerFactory, stages, normalization),
-            hasShingles ? TextAnalyzer.Kind.SHINGLES : TextAnalyzer.Kind.GENERAL);
+    return new TextAnalyzer(
+        new AnalysisChain(readers, tokenizerFactory, stages, normalization),
+        hasShingles ? TextAnalyzer.Kind.SHINGLES : TextAnalyzer.Kind.GENERAL);
+  }
+
+  private TextAnalyzer checkArguments(TextAnalyzer analyzer) {
     try {
       // Some components check their arguments only when they are instantiated.
       analyzer.listTokens(List.of("a"));

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterables;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
@@ -32,6 +34,13 @@ public final class IndexAnalyzers {
   private static final LoadingCache<AnalysisSettings, IndexAnalyzers> INSTANCES =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(IndexAnalyzers::new);
 
+  private static final long MAX_CONCURRENT_BUILD_BYTES = 256 << 10;
+
+  /**
+   * A build takes several times the heap of its result, and a restart opens all indices at once.
+   */
+  @VisibleForTesting static final Object LARGE_BUILD_LOCK = new Object();
+
   private final Map<String, TextAnalyzer> analyzers = new HashMap<>();
   private final Map<String, TextAnalyzer> normalizers = new HashMap<>();
 
@@ -50,14 +59,7 @@ public final class IndexAnalyzers {
         .forEach(
             name -> listTokens(settings, List.of(), Definition.ofType(name), List.of(), List.of()));
     for (String name : settings.filters().keySet()) {
-      ChainDefinition.resolve(
-              settings,
-              List.of(),
-              Definition.ofType("whitespace"),
-              List.of(Definition.ofType(name)))
-          .createAnalyzer()
-          .getLuceneAnalyzer()
-          .close();
+      ChainDefinition.resolveFilter(settings, name).createAnalyzer().getLuceneAnalyzer().close();
     }
     settings
         .analyzers()
@@ -80,7 +82,17 @@ public final class IndexAnalyzers {
 
   /** Returns the analyzers that {@code settings} defines, or throws a 400 if it is invalid. */
   public static IndexAnalyzers forSettings(AnalysisSettings settings) {
-    return settings.isEmpty() ? BUILT_IN : INSTANCES.get(settings);
+    IndexAnalyzers built = settings.isEmpty() ? BUILT_IN : INSTANCES.getIfPresent(settings);
+    if (built != null) {
+      return built;
+    }
+    if (AnalyzerSizes.estimateFilterBytes(settings) + SynonymSizes.measureExpansionBytes(settings)
+        <= MAX_CONCURRENT_BUILD_BYTES) {
+      return INSTANCES.get(settings);
+    }
+    synchronized (LARGE_BUILD_LOCK) {
+      return INSTANCES.get(settings);
+    }
   }
 
   /** Throws a 400 if the analysis settings are invalid or a field names an unknown analyzer. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.text.ParseException;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
@@ -12,6 +13,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.util.BytesRefHash;
 import org.apache.lucene.util.CharsRef;
 import org.apache.lucene.util.CharsRefBuilder;
 
@@ -20,6 +22,13 @@ final class SynonymFilters {
 
   /** An {@code _analyze} request builds a filter of its own. */
   private static final long PAIR_BYTES = 8;
+
+  private static final long BYTES_PER_ADDED_CHAR = 8;
+
+  /** The build of the automaton holds a node for each character of its longest input. */
+  private static final long BYTES_PER_LONGEST_PHRASE_CHAR = 128;
+
+  private static final int UNCOUNTED_PHRASE_LENGTH = 1024;
 
   private SynonymFilters() {}
 
@@ -30,7 +39,9 @@ final class SynonymFilters {
     parameters.checkSupported("synonyms", "expand", "lenient", "updateable");
     SynonymMap synonyms;
     try (Analyzer ruleAnalyzer = precedingChain.get()) {
-      synonyms = parseRules(parameters, ruleAnalyzer);
+      RuleParser parser = new RuleParser(parameters, ruleAnalyzer);
+      parser.parseRules(parameters.requireStrings("synonyms"));
+      synonyms = parser.build();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -45,41 +56,80 @@ final class SynonymFilters {
                 stream, synonyms, /* ignoreCase= */ false);
   }
 
-  private static SynonymMap parseRules(ComponentParameters parameters, Analyzer ruleAnalyzer)
-      throws IOException {
-    boolean isLenient = parameters.getBoolean("lenient", false);
-    SolrSynonymParser parser =
-        new SolrSynonymParser(
-            /* dedup= */ true, parameters.getBoolean("expand", true), ruleAnalyzer) {
+  static boolean isSynonymFilter(ComponentParameters filter) {
+    return filter.getType().equals("synonym") || filter.getType().equals("synonym_graph");
+  }
 
-          // Leniency skips a phrase that the earlier filters reject, and keeps the rest of its
-          // rule.
-          @Override
-          public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
-            try {
-              return super.analyze(text, reuse);
-            } catch (IllegalArgumentException e) {
-              if (!isLenient) {
-                throw e;
+  /** Returns what a build needs beyond the text of the rules. Stops soon after {@code maxBytes}. */
+  static long measureGrowthBytes(
+      ComponentParameters parameters, Supplier<Analyzer> precedingChain, long maxBytes) {
+    try (Analyzer ruleAnalyzer = precedingChain.get()) {
+      RuleParser parser =
+          new RuleParser(parameters, ruleAnalyzer) {
+            @Override
+            public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
+              if (growthBytes <= maxBytes) {
+                super.analyze(text, reuse);
               }
               return new CharsRef();
             }
-          }
-
-          @Override
-          public void add(CharsRef input, CharsRef output, boolean includesOriginal) {
-
-            if (input.length > 0 && output.length > 0) {
-              CurrentTask.reserveMemory(PAIR_BYTES);
-              super.add(input, output, includesOriginal);
-            }
-          }
-        };
-    try {
-      parser.parse(new StringReader(String.join("\n", parameters.requireStrings("synonyms"))));
-    } catch (ParseException e) {
-      throw parameters.createError(e.getMessage() + ": " + e.getCause());
+          };
+      parser.parseRules(parameters.getStrings("synonyms"));
+      return parser.growthBytes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return parser.build();
+  }
+
+  private static class RuleParser extends SolrSynonymParser {
+    private final ComponentParameters parameters;
+    private final boolean isLenient;
+    private int maxPhraseLength = UNCOUNTED_PHRASE_LENGTH;
+    long growthBytes;
+
+    RuleParser(ComponentParameters parameters, Analyzer ruleAnalyzer) {
+      super(/* dedup= */ true, parameters.getBoolean("expand", true), ruleAnalyzer);
+      this.parameters = parameters;
+      isLenient = parameters.getBoolean("lenient", false);
+    }
+
+    void parseRules(List<String> rules) throws IOException {
+      try {
+        parse(new StringReader(String.join("\n", rules)));
+      } catch (ParseException e) {
+        throw parameters.createError(e.getMessage() + ": " + e.getCause());
+      } catch (BytesRefHash.MaxBytesLengthExceededException e) {
+        throw parameters.createError("a synonym is too long: " + e.getMessage());
+      }
+    }
+
+    /** Leniency skips a phrase that the earlier filters reject, and keeps the rest of its rule. */
+    @Override
+    public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
+      CharsRef phrase;
+      try {
+        phrase = super.analyze(text, reuse);
+      } catch (IllegalArgumentException e) {
+        if (!isLenient) {
+          throw e;
+        }
+        return new CharsRef();
+      }
+      long addedBytes =
+          BYTES_PER_ADDED_CHAR * Math.max(0, phrase.length - text.length())
+              + BYTES_PER_LONGEST_PHRASE_CHAR * Math.max(0, phrase.length - maxPhraseLength);
+      maxPhraseLength = Math.max(maxPhraseLength, phrase.length);
+      growthBytes += addedBytes;
+      CurrentTask.reserveMemory(addedBytes);
+      return phrase;
+    }
+
+    @Override
+    public void add(CharsRef input, CharsRef output, boolean includesOriginal) {
+      if (input.length > 0 && output.length > 0) {
+        CurrentTask.reserveMemory(PAIR_BYTES);
+        super.add(input, output, includesOriginal);
+      }
+    }
   }
 }

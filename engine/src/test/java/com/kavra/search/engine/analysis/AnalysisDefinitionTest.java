@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.AnalysisSettings;
-import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A new definition means what it does in OpenSearch. A stored one opens and keeps its terms. */
@@ -189,19 +189,60 @@ final class AnalysisDefinitionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the estimate ignores filters that lengthen synonym rules",
-      withExceptions = AssertionError.class)
   void sizeEstimateCountsSynonymRulesAsAnalyzed() {
     String analysis =
         """
     {"char_filter": {"c": {"type": "mapping", "mappings": ["a => %s"]}},
      "filter": {"f": {"type": "synonym_graph", "synonyms": ["%s, b"]}},
      "analyzer": {"s": {"char_filter": "c", "tokenizer": "whitespace", "filter": "f"}}}"""
-            .formatted("x".repeat(1000), "a".repeat(100));
+            .formatted("x".repeat(250), "a".repeat(200) + ", c" + "a".repeat(200));
 
-    assertThat(AnalyzerSizes.estimateExpansionBytes(parseSettings(analysis).getAnalysis()))
+    assertThat(SynonymSizes.measureExpansionBytes(parseSettings(analysis).getAnalysis()))
         .isGreaterThanOrEqualTo(100_000);
+  }
+
+  @Test
+  void sizeEstimateCountsALongPhraseOfAnUnusedFilter() {
+    String analysis = "{\"filter\": {\"f\": {\"type\": \"synonym\", \"synonyms\": [\"%s, b\"]}}}";
+
+    assertThat(
+            SynonymSizes.measureExpansionBytes(
+                parseSettings(analysis.formatted("a ".repeat(50_000))).getAnalysis()))
+        .isGreaterThan(10_000_000);
+    assertThat(
+            SynonymSizes.measureExpansionBytes(
+                parseSettings(analysis.formatted("a ".repeat(50))).getAnalysis()))
+        .isLessThan(100);
+  }
+
+  @Test
+  void synonymThatIsTooLongToStoreIsRefused() {
+    AnalysisSettings settings =
+        createFilterSettings(
+            "\"synonym\", \"synonyms\": [\"b => %s\"]".formatted("a ".repeat(20_000)));
+
+    assertThatThrownBy(() -> IndexAnalyzers.forSettings(settings))
+        .hasMessageContaining("filter [f]: a synonym is too long");
+  }
+
+  @Test
+  void onlyALargeBuildWaitsForAnother() throws InterruptedException {
+    String filter = "\"synonym\", \"synonyms\": [\"%sb\"]";
+    AnalysisSettings largeSettings = createFilterSettings(filter.formatted("a,".repeat(400)));
+    Thread largeBuild = new Thread(() -> IndexAnalyzers.forSettings(largeSettings));
+    synchronized (IndexAnalyzers.LARGE_BUILD_LOCK) {
+      largeBuild.start();
+
+      assertThat(
+              CompletableFuture.runAsync(
+                  () -> IndexAnalyzers.forSettings(createFilterSettings(filter.formatted("a,")))))
+          .succeedsWithin(Duration.ofMinutes(1));
+      while (largeBuild.isAlive() && largeBuild.getState() != Thread.State.BLOCKED) {
+        Thread.onSpinWait();
+      }
+      assertThat(largeBuild.isAlive()).isTrue();
+    }
+    largeBuild.join();
   }
 
   private static void assertRefusedOnlyInARequest(

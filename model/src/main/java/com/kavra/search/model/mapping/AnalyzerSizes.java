@@ -10,6 +10,7 @@ import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Estimates the heap of analyzers without building them. */
 public final class AnalyzerSizes {
@@ -33,6 +34,14 @@ public final class AnalyzerSizes {
         + settings.analyzers().values().stream()
             .mapToLong(analyzer -> estimateSynonymGramBytes(settings, analyzer))
             .sum();
+  }
+
+  /** Returns the heap of one copy of each filter of {@code settings}. */
+  public static long estimateFilterBytes(AnalysisSettings settings) {
+    return Stream.concat(
+            settings.filters().values().stream(), settings.charFilters().values().stream())
+        .mapToLong(AnalyzerSizes::estimateCopyBytes)
+        .sum();
   }
 
   static long countSynonymPairs(Definition definition) {
@@ -63,7 +72,7 @@ public final class AnalyzerSizes {
   /**
    * Synonym rules pass through the tokenizer of their analyzer, which may repeat each character.
    */
-  private static long estimateSynonymGramBytes(AnalysisSettings settings, Definition analyzer) {
+  public static long estimateSynonymGramBytes(AnalysisSettings settings, Definition analyzer) {
     String tokenizerName = analyzer.getValue("tokenizer", "");
     Definition tokenizer =
         settings.tokenizers().getOrDefault(tokenizerName, Definition.ofType(tokenizerName));

@@ -46,6 +46,41 @@ final class LargeDefinitionScenarioTest {
         .hasMessageContaining("a quarter of the controller's heap");
   }
 
+  @Test
+  void synonymsThatAFilterLengthensPastTheHeapAreRefused() {
+    String settings = formatLengthenedSynonyms();
+    client.createIndex("first", "{}", "{}");
+
+    assertThatThrownBy(() -> client.createIndex("second", settings, "{}"))
+        .hasMessageContaining("a quarter of the controller's heap");
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getSimulator()
+                    .waitFor(
+                        client.getAdmin().updateSettings("first", NodeClient.parseJson(settings))))
+        .hasMessageContaining("a quarter of the controller's heap");
+  }
+
+  @Test
+  void analyzersOfARestoreAreRefusedBeforeTheyAreBuilt() {
+    SnapshotScenario scenario = new SnapshotScenario(1);
+    scenario.createSnapshot("first");
+
+    assertThatThrownBy(
+            () -> scenario.startRestore("first", formatLengthenedSynonyms().replace('\'', '"')))
+        .hasMessageContaining("a quarter of the controller's heap");
+  }
+
+  /** The undefined parameter ends a build before it exhausts the heap of the test. */
+  private static String formatLengthenedSynonyms() {
+    return "{'analysis': {'char_filter': {'c': {'type': 'mapping', 'mappings': ['a => %s']}}, 'filter': {'f': {'type': 'synonym', 'undefined': 1, 'synonyms': ['%s, b']}}, 'analyzer': {%s}}}"
+        .formatted(
+            "x".repeat(250),
+            "a".repeat(240),
+            joinItems("'s%d': {'char_filter': 'c', 'tokenizer': 'keyword', 'filter': 'f'}"));
+  }
+
   private static String joinItems(String itemFormat) {
     return IntStream.range(0, 2_000)
         .mapToObj(itemFormat::formatted)

@@ -1,0 +1,60 @@
+package com.kavra.search.engine.analysis;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import com.kavra.search.model.mapping.AnalyzerSizes;
+
+/**
+ * Measures the heap of synonyms that {@link AnalyzerSizes} cannot derive from their text, because a
+ * rule is stored as the earlier components of its analyzer emit it. Thread-safe.
+ */
+public final class SynonymSizes {
+  /** A measurement stops here, above every limit on definitions. */
+  private static final long MAX_MEASURED_BYTES = Runtime.getRuntime().maxMemory();
+
+  private static final LoadingCache<AnalysisSettings, Long> GROWTH_BYTES =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .build(SynonymSizes::measureGrowthBytes);
+
+  private SynonymSizes() {}
+
+  /**
+   * Returns {@link AnalyzerSizes#estimateExpansionBytes} plus the growth of the rules, or throws a
+   * 4xx for an invalid rule. The first call analyzes every rule of {@code settings}, but retains
+   * none.
+   */
+  public static long measureExpansionBytes(AnalysisSettings settings) {
+    return AnalyzerSizes.estimateExpansionBytes(settings) + GROWTH_BYTES.get(settings);
+  }
+
+  /** Returns 0 unless this process has measured {@code settings}, which every build does. */
+  public static long getKnownGrowthBytes(AnalysisSettings settings) {
+    return requireNonNullElse(GROWTH_BYTES.getIfPresent(settings), 0L);
+  }
+
+  private static long measureGrowthBytes(AnalysisSettings settings) {
+    long totalBytes = 0;
+    for (Definition analyzer : settings.analyzers().values()) {
+      long growthBytes =
+          ChainDefinition.resolve(settings, analyzer)
+              .measureSynonymGrowthBytes(MAX_MEASURED_BYTES - totalBytes);
+      totalBytes +=
+          Math.max(0, growthBytes - AnalyzerSizes.estimateSynonymGramBytes(settings, analyzer));
+    }
+    // Validation also builds each filter alone, and discards it before the next build.
+    for (String name : settings.filters().keySet()) {
+      totalBytes =
+          Math.max(
+              totalBytes,
+              ChainDefinition.resolveFilter(settings, name)
+                  .measureSynonymGrowthBytes(MAX_MEASURED_BYTES));
+    }
+    return totalBytes;
+  }
+}
