@@ -9,6 +9,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.Mapping;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,15 @@ import tools.jackson.databind.JsonNode;
  * Operations that need the controller, callable on any node and thread. A future completes once the
  * change is in this node's map, and in the map of every node that answers promptly. It fails with a
  * {@link KavraException}: 503 if no controller finished the change in time, in which case it may
- * still take effect.
+ * still take effect, but not on an index that is created after the failure.
  */
 public interface ClusterAdmin {
+  /**
+   * Returns a view whose operations fail, and send nothing more, once {@code timeout} has passed
+   * since this call. Zero adds no limit.
+   */
+  ClusterAdmin withTimeout(Duration timeout);
+
   /** Creates an index whose shards accept writes. Absent JSON parts are passed as empty objects. */
   CompletableFuture<Void> createIndex(
       String name, JsonNode settings, JsonNode mappings, List<String> aliases);

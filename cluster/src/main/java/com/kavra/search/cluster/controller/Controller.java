@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Sets;
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.IndexRepair;
@@ -21,6 +22,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +43,10 @@ final class Controller {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(25);
 
   private static final int MAX_PENDING_REQUESTS = 2000;
+
+  /** Bounds the heap of requests whose senders have answered and released their memory accounts. */
+  private static final int MAX_EXPIRED_REQUESTS = 2;
+
   private static final int POLLS_PER_LAG_WINDOW = 5;
 
   /** Planning takes at most about one part in this many of the control executor's time. */
@@ -60,6 +66,7 @@ final class Controller {
   private final CoalescedOperation<Void> reconciliation;
   private final CoalescedOperation<Void> planning;
   private final CoalescedOperation<ClusterStatus> statusCollection;
+  private final Set<ReceivedRequest> timedRequests = Sets.newIdentityHashSet();
   private @Nullable HealthSummary healthSummary;
   private int pendingRequestCount;
   private int pendingStatusCount;
@@ -121,7 +128,9 @@ final class Controller {
   }
 
   @SuppressWarnings("ReachabilityFenceUsage") // whenCompleteAsync serves as the finally block.
-  CompletableFuture<ControllerReply> handleRequest(RequestId id, ControllerRequest request) {
+  CompletableFuture<ControllerReply> handleRequest(ControllerService.Envelope envelope) {
+    ControllerRequest request = envelope.request();
+
     // Health must answer while changes fill their queue, and must not cause their refusal.
     boolean isStatus = request instanceof ControllerRequest.GetStatus;
     if (isStatus
@@ -130,19 +139,36 @@ final class Controller {
       throw ErrorType.BUSY.createException(
           "the controller has %d requests pending", pendingRequestCount);
     }
+    if (envelope.timeoutNanos() != null
+        && timedRequests.stream().filter(ReceivedRequest::isExpired).count()
+            >= MAX_EXPIRED_REQUESTS) {
+      return completedFuture(
+          new ControllerReply.Interrupted(
+              "the controller still holds requests that passed their timeout"));
+    }
+    ReceivedRequest received =
+        new ReceivedRequest(envelope, context.getExecutor(), context.getNanos());
     CompletableFuture<?> analyzers = analyzerPreloader.buildAnalyzers(request);
+    if (envelope.timeoutNanos() != null) {
+      timedRequests.add(received);
+    }
     pendingRequestCount++;
     pendingStatusCount += isStatus ? 1 : 0;
     return analyzers
         .thenCompose(_ -> confirmLeadership())
-        .thenCompose(_ -> dispatchRequest(id, request))
+        .thenCompose(_ -> dispatchRequest(received))
         .exceptionallyCompose(
             failure ->
-                KavraException.unwrap(failure) instanceof MetadataUnavailableException error
-                    ? completedFuture(new ControllerReply.Interrupted(error.getMessage()))
-                    : failedFuture(failure))
+                switch (KavraException.unwrap(failure)) {
+                  case MetadataUnavailableException error ->
+                      completedFuture(new ControllerReply.Interrupted(error.getMessage()));
+                  case ReceivedRequest.StaleMapException _ ->
+                      completedFuture(new ControllerReply.StaleMap());
+                  default -> failedFuture(failure);
+                })
         .whenCompleteAsync(
             (_, _) -> {
+              timedRequests.remove(received);
               pendingRequestCount--;
               pendingStatusCount -= isStatus ? 1 : 0;
               Reference.reachabilityFence(analyzers);
@@ -150,59 +176,65 @@ final class Controller {
             context.getExecutor());
   }
 
-  private CompletableFuture<ControllerReply> dispatchRequest(
-      RequestId id, ControllerRequest request) {
-    return switch (request) {
+  private CompletableFuture<ControllerReply> dispatchRequest(ReceivedRequest received) {
+    return switch (received.envelope().request()) {
       case ControllerRequest.RegisterNode register ->
           nodeRegistry
               .registerNode(register.join())
               .thenApply(map -> new ControllerReply.Done(map.getVersion()));
       case ControllerRequest.CreateIndex create ->
-          changeSchema(id, planner -> planner.createIndex(create.index(), create.aliases()));
+          changeSchema(received, planner -> planner.createIndex(create.index(), create.aliases()));
       case ControllerRequest.AutoCreateIndex create ->
-          changeSchema(id, planner -> planner.autoCreateIndex(create.index()));
+          changeSchema(received, planner -> planner.autoCreateIndex(create.index()));
       case ControllerRequest.DeleteIndices delete ->
-          changeSchema(id, planner -> planner.deleteIndices(delete.indexIds()));
+          changeSchema(received, planner -> planner.deleteIndices(delete.indexIds()));
       case ControllerRequest.PutMapping put ->
-          changeSchema(id, planner -> planner.putMapping(put.expression(), put.update()));
+          changeSchema(received, planner -> planner.putMapping(put.expression(), put.update()));
       case ControllerRequest.AddDynamicFields add ->
-          changeSchema(
-              null,
-              planner ->
-                  planner.addDynamicFields(add.indexId(), add.schemaEpoch(), add.extended()));
+          replyAfterPush(
+              schemas.changeSchema(
+                  null,
+                  planner ->
+                      planner.addDynamicFields(add.indexId(), add.schemaEpoch(), add.extended()),
+                  received.computeDeadline(REQUEST_TIMEOUT)));
       case ControllerRequest.UpdateSettings update ->
-          changeSchema(id, planner -> planner.updateSettings(update.expression(), update.update()));
+          changeSchema(
+              received, planner -> planner.updateSettings(update.expression(), update.update()));
       case ControllerRequest.UpdateAliases update ->
-          changeSchema(id, planner -> planner.updateAliases(update.actions()));
+          changeSchema(received, planner -> planner.updateAliases(update.actions()));
       case ControllerRequest.RollOver rollOver ->
           replyAfterPush(
               generations.rollOverIndex(
-                  rollOver.indexId(), rollOver.generation(), computeDeadline()));
+                  rollOver.indexId(),
+                  rollOver.generation(),
+                  received.computeDeadline(REQUEST_TIMEOUT)));
       case ControllerRequest.DrainNodes drain ->
-          commitAndReply(id, map -> NodeRegistry.planDrain(map, drain.nodeNames()));
+          commitAndReply(received, map -> NodeRegistry.planDrain(map, drain.nodeNames()));
       case ControllerRequest.CancelDrain cancel ->
-          commitAndReply(id, map -> NodeRegistry.planDrainCancellation(map, cancel.nodeNames()));
+          commitAndReply(
+              received, map -> NodeRegistry.planDrainCancellation(map, cancel.nodeNames()));
       case ControllerRequest.AbortMove abort ->
-          commitAndReply(id, map -> moves.planAbort(map, abort.moveId()));
+          commitAndReply(received, map -> moves.planAbort(map, abort.moveId()));
       case ControllerRequest.StartMove move ->
           commitOnce(
-                  id,
+                  received,
                   map -> moves.planManualMove(map, move.indexId(), move.partition(), move.target()))
               .thenApply(
                   map ->
                       new ControllerReply.MoveStarted(
-                          map.getVersion(), requireNonNull(id.findRecord(map)).operationId()));
+                          map.getVersion(),
+                          requireNonNull(received.getId().findRecord(map)).operationId()));
       case ControllerRequest.PutRepository put ->
-          commitAndReply(id, map -> SnapshotPlanner.planRegistration(map, put.repository()));
+          commitAndReply(received, map -> SnapshotPlanner.planRegistration(map, put.repository()));
       case ControllerRequest.DeleteRepository delete ->
-          commitAndReply(id, map -> SnapshotPlanner.planRemoval(map, delete.name()));
+          commitAndReply(received, map -> SnapshotPlanner.planRemoval(map, delete.name()));
       case ControllerRequest.StartSnapshotJob start ->
-          commitAndReply(id, map -> SnapshotPlanner.planStart(map, start.job()));
+          commitAndReply(received, map -> SnapshotPlanner.planStart(map, start.job()));
       case ControllerRequest.RepairIndex(IndexRepair repair) ->
-          commitAndReply(id, repair::planChanges);
+          commitAndReply(received, repair::planChanges);
       case ControllerRequest.RecordRecovery recovery ->
           commitAndReply(
-              id,
+              received,
               map ->
                   Stream.concat(
                           Stream.<MapChange>of(
@@ -212,7 +244,7 @@ final class Controller {
                               .flatMap(group -> group.planChanges(map).stream()))
                       .toList());
       case ControllerRequest.FinishRecovery _ ->
-          commitAndReply(id, _ -> List.of(new MapChange.FinishRecovery()));
+          commitAndReply(received, _ -> List.of(new MapChange.FinishRecovery()));
       case ControllerRequest.EndRestore end ->
           replyAfterPush(snapshots.endRestore(end.jobId(), end.opensIndices()));
       case ControllerRequest.GetStatus _ ->
@@ -223,24 +255,36 @@ final class Controller {
   }
 
   private CompletableFuture<ControllerReply> changeSchema(
-      @Nullable RequestId id, Consumer<SchemaChangePlanner> request) {
-    return replyAfterPush(schemas.changeSchema(id, request, computeDeadline()));
+      ReceivedRequest received, Consumer<SchemaChangePlanner> request) {
+    return replyAfterPush(
+        schemas.changeSchema(
+            received.getId(),
+            planner -> {
+              received.checkNotExpired();
+              request.accept(planner);
+              planner.buildChange().ifPresent(received::checkIndicesKnown);
+            },
+            received.computeDeadline(REQUEST_TIMEOUT)));
   }
 
   private CompletableFuture<ControllerReply> commitAndReply(
-      RequestId id, Function<ClusterMap, List<? extends MapChange>> planChanges) {
-    return replyAfterPush(commitOnce(id, planChanges));
+      ReceivedRequest received, Function<ClusterMap, List<? extends MapChange>> planChanges) {
+    return replyAfterPush(commitOnce(received, planChanges));
   }
 
   private CompletableFuture<ClusterMap> commitOnce(
-      RequestId id, Function<ClusterMap, List<? extends MapChange>> planChanges) {
+      ReceivedRequest received, Function<ClusterMap, List<? extends MapChange>> planChanges) {
+    RequestId id = received.getId();
     return context
         .committer()
         .commitChanges(
-            map ->
-                id.findRecord(map) == null
-                    ? id.appendRecord(map, planChanges.apply(map))
-                    : List.of());
+            map -> {
+              if (id.findRecord(map) != null) {
+                return List.of();
+              }
+              received.checkNotExpired();
+              return id.appendRecord(map, planChanges.apply(map));
+            });
   }
 
   /** The barrier keeps a deposed controller from answering a request from an old map. */
@@ -265,10 +309,6 @@ final class Controller {
   private CompletableFuture<ControllerReply> replyAfterPush(CompletableFuture<ClusterMap> change) {
     return change.thenCompose(
         map -> poller.awaitRound().thenApply(_ -> new ControllerReply.Done(map.getVersion())));
-  }
-
-  private long computeDeadline() {
-    return context.getNanos() + REQUEST_TIMEOUT.toNanos();
   }
 
   private void pollPeriodically() {

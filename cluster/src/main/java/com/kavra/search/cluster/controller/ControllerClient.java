@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.controller;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -35,6 +37,7 @@ import com.kavra.search.transport.TransportException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -61,13 +64,18 @@ public final class ControllerClient implements ClusterAdmin {
   private final SerialExecutor executor;
   private final MapExchange mapSource;
   private final SeedCheck seedCheck;
-  private int nextVoterIndex;
+  private final AtomicInteger nextVoterIndex;
+  private final @Nullable Deadline deadline;
+
+  private record Deadline(Duration timeout, long monotonicNanos) {}
 
   public ControllerClient(NodeEnvironment environment, MapExchange mapSource, SeedCheck seedCheck) {
     this.seedCheck = seedCheck;
     this.environment = environment;
     this.executor = environment.executor();
     this.mapSource = mapSource;
+    nextVoterIndex = new AtomicInteger();
+    deadline = null;
     environment
         .transport()
         .register(
@@ -80,6 +88,23 @@ public final class ControllerClient implements ClusterAdmin {
               return sendRequest(new ControllerRequest.RegisterNode(join))
                   .thenApply(_ -> mapSource.getMap().toUpdate());
             });
+  }
+
+  private ControllerClient(ControllerClient parent, Deadline deadline) {
+    environment = parent.environment;
+    executor = parent.executor;
+    mapSource = parent.mapSource;
+    seedCheck = parent.seedCheck;
+    nextVoterIndex = parent.nextVoterIndex;
+    this.deadline = deadline;
+  }
+
+  @Override
+  public ClusterAdmin withTimeout(Duration timeout) {
+    return timeout.isZero()
+        ? this
+        : new ControllerClient(
+            this, new Deadline(timeout, executor.getMonotonicNanos() + timeout.toNanos()));
   }
 
   @Override
@@ -102,8 +127,9 @@ public final class ControllerClient implements ClusterAdmin {
 
   @Override
   public CompletableFuture<Void> deleteIndices(String expression) {
-    return mapSource
-        .confirmLatestMap()
+    return awaitUntilDeadline(
+            mapSource.confirmLatestMap(),
+            () -> "the metadata group did not confirm the cluster map")
         .thenCompose(
             map ->
                 sendChange(
@@ -234,8 +260,8 @@ public final class ControllerClient implements ClusterAdmin {
   }
 
   private CompletableFuture<Void> sendChange(Supplier<ControllerRequest> createRequest) {
-    return seedCheck
-        .awaitPassed()
+    return awaitUntilDeadline(
+            seedCheck.awaitPassed(), () -> "not all of [cluster.seeds] have answered")
         .thenComposeAsync(_ -> sendRequest(createRequest.get()), executor)
         .thenAccept(_ -> {});
   }
@@ -245,8 +271,35 @@ public final class ControllerClient implements ClusterAdmin {
         () -> {
           Call call = new Call(request);
           call.sendTo(mapSource.getMap().getMetadataGroup().leader());
-          return call.result;
+          return awaitUntilDeadline(call.result, () -> call.delayReason);
         });
+  }
+
+  /** Returns zero once the deadline has passed, and null without one. */
+  private @Nullable Duration findRemainingTime() {
+    return deadline == null
+        ? null
+        : Duration.ofNanos(Math.max(0, deadline.monotonicNanos() - executor.getMonotonicNanos()));
+  }
+
+  private <T> CompletableFuture<T> awaitUntilDeadline(
+      CompletableFuture<T> step, Supplier<String> getReason) {
+    Duration remainingTime = findRemainingTime();
+    if (remainingTime == null || step.isDone()) {
+      return step;
+    }
+    CompletableFuture<T> bounded = step.copy();
+    SerialExecutor.ScheduledTask timer =
+        executor.schedule(
+            remainingTime,
+            () -> bounded.completeExceptionally(createTimeoutError(getReason.get())));
+    return bounded.whenComplete((_, _) -> timer.cancel());
+  }
+
+  private KavraException createTimeoutError(String reason) {
+    return ErrorType.UNAVAILABLE.createException(
+        "the request did not finish within its [timeout] of %d ms: %s",
+        requireNonNull(deadline).timeout().toMillis(), reason);
   }
 
   /** One request, from its first attempt until this node's map shows its effect. */
@@ -255,7 +308,8 @@ public final class ControllerClient implements ClusterAdmin {
     final CompletableFuture<ControllerReply.Accepted> result = new CompletableFuture<>();
     final long startNanos = executor.getMonotonicNanos();
     boolean mayHaveBeenDelivered;
-    ControllerService.@Nullable Envelope envelope;
+    @Nullable RequestId id;
+    String delayReason = "it was not sent";
 
     /** The latest 503 of a controller, which says more than a later failure to reach one. */
     @Nullable KavraException controllerError;
@@ -266,23 +320,48 @@ public final class ControllerClient implements ClusterAdmin {
 
     /** Sends to {@code hint}, or without one to the next metadata voter in turn. */
     void sendTo(@Nullable NodeId hint) {
-      List<NodeId> voters = mapSource.getMap().getMetadataGroup().getHosts();
+      // Read before the clock, so that it has no index that was created after the deadline.
+      ClusterMap map = mapSource.getMap();
+      Duration timeUntilDeadline = findRemainingTime();
+      if (Duration.ZERO.equals(timeUntilDeadline)) {
+        throw createTimeoutError(delayReason);
+      }
+      List<NodeId> voters = map.getMetadataGroup().getHosts();
       if (voters.isEmpty()) {
         retryOrFail(null, "this node has not joined a cluster yet");
         return;
       }
       NodeId node =
-          hint != null ? hint : voters.get(Math.floorMod(nextVoterIndex++, voters.size()));
+          hint != null
+              ? hint
+              : voters.get(Math.floorMod(nextVoterIndex.getAndIncrement(), voters.size()));
       Duration remainingTime = CHANGE_TIMEOUT.minusNanos(executor.getMonotonicNanos() - startNanos);
       Duration timeout =
           request instanceof ControllerRequest.Retryable
               ? ATTEMPT_TIMEOUT
               : Comparators.max(ATTEMPT_TIMEOUT, remainingTime);
-      sendAttempt(node, timeout)
+      delayReason = "the controller has not confirmed it, and it may still take effect";
+      sendAttempt(
+              node,
+              createEnvelope(map, timeUntilDeadline),
+              Comparators.min(timeout, requireNonNullElse(timeUntilDeadline, timeout)))
           .whenCompleteAsync(
               (reply, failure) ->
                   AsyncSteps.runStep(result, () -> handleReply(node, reply, failure)),
               executor);
+    }
+
+    ControllerService.Envelope createEnvelope(ClusterMap map, @Nullable Duration timeout) {
+      if (id == null) {
+        id = new RequestId(environment.random().nextLong(), map.getNextOperationId());
+      }
+      return new ControllerService.Envelope(
+          id,
+          request,
+          timeout == null ? null : timeout.toNanos(),
+          request instanceof ControllerRequest.ByName
+              ? map.getIndices().stream().map(IndexMetadata::id).toList()
+              : List.of());
     }
 
     void handleReply(NodeId node, ControllerReply reply, @Nullable Throwable failure) {
@@ -297,17 +376,24 @@ public final class ControllerClient implements ClusterAdmin {
           mayHaveBeenDelivered = true;
           retryOrFail(null, interrupted.reason());
         }
+        case ControllerReply.StaleMap _ ->
+            AsyncSteps.propagateFailure(
+                result,
+                mapSource
+                    .fetchFromPeer(node)
+                    .thenRun(
+                        () -> {
+                          mayHaveBeenDelivered = true;
+                          retryOrFail(
+                              node, "this node's map lacks an index that the request changes");
+                        }));
         case ControllerReply.Accepted accepted -> completeWithMap(node, accepted);
       }
     }
 
     /** A local request is timed on this executor, because the transport's timer wakes a thread. */
-    CompletableFuture<ControllerReply> sendAttempt(NodeId node, Duration timeout) {
-      if (envelope == null) {
-        RequestId id =
-            new RequestId(environment.random().nextLong(), mapSource.getMap().getNextOperationId());
-        envelope = new ControllerService.Envelope(id, request);
-      }
+    CompletableFuture<ControllerReply> sendAttempt(
+        NodeId node, ControllerService.Envelope envelope, Duration timeout) {
       Transport transport = environment.transport();
       if (!node.equals(environment.getLocalNodeId())) {
         return transport.send(node, ControllerService.REQUEST, envelope, timeout);

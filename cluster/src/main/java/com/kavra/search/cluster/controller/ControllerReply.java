@@ -15,6 +15,11 @@ sealed interface ControllerReply {
   /** The controller could not finish the request, which its successor may. */
   record Interrupted(String reason) implements ControllerReply {}
 
+  /**
+   * The controller did nothing, because the request changes an index that its sender did not know.
+   */
+  record StaleMap() implements ControllerReply {}
+
   /** A request that was carried out, and whose effect is in the map of {@code mapVersion}. */
   sealed interface Accepted extends ControllerReply {
     long mapVersion();

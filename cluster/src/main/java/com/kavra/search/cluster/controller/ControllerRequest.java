@@ -28,6 +28,9 @@ sealed interface ControllerRequest {
   /** A request whose attempts have a short timeout, and which is repeated after any 503. */
   sealed interface Retryable extends ControllerRequest {}
 
+  /** A request whose index names the controller resolves. */
+  sealed interface ByName extends ControllerRequest {}
+
   record RegisterNode(JoinRequest join) implements Retryable {}
 
   record CreateIndex(IndexMetadata index, List<String> aliases) implements Retryable {}
@@ -44,11 +47,11 @@ sealed interface ControllerRequest {
   /** By id, so that a delayed request cannot delete a later index of the same name. */
   record DeleteIndices(List<IndexId> indexIds) implements Retryable {}
 
-  record PutMapping(String expression, MappingUpdate update) implements ControllerRequest {}
+  record PutMapping(String expression, MappingUpdate update) implements ByName {}
 
-  record UpdateSettings(String expression, IndexSettings update) implements ControllerRequest {}
+  record UpdateSettings(String expression, IndexSettings update) implements ByName {}
 
-  record UpdateAliases(List<AliasAction> actions) implements ControllerRequest {}
+  record UpdateAliases(List<AliasAction> actions) implements ByName {}
 
   record StartMove(IndexId indexId, PartitionId partition, ShardId target)
       implements ControllerRequest {}

@@ -11,10 +11,12 @@ import com.kavra.search.cluster.metadata.UpdateFragments;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.snapshot.JobRunner;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +44,18 @@ public final class ControllerService {
   private long leadingTerm = NOT_LEADING;
   private @Nullable Controller controller;
 
-  record Envelope(RequestId id, ControllerRequest request) {}
+  /**
+   * One attempt of a request.
+   *
+   * @param timeoutNanos the time until the sender's deadline, if it has one
+   * @param knownIndexIds the only indices that a {@link ControllerRequest.ByName} request may
+   *     change. A message can be delayed for any time, during which a name may pass to a new index.
+   */
+  record Envelope(
+      RequestId id,
+      ControllerRequest request,
+      @Nullable Long timeoutNanos,
+      List<IndexId> knownIndexIds) {}
 
   public ControllerService(
       NodeEnvironment environment,
@@ -103,7 +116,7 @@ public final class ControllerService {
           .thenComposeAsync(_ -> handleRequest(envelope), environment.executor());
     }
     if (controller != null) {
-      return controller.handleRequest(envelope.id(), envelope.request());
+      return controller.handleRequest(envelope);
     }
     GroupStatus status = metadataReplica.findStatus();
     return completedFuture(

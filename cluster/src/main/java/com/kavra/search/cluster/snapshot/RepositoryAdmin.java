@@ -7,6 +7,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.RepositoryInfo;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -29,6 +30,16 @@ public final class RepositoryAdmin {
                 .runOnRepository(
                     probe.repository(), repository -> repository.checkProbe(probe.token()))
                 .thenApply(_ -> true));
+  }
+
+  private RepositoryAdmin(RepositoryAdmin parent, Duration timeout) {
+    context = parent.context;
+    admin = parent.admin.withTimeout(timeout);
+  }
+
+  /** Returns a view that reaches the controller through {@link ClusterAdmin#withTimeout}. */
+  public RepositoryAdmin withTimeout(Duration timeout) {
+    return new RepositoryAdmin(this, timeout);
   }
 
   /** Registers {@code info} if it passes {@link #verifyRepository}. */

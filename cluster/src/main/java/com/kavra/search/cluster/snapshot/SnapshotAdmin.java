@@ -41,14 +41,28 @@ public final class SnapshotAdmin {
 
   private final SnapshotContext context;
   private final ClusterAdmin admin;
-  private final Set<String> failedJobIds = ConcurrentHashMap.newKeySet();
-  private final LongAccumulator lastFailureEpochMillis = new LongAccumulator(Math::max, 0);
+  private final Set<String> failedJobIds;
+  private final LongAccumulator lastFailureEpochMillis;
 
   public SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
     this.context = context;
     this.admin = admin;
+    failedJobIds = ConcurrentHashMap.newKeySet();
+    lastFailureEpochMillis = new LongAccumulator(Math::max, 0);
     recordFailedJobs(context.getMap());
     context.mapSource().addListener(this::recordFailedJobs);
+  }
+
+  private SnapshotAdmin(SnapshotAdmin parent, Duration timeout) {
+    context = parent.context;
+    admin = parent.admin.withTimeout(timeout);
+    failedJobIds = parent.failedJobIds;
+    lastFailureEpochMillis = parent.lastFailureEpochMillis;
+  }
+
+  /** Returns a view that reaches the controller through {@link ClusterAdmin#withTimeout}. */
+  public SnapshotAdmin withTimeout(Duration timeout) {
+    return new SnapshotAdmin(this, timeout);
   }
 
   /**

@@ -8,8 +8,10 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.server.http.RawConnection.Response;
+import com.kavra.search.server.rest.cluster.HealthEndpoint;
 import com.kavra.search.server.rest.index.AliasEndpoints;
 import com.kavra.search.server.rest.index.IndexEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
@@ -21,13 +23,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request is answered, and its memory released, if its handler stalls or throws. */
 class ExchangeTest {
@@ -36,16 +38,30 @@ class ExchangeTest {
   /** The result of every call to the cluster. */
   private final CompletableFuture<Object> clusterReply = new CompletableFuture<>();
 
+  private final List<Duration> adminTimeouts = new CopyOnWriteArrayList<>();
+
   private HttpServer server;
   private RawConnection connection;
 
   @BeforeEach
   void startServer() throws IOException {
-    ClusterAdmin admin = Reflection.newProxy(ClusterAdmin.class, (_, _, _) -> clusterReply);
+    ClusterAdmin admin =
+        Reflection.newProxy(
+            ClusterAdmin.class,
+            (proxy, method, arguments) -> {
+              if (!method.getName().equals("withTimeout")) {
+                return clusterReply;
+              }
+              adminTimeouts.add((Duration) arguments[0]);
+              return proxy;
+            });
     ClusterMapSource mapSource =
-        Reflection.newProxy(ClusterMapSource.class, (_, _, _) -> clusterReply);
+        Reflection.newProxy(
+            ClusterMapSource.class,
+            (_, method, _) -> method.getName().equals("getMap") ? ClusterMap.EMPTY : clusterReply);
     Router router = new Router();
     new IndexEndpoints(mapSource, admin).register(router);
+    new HealthEndpoint(mapSource, admin).register(router);
     new AliasEndpoints(mapSource, admin).register(router);
     new RepositoryEndpoints(mapSource, null).register(router);
     new SnapshotEndpoints(mapSource, null).register(router);
@@ -72,16 +88,65 @@ class ExchangeTest {
     server.close();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "administrative requests ignore their timeout",
-      withExceptions = AssertionError.class)
-  void stalledChangeIsAnsweredAtItsTimeout() throws IOException {
-    connection.send(formatHead("PUT /shop?timeout=1ms"));
-    await().pollDelay(Duration.ZERO).until(() -> clusterReply.getNumberOfDependents() > 0);
-    clusterReply.completeOnTimeout(null, 1, TimeUnit.SECONDS);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          PUT /shop | {}
+          DELETE /shop | ''
+          PUT /shop/_mapping | {"properties":{}}
+          PUT /shop/_settings | {"max_result_window":5}
+          PUT /shop/_block/write | ''
+          POST /_aliases | {"actions":[{"add":{"index":"shop","alias":"a"}}]}
+          PUT /shop/_alias/a | ''
+          DELETE /shop/_alias/a | ''
+          """)
+  void stalledChangeIsAnsweredAtItsTimeout(String request, String body) throws IOException {
+    Response response =
+        connection.send(formatJsonRequest(request + "?timeout=5ms", body)).readResponse();
 
-    assertThat(connection.readResponse().body()).doesNotContain("\"acknowledged\":true");
+    assertThat(response.status()).isEqualTo(503);
+    assertThat(response.body()).contains("[timeout] of 5 ms");
+    assertThat(adminTimeouts).containsExactly(Duration.ofMillis(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"/shop", "/_mapping", "/_snapshot", "/_snapshot/_status", "/_cluster/health"})
+  void stalledReadIsAnsweredAtItsTimeout(String path) throws IOException {
+    Response response = connection.send(formatHead("GET " + path + "?timeout=5ms")).readResponse();
+
+    assertThat(response.status()).isEqualTo(503);
+    assertThat(response.body()).contains("[timeout] of 5 ms");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "?timeout=0s", "?timeout=-1", "?master_timeout=1ms"})
+  void changeHasNoDeadlineWithoutAPositiveTimeout(String query) throws IOException {
+    clusterReply.complete(null);
+
+    assertThat(connection.send(formatHead("PUT /shop" + query)).readResponse().status())
+        .isEqualTo(200);
+    assertThat(adminTimeouts).containsExactly(Duration.ZERO);
+  }
+
+  @Test
+  void bodiesOfAnsweredRequestsDoNotAccumulate() throws IOException {
+    String body = "{}" + " ".repeat(512 << 10);
+    for (int i = 0; i < 10; i++) {
+      assertThat(
+              connection
+                  .send(formatJsonRequest("PUT /shop?timeout=1ms", body))
+                  .readResponse()
+                  .status())
+          .isEqualTo(503);
+    }
+    assertThat(adminTimeouts).hasSize(8);
+    clusterReply.complete(null);
+
+    assertThat(connection.send(formatHead("PUT /shop?timeout=1m")).readResponse().status())
+        .isEqualTo(200);
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.server.http.RestRequest;
@@ -21,6 +22,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,15 +40,24 @@ public final class HealthEndpoint {
   /** Load balancers ask often, and each status polls every node. */
   private static final long STATUS_MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Leaves time for one poll under any {@code timeout}. */
+  private static final long MIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long FINAL_REPORT_MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private record RecentStatus(
       long mapVersion, long requestNanos, CompletableFuture<ClusterStatus> status) {}
 
+  /**
+   * @param finalReport the latest report that is recent enough for an answer at the deadline
+   */
   private record Wait(
       RestRequest request,
       IndexSelector selector,
       List<Predicate<HealthReport>> conditions,
       long deadlineNanos,
       boolean listsIndices,
+      AtomicReference<@Nullable HealthReport> finalReport,
       CompletableFuture<RestResponse> response) {}
 
   private final ClusterMapSource mapSource;
@@ -73,16 +85,39 @@ public final class HealthEndpoint {
 
   private CompletableFuture<RestResponse> getHealth(RestRequest request) {
     Parameters.checkChoice(request, "level", "cluster", "indices");
+    Duration timeout = request.getDuration("timeout", DEFAULT_TIMEOUT);
     Wait wait =
         new Wait(
             request,
             IndexSelector.of(request),
             readConditions(request),
-            System.nanoTime() + request.getDuration("timeout", DEFAULT_TIMEOUT).toNanos(),
+            System.nanoTime() + timeout.toNanos(),
             Objects.equals(request.findParameter("level"), "indices"),
+            new AtomicReference<>(),
             request.cancelOnDisconnect(new CompletableFuture<>()));
     pollStatus(wait, /* mayShareStatus= */ wait.conditions().isEmpty());
-    return wait.response();
+    return wait.response()
+        .orTimeout(Math.max(MIN_WAIT_NANOS, timeout.toNanos()), TimeUnit.NANOSECONDS)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof TimeoutException
+                    ? renderTimeout(wait, timeout).toFuture()
+                    : wait.response());
+  }
+
+  private static RestResponse renderTimeout(Wait wait, Duration timeout) {
+    HealthReport report = wait.finalReport().get();
+    if (report == null) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "no controller reported the health within the [timeout] of %d ms", timeout.toMillis());
+    }
+    return renderReport(wait, report);
+  }
+
+  private static RestResponse renderReport(Wait wait, HealthReport report) {
+    boolean timedOut = !isSatisfied(wait, report);
+    return RestResponse.ofJson(
+        timedOut ? 408 : 200, json -> report.writeTo(json, timedOut, wait.listsIndices()));
   }
 
   private static List<Predicate<HealthReport>> readConditions(RestRequest request) {
@@ -135,13 +170,11 @@ public final class HealthEndpoint {
               if (failure != null && (isExpired || wait.conditions().isEmpty())) {
                 wait.response().completeExceptionally(failure);
               } else if (failure == null && (isExpired || isSatisfied(wait, report))) {
-                boolean timedOut = !isSatisfied(wait, report);
-                wait.response()
-                    .complete(
-                        RestResponse.ofJson(
-                            timedOut ? 408 : 200,
-                            json -> report.writeTo(json, timedOut, wait.listsIndices())));
+                wait.response().complete(renderReport(wait, report));
               } else {
+                if (wait.deadlineNanos() - System.nanoTime() <= FINAL_REPORT_MAX_AGE_NANOS) {
+                  wait.finalReport().set(report);
+                }
                 // After the interval, a recent status is newer than this request.
                 AFTER_POLL_INTERVAL.execute(() -> pollStatus(wait, /* mayShareStatus= */ true));
               }

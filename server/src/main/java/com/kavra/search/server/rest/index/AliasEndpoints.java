@@ -21,6 +21,7 @@ import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.common.IndexSelector;
 import com.kavra.search.server.rest.common.Responses;
+import com.kavra.search.server.rest.common.TimeoutEnforcer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,17 +41,21 @@ public final class AliasEndpoints {
   }
 
   public void register(Router router) {
+    TimeoutEnforcer timeouts = new TimeoutEnforcer();
     String[] aliasPaths = {"/{index}/_alias/{name}", "/{index}/_aliases/{name}"};
     router.register(
         Route.of(Role.ADMIN, "POST", "/_aliases").withParameters(CONTROLLER_TIMEOUTS).withBody(),
-        request ->
-            update(JsonCursor.parse(request.getRequiredBody(), AliasEndpoints::readActions)));
+        timeouts.limitHandler(
+            request ->
+                update(
+                    request,
+                    JsonCursor.parse(request.getRequiredBody(), AliasEndpoints::readActions))));
     router.register(
         Route.of(Role.ADMIN, "PUT POST", aliasPaths).withParameters(CONTROLLER_TIMEOUTS).withBody(),
-        this::putAlias);
+        timeouts.limitHandler(this::putAlias));
     router.register(
         Route.of(Role.ADMIN, "DELETE", aliasPaths).withParameters(CONTROLLER_TIMEOUTS),
-        this::deleteAliases);
+        timeouts.limitHandler(this::deleteAliases));
     router.register(
         Route.of(
                 Role.SEARCH,
@@ -135,23 +140,25 @@ public final class AliasEndpoints {
       JsonCursor.parse(request.getBody(), cursor -> readEmptyDefinition(cursor, name));
     }
     return update(
+        request,
         createActions(AliasAction.Type.ADD, request.getPathVariable("index"), List.of(name)));
   }
 
   private CompletableFuture<RestResponse> deleteAliases(RestRequest request) {
     return update(
+        request,
         createActions(
             AliasAction.Type.REMOVE,
             request.getPathVariable("index"),
             splitPatterns(request.getPathVariable("name"))));
   }
 
-  private CompletableFuture<RestResponse> update(List<AliasAction> actions) {
+  private CompletableFuture<RestResponse> update(RestRequest request, List<AliasAction> actions) {
     if (actions.isEmpty() || actions.size() > MAX_ACTION_COUNT) {
       throw ErrorType.VALIDATION.createException(
           "[actions] must have 1 to %d entries, got %d", MAX_ACTION_COUNT, actions.size());
     }
-    return admin.updateAliases(actions).thenApply(_ -> Responses.ACKNOWLEDGED);
+    return createTimedAdmin(request).updateAliases(actions).thenApply(_ -> Responses.ACKNOWLEDGED);
   }
 
   private CompletableFuture<RestResponse> getAliases(RestRequest request) {
@@ -186,5 +193,10 @@ public final class AliasEndpoints {
 
   private static List<String> splitPatterns(String names) {
     return names.equals("_all") ? List.of("*") : Splitter.on(',').splitToList(names);
+  }
+
+  /** The timeout of {@code request} starts with this call. */
+  private ClusterAdmin createTimedAdmin(RestRequest request) {
+    return admin.withTimeout(TimeoutEnforcer.getTimeout(request));
   }
 }

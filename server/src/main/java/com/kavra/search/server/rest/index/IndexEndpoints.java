@@ -19,6 +19,7 @@ import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.common.IndexSelector;
 import com.kavra.search.server.rest.common.Parameters;
 import com.kavra.search.server.rest.common.Responses;
+import com.kavra.search.server.rest.common.TimeoutEnforcer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -42,30 +43,38 @@ public final class IndexEndpoints {
   }
 
   public void register(Router router) {
+    TimeoutEnforcer timeouts = new TimeoutEnforcer();
     router.register(
         createRoute(Role.ADMIN, "PUT", "/{index}")
             .withParameters("wait_for_active_shards")
             .withBody(),
-        this::createIndex);
-    router.register(createRoute(Role.ADMIN, "DELETE", "/{index}"), this::deleteIndices);
-    router.register(createRoute(Role.SEARCH, "HEAD", "/{index}"), this::checkExistence);
+        timeouts.limitHandler(this::createIndex));
+    router.register(
+        createRoute(Role.ADMIN, "DELETE", "/{index}"), timeouts.limitHandler(this::deleteIndices));
+    router.register(
+        createRoute(Role.SEARCH, "HEAD", "/{index}"), timeouts.limitHandler(this::checkExistence));
     router.register(
         createRoute(Role.SEARCH, "GET", "/{index}").withParameters("flat_settings"),
-        this::getIndices);
+        timeouts.limitHandler(this::getIndices));
     router.register(
-        createRoute(Role.SEARCH, "GET", "/_mapping", "/{index}/_mapping"), this::getMappings);
+        createRoute(Role.SEARCH, "GET", "/_mapping", "/{index}/_mapping"),
+        timeouts.limitHandler(this::getMappings));
     router.register(
-        createRoute(Role.ADMIN, "PUT POST", "/{index}/_mapping").withBody(), this::putMapping);
+        createRoute(Role.ADMIN, "PUT POST", "/{index}/_mapping").withBody(),
+        timeouts.limitHandler(this::putMapping));
     router.register(
         createRoute(Role.SEARCH, "GET", "/_settings", "/{index}/_settings")
             .withParameters("flat_settings"),
-        this::getSettings);
+        timeouts.limitHandler(this::getSettings));
     router.register(
         createRoute(Role.ADMIN, "PUT", "/_settings", "/{index}/_settings").withBody(),
-        this::putSettings);
-    router.register(createRoute(Role.ADMIN, "PUT", "/{index}/_block/write"), this::blockWrites);
+        timeouts.limitHandler(this::putSettings));
     router.register(
-        createRoute(Role.SEARCH, "GET POST", "/_refresh", "/{index}/_refresh"), this::refresh);
+        createRoute(Role.ADMIN, "PUT", "/{index}/_block/write"),
+        timeouts.limitHandler(this::blockWrites));
+    router.register(
+        createRoute(Role.SEARCH, "GET POST", "/_refresh", "/{index}/_refresh"),
+        timeouts.limitHandler(this::refresh));
   }
 
   private static Route createRoute(Role role, String methods, String... paths) {
@@ -81,7 +90,7 @@ public final class IndexEndpoints {
         JsonCursor.parse(
             request.getBody().length == 0 ? new byte[] {'{', '}'} : getDefinitionBody(request),
             IndexEndpoints::readDefinition);
-    return admin
+    return createTimedAdmin(request)
         .createIndex(name, definition.settings(), definition.mappings(), definition.aliases())
         .thenApply(
             _ ->
@@ -125,39 +134,43 @@ public final class IndexEndpoints {
   }
 
   private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
+    ClusterAdmin timedAdmin = createTimedAdmin(request);
     return IndexSelector.of(request)
         .applyChange(
             mapSource,
             expression ->
                 expression.equals(IndexSelector.NO_INDICES)
                     ? completedFuture(null)
-                    : admin.deleteIndices(expression))
+                    : timedAdmin.deleteIndices(expression))
         .thenApply(_ -> Responses.ACKNOWLEDGED);
   }
 
   private CompletableFuture<RestResponse> putMapping(RestRequest request) {
+    ClusterAdmin timedAdmin = createTimedAdmin(request);
     JsonNode mappings = JsonCursor.parse(getDefinitionBody(request), IndexEndpoints::readTree);
     return IndexSelector.of(request)
-        .applyChange(mapSource, expression -> admin.putMapping(expression, mappings))
+        .applyChange(mapSource, expression -> timedAdmin.putMapping(expression, mappings))
         .thenApply(_ -> Responses.ACKNOWLEDGED);
   }
 
   private CompletableFuture<RestResponse> putSettings(RestRequest request) {
+    ClusterAdmin timedAdmin = createTimedAdmin(request);
     JsonNode body = JsonCursor.parse(getDefinitionBody(request), IndexEndpoints::readTree);
     JsonNode settings = body.size() == 1 && body.has("settings") ? body.get("settings") : body;
     if (settings.isEmpty()) {
       throw ErrorType.VALIDATION.createException("no settings to update");
     }
     return IndexSelector.of(request)
-        .applyChange(mapSource, expression -> admin.updateSettings(expression, settings))
+        .applyChange(mapSource, expression -> timedAdmin.updateSettings(expression, settings))
         .thenApply(_ -> Responses.ACKNOWLEDGED);
   }
 
   private CompletableFuture<RestResponse> blockWrites(RestRequest request) {
+    ClusterAdmin timedAdmin = createTimedAdmin(request);
     JsonNode settings = Json.MAPPER.createObjectNode().put(IndexSettings.WRITE_BLOCK_KEY, true);
     IndexSelector selector = IndexSelector.of(request);
     return selector
-        .applyChange(mapSource, expression -> admin.updateSettings(expression, settings))
+        .applyChange(mapSource, expression -> timedAdmin.updateSettings(expression, settings))
         .thenApply(
             _ -> {
               ObjectNode body =
@@ -252,5 +265,10 @@ public final class IndexEndpoints {
                 json.writeEndObject();
               });
         });
+  }
+
+  /** The timeout of {@code request} starts with this call. */
+  private ClusterAdmin createTimedAdmin(RestRequest request) {
+    return admin.withTimeout(TimeoutEnforcer.getTimeout(request));
   }
 }

@@ -13,6 +13,7 @@ import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.common.Parameters;
 import com.kavra.search.server.rest.common.Responses;
+import com.kavra.search.server.rest.common.TimeoutEnforcer;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,22 +25,25 @@ public record RepositoryEndpoints(ClusterMapSource mapSource, RepositoryAdmin ad
   private static final int MAX_BODY_BYTES = 64 << 10;
 
   public void register(Router router) {
+    TimeoutEnforcer timeouts = new TimeoutEnforcer();
     router.register(
         createRoute(Role.ADMIN, "PUT POST", "/_snapshot/{repository}")
             .withParameters("verify")
             .withBody(),
-        this::putRepository);
+        timeouts.limitHandler(this::putRepository));
     router.register(
         createRoute(Role.SEARCH, "GET", "/_snapshot", "/_snapshot/{repository}"),
-        this::getRepositories);
+        timeouts.limitHandler(this::getRepositories));
     router.register(
         createRoute(Role.ADMIN, "DELETE", "/_snapshot/{repository}"),
-        request ->
-            admin
-                .deleteRepository(request.getPathVariable("repository"))
-                .thenApply(_ -> Responses.ACKNOWLEDGED));
+        timeouts.limitHandler(
+            request ->
+                createTimedAdmin(request)
+                    .deleteRepository(request.getPathVariable("repository"))
+                    .thenApply(_ -> Responses.ACKNOWLEDGED)));
     router.register(
-        createRoute(Role.ADMIN, "POST", "/_snapshot/{repository}/_verify"), this::verifyRepository);
+        createRoute(Role.ADMIN, "POST", "/_snapshot/{repository}/_verify"),
+        timeouts.limitHandler(this::verifyRepository));
   }
 
   static Route createRoute(Role role, String methods, String... paths) {
@@ -61,7 +65,9 @@ public record RepositoryEndpoints(ClusterMapSource mapSource, RepositoryAdmin ad
         new RepositoryInfo(
             request.getPathVariable("repository"),
             parseBody(request, RepositoryEndpoints::readSettings));
-    return admin.putRepository(repository).thenApply(_ -> Responses.ACKNOWLEDGED);
+    return createTimedAdmin(request)
+        .putRepository(repository)
+        .thenApply(_ -> Responses.ACKNOWLEDGED);
   }
 
   private static SortedMap<String, String> readSettings(JsonCursor json) {
@@ -123,5 +129,10 @@ public record RepositoryEndpoints(ClusterMapSource mapSource, RepositoryAdmin ad
                           .put("name", node.name()));
               return RestResponse.ofValue(body);
             });
+  }
+
+  /** The timeout of {@code request} starts with this call. */
+  private RepositoryAdmin createTimedAdmin(RestRequest request) {
+    return admin.withTimeout(TimeoutEnforcer.getTimeout(request));
   }
 }

@@ -17,6 +17,7 @@ import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.common.Responses;
+import com.kavra.search.server.rest.common.TimeoutEnforcer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +32,13 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
   private static final RestResponse ACCEPTED = RestResponse.ofValue(Map.of("accepted", true));
 
   public void register(Router router) {
+    TimeoutEnforcer timeouts = new TimeoutEnforcer();
     router.register(
         createRoute(Role.ADMIN, "PUT POST", PATH).withParameters(WAIT_FOR_COMPLETION).withBody(),
-        this::createSnapshot);
+        request -> createSnapshot(request, timeouts));
     router.register(
         createRoute(Role.SEARCH, "GET", PATH).withParameters(IGNORE_UNAVAILABLE, "verbose"),
-        this::getSnapshots);
+        timeouts.limitHandler(this::getSnapshots));
     router.register(
         createRoute(
                 Role.SEARCH,
@@ -45,27 +47,33 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
                 "/_snapshot/{repository}/_status",
                 PATH + "/_status")
             .withParameters(IGNORE_UNAVAILABLE),
-        this::getStatuses);
-    router.register(createRoute(Role.ADMIN, "DELETE", PATH), this::deleteSnapshots);
+        timeouts.limitHandler(this::getStatuses));
+    router.register(
+        createRoute(Role.ADMIN, "DELETE", PATH), timeouts.limitHandler(this::deleteSnapshots));
     router.register(
         createRoute(Role.ADMIN, "POST", PATH + "/_restore")
             .withParameters(WAIT_FOR_COMPLETION)
             .withBody(),
-        this::restoreSnapshot);
+        request -> restoreSnapshot(request, timeouts));
   }
 
-  private CompletableFuture<RestResponse> createSnapshot(RestRequest request) {
+  private CompletableFuture<RestResponse> createSnapshot(
+      RestRequest request, TimeoutEnforcer timeouts) {
+    SnapshotAdmin timedAdmin = createTimedAdmin(request);
     boolean waits = request.getBoolean(WAIT_FOR_COMPLETION, false);
     SnapshotBodies.Creation creation = parseBody(request, SnapshotBodies::readCreation);
     CompletableFuture<SnapshotJob> start =
-        fetchRepository(request)
-            .thenCompose(
-                repository ->
-                    admin.startSnapshot(
-                        repository,
-                        request.getPathVariable("snapshot"),
-                        creation.indices().resolve(mapSource.getMap()),
-                        creation.metadata()));
+        timeouts.runStep(
+            request,
+            () ->
+                fetchRepository(request)
+                    .thenCompose(
+                        repository ->
+                            timedAdmin.startSnapshot(
+                                repository,
+                                request.getPathVariable("snapshot"),
+                                creation.indices().resolve(mapSource.getMap()),
+                                creation.metadata())));
     if (!waits) {
       return start.thenApply(_ -> ACCEPTED);
     }
@@ -108,11 +116,12 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
   }
 
   private CompletableFuture<RestResponse> deleteSnapshots(RestRequest request) {
+    SnapshotAdmin timedAdmin = createTimedAdmin(request);
     return fetchSnapshots(request)
         .whenComplete((_, failure) -> admin.recordRepositoryFailure(failure))
         .thenCompose(
             snapshots ->
-                admin.startDeletion(
+                timedAdmin.startDeletion(
                     mapSource.getMap().resolveRepository(request.getPathVariable("repository")),
                     request.getPathVariable("snapshot"),
                     snapshots))
@@ -120,14 +129,22 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
         .thenApply(_ -> Responses.ACKNOWLEDGED);
   }
 
-  private CompletableFuture<RestResponse> restoreSnapshot(RestRequest request) {
+  private CompletableFuture<RestResponse> restoreSnapshot(
+      RestRequest request, TimeoutEnforcer timeouts) {
+    SnapshotAdmin timedAdmin = createTimedAdmin(request);
     boolean waits = request.getBoolean(WAIT_FOR_COMPLETION, false);
     RestoreOptions options = parseBody(request, SnapshotBodies::readRestore);
     String name = request.getPathVariable("snapshot");
-    return fetchSnapshots(request)
-        .whenComplete((_, failure) -> admin.recordRepositoryFailure(failure))
-        .thenCompose(
-            snapshots -> admin.startRestore(requireSnapshot(request, snapshots, name), options))
+    return timeouts
+        .runStep(
+            request,
+            () ->
+                fetchSnapshots(request)
+                    .whenComplete((_, failure) -> admin.recordRepositoryFailure(failure))
+                    .thenCompose(
+                        snapshots ->
+                            timedAdmin.startRestore(
+                                requireSnapshot(request, snapshots, name), options)))
         .thenCompose(
             job ->
                 waits
@@ -197,5 +214,10 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
         && (!summary.isDamaged()
             || names.matchesEveryName()
             || names.terms().contains(summary.name()));
+  }
+
+  /** The timeout of {@code request} starts with this call. */
+  private SnapshotAdmin createTimedAdmin(RestRequest request) {
+    return admin.withTimeout(TimeoutEnforcer.getTimeout(request));
   }
 }
