@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.MinMaxPriorityQueue;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,12 @@ final class DemotedTasks {
    * Leaves a task time to run before its deadline, so that overload ends in a 429, not a timeout.
    */
   static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * The tasks of this many searches, which one {@code _msearch} may run at once, may exceed the
+   * capacity. Each search has one task for each of its shards on the node.
+   */
+  private static final int MAX_SEARCH_COUNT_OVER_CAPACITY = 8;
 
   private static final Comparator<TaskEntry> BY_CPU_TIME =
       Comparator.comparingLong(TaskEntry::getCpuNanos);
@@ -49,14 +57,15 @@ final class DemotedTasks {
 
   /**
    * Removes and returns the oldest task of the largest flow, if the capacity is exceeded or that
-   * task has waited too long behind others of its shape. There must be a task.
+   * task has waited too long behind other searches of its shape. There must be a task.
    */
   @Nullable TaskEntry evictTask(long nowNanos) {
     MinMaxPriorityQueue<TaskEntry> largestFlow = selectFlow(flow -> -flow.size());
     TaskEntry oldest = Collections.min(largestFlow, TaskEntry.BY_AGE);
     boolean isOverdue =
-        largestFlow.size() > 1 && nowNanos - oldest.getSubmitNanos() > MAX_WAIT_NANOS;
-    if (size <= capacity && !isOverdue) {
+        nowNanos - oldest.getSubmitNanos() > MAX_WAIT_NANOS
+            && hasMoreSearchesThan(largestFlow.stream(), 1);
+    if (!isOverdue && !isOverCapacity()) {
       return null;
     }
     largestFlow.remove(oldest);
@@ -88,6 +97,17 @@ final class DemotedTasks {
     flowsByShape.values().forEach(flow -> flow.removeIf(condition));
     flowsByShape.values().removeIf(MinMaxPriorityQueue::isEmpty);
     size = flowsByShape.values().stream().mapToInt(MinMaxPriorityQueue::size).sum();
+  }
+
+  private boolean isOverCapacity() {
+    return size > capacity
+        && hasMoreSearchesThan(
+            flowsByShape.values().stream().flatMap(Collection::stream),
+            Math.min(capacity, MAX_SEARCH_COUNT_OVER_CAPACITY));
+  }
+
+  private static boolean hasMoreSearchesThan(Stream<TaskEntry> tasks, int searchCount) {
+    return tasks.map(TaskEntry::getSearchKey).distinct().skip(searchCount).findAny().isPresent();
   }
 
   private MinMaxPriorityQueue<TaskEntry> selectFlow(

@@ -29,8 +29,8 @@ final class ExpensiveQueue {
    */
   static final long MAX_EXPECTED_WAIT_NANOS = Duration.ofSeconds(4).toNanos();
 
-  /** Tasks that arrive this soon after the oldest are taken to be shards of the same search. */
-  private static final long SAME_SEARCH_NANOS = Duration.ofMillis(10).toNanos();
+  /** Searches that arrive this soon after the oldest are queued whatever their expected wait. */
+  private static final long TOLERATED_BURST_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final long INITIAL_COMPLETION_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -65,10 +65,14 @@ final class ExpensiveQueue {
     this.demoted = new DemotedTasks(demotedCapacity);
   }
 
-  /** Adds a search that was classified as expensive. Returns false if there is no room. */
+  /**
+   * Adds a task that was classified as expensive. Returns false if there is no room and its search
+   * has no task queued.
+   */
   synchronized boolean offerAdmitted(TaskEntry entry) {
     startIntervalIfIdle(entry.getSubmitNanos());
-    if (admitted.size() >= admittedCapacity || isWaitTooLong(entry.getSubmitNanos())) {
+    if ((admitted.size() >= admittedCapacity || isWaitTooLong(entry.getSubmitNanos()))
+        && admitted.stream().map(TaskEntry::getSearchKey).noneMatch(entry.getSearchKey()::equals)) {
       return false;
     }
     admitted.add(entry);
@@ -153,7 +157,7 @@ final class ExpensiveQueue {
             completionIntervalNanos.getMean(),
             (nowNanos - intervalStartNanos) / Math.max(1, runningCount));
     return oldest != null
-        && nowNanos - oldest.getSubmitNanos() > SAME_SEARCH_NANOS
+        && nowNanos - oldest.getSubmitNanos() > TOLERATED_BURST_NANOS
         && admitted.size() * intervalNanos > MAX_EXPECTED_WAIT_NANOS;
   }
 

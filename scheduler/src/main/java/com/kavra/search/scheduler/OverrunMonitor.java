@@ -6,6 +6,7 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,7 +24,10 @@ import org.slf4j.LoggerFactory;
  * it.
  */
 final class OverrunMonitor implements AutoCloseable {
-  /** Beyond this many detached tasks, one that has used {@link #EVICTION_CPU_NANOS} is evicted. */
+  /**
+   * Beyond this many detached tasks, one that has used {@link #EVICTION_CPU_NANOS} is evicted,
+   * unless all belong to one search.
+   */
   static final int TARGET_DETACHED_TASK_COUNT = 8;
 
   /** A step that is only slow because the JVM is cold needs less. */
@@ -129,7 +133,8 @@ final class OverrunMonitor implements AutoCloseable {
         detachedThreads.stream().filter(detached -> !detached.thread.isEvicted()).toList();
     if (running.size() > MAX_DETACHED_TASK_COUNT
         || (running.size() > TARGET_DETACHED_TASK_COUNT
-            && running.getFirst().getStepCpuNanos() >= EVICTION_CPU_NANOS)) {
+            && running.getFirst().getStepCpuNanos() >= EVICTION_CPU_NANOS
+            && countSearches(running) > 1)) {
       running
           .getFirst()
           .thread
@@ -138,6 +143,14 @@ final class OverrunMonitor implements AutoCloseable {
                   "the node has reached its limit of %d searches that overrun their time slices",
                   TARGET_DETACHED_TASK_COUNT));
     }
+  }
+
+  private static long countSearches(List<DetachedThread> threads) {
+    return threads.stream()
+        .map(detached -> detached.thread.findSearchKey())
+        .filter(Objects::nonNull)
+        .distinct()
+        .count();
   }
 
   /** Confined to the monitor's thread. */

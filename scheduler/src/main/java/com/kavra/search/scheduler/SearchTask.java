@@ -44,6 +44,14 @@ public interface SearchTask {
     return false;
   }
 
+  /**
+   * Returns a value that is equal for the tasks of one search, such as those of its shards. They
+   * are no overload for each other. May be called from any thread.
+   */
+  default Object getSearchKey() {
+    return this;
+  }
+
   /** Returns the account that {@link CurrentTask} charges, or null if the task reserves nothing. */
   default @Nullable MemoryAccount getMemoryAccount() {
     return null;

@@ -229,7 +229,21 @@ final class SearchWorkers implements AutoCloseable {
             && (queue == surgingTasks || shouldDefer(entry, nowNanos));
     return !entry.hasStarted()
         && nowNanos - entry.getSubmitNanos()
-            > (isShed ? MAX_DEFERRED_WAIT_NANOS : MAX_TOLERATED_WAIT_NANOS);
+            > (isShed ? MAX_DEFERRED_WAIT_NANOS : MAX_TOLERATED_WAIT_NANOS)
+        && queue.hasTaskOfOtherSearch(entry);
+  }
+
+  /** A search is judged by its first task in {@code queue}, since it fails if any task does. */
+  private boolean shouldRejectDeferral(TaskEntry entry, SecondaryQueue queue, long nowNanos) {
+    long delayNanos = estimateSheddableDelayNanos(queue.getSize(), SLICE_NANOS);
+    if (entry.hasStarted() || queue == sampleTasks) {
+      return false;
+    }
+    boolean isShed =
+        !queue.hasTaskOfSameSearch(entry)
+            && getShedder(queue)
+                .shouldReject(delayNanos, /* toleratesSurge= */ queue == surgingTasks, nowNanos);
+    return isShed || queue.getSize() >= DEFERRED_CAPACITY;
   }
 
   private int countUndeferredTasks() {
@@ -386,12 +400,7 @@ final class SearchWorkers implements AutoCloseable {
     private void deferTask(TaskEntry entry, SecondaryQueue queue, int workerIndex, long nowNanos) {
       entry.recordDeferral();
       shapes.recordDeferredTask(entry.getShape());
-      long delayNanos = estimateSheddableDelayNanos(queue.getSize(), SLICE_NANOS);
-      if (!entry.hasStarted()
-          && queue != sampleTasks
-          && (getShedder(queue)
-                  .shouldReject(delayNanos, /* toleratesSurge= */ queue == surgingTasks, nowNanos)
-              || queue.getSize() >= DEFERRED_CAPACITY)) {
+      if (shouldRejectDeferral(entry, queue, nowNanos)) {
         entry.rejectAsBusy(DEFERRED_REFUSAL_REASON);
       } else {
         queue.addLast(entry);

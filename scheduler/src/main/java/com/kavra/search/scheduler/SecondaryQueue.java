@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -14,6 +16,7 @@ final class SecondaryQueue {
 
   private final Deque<TaskEntry> tasks = new ConcurrentLinkedDeque<>();
   private final AtomicInteger size = new AtomicInteger();
+  private final Multiset<Object> searchKeys = ConcurrentHashMultiset.create();
   private final double timeShare;
 
   /** By worker, the time at which the queue is next due. */
@@ -29,16 +32,26 @@ final class SecondaryQueue {
 
   void addFirst(TaskEntry entry) {
     size.incrementAndGet();
+    searchKeys.add(entry.getSearchKey());
     tasks.addFirst(entry);
   }
 
   void addLast(TaskEntry entry) {
     size.incrementAndGet();
+    searchKeys.add(entry.getSearchKey());
     tasks.addLast(entry);
   }
 
   int getSize() {
     return size.get();
+  }
+
+  boolean hasTaskOfSameSearch(TaskEntry entry) {
+    return searchKeys.contains(entry.getSearchKey());
+  }
+
+  boolean hasTaskOfOtherSearch(TaskEntry entry) {
+    return searchKeys.elementSet().stream().anyMatch(key -> !key.equals(entry.getSearchKey()));
   }
 
   /** Returns whether the queue has a task, and has had less than its share of the worker. */
@@ -51,6 +64,7 @@ final class SecondaryQueue {
     TaskEntry entry = tasks.poll();
     if (entry != null) {
       size.decrementAndGet();
+      searchKeys.remove(entry.getSearchKey());
       chargeStep(workerIndex, nowNanos, MAX_CHARGED_STEP_NANOS);
     }
     return entry;

@@ -210,6 +210,11 @@ final class TaskEntry implements TimeSlice {
     return knownShape;
   }
 
+  /** See {@link SearchTask#getSearchKey}. */
+  Object getSearchKey() {
+    return task.getSearchKey();
+  }
+
   boolean hasHighCostEstimate() {
     return task.hasHighCostEstimate();
   }

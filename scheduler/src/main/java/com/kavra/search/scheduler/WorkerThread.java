@@ -33,8 +33,8 @@ final class WorkerThread extends Thread {
   private volatile Runnable pacer = () -> {};
   private volatile @Nullable KavraException evictionError;
 
-  /** Confined to this thread. */
-  private @Nullable SearchTask runningTask;
+  /** Written only by this thread. */
+  private volatile @Nullable SearchTask runningTask;
 
   /** Confined to this thread. */
   private BooleanSupplier stepCancellation = () -> false;
@@ -113,6 +113,12 @@ final class WorkerThread extends Thread {
   /** Returns whether the thread has not polled since the last {@link #requestCheck}. */
   boolean isCheckRequested() {
     return isCheckRequested;
+  }
+
+  /** Returns the {@link SearchTask#getSearchKey} of the running task, or null between slices. */
+  @Nullable Object findSearchKey() {
+    SearchTask task = runningTask;
+    return task == null ? null : task.getSearchKey();
   }
 
   boolean isEvicted() {

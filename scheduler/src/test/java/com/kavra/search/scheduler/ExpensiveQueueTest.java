@@ -91,6 +91,38 @@ class ExpensiveQueueTest {
   }
 
   @Test
+  void acceptsAllTasksOfASearchThatHasOneQueued() {
+    for (int i = 0; i < 100; i++) {
+      nextSubmitNanos += MILLISECOND;
+      assertThat(queue.offerAdmitted(createShardEntry(1))).as("task %d", i).isTrue();
+    }
+
+    assertThat(queue.offerAdmitted(createShardEntry(2))).isFalse();
+  }
+
+  @Test
+  void evictsBeyondCapacityOnlyIfManySearchesAreDemoted() {
+    ExpensiveQueue largeQueue = new ExpensiveQueue(2, 64);
+    for (int searchId = 0; searchId < 8; searchId++) {
+      for (int i = 0; i < 100; i++) {
+        assertThat(largeQueue.addDemoted(createShardEntry(searchId), 0)).isNull();
+      }
+    }
+
+    assertThat(largeQueue.addDemoted(createShardEntry(8), 0).getSearchKey()).isEqualTo(0);
+  }
+
+  @Test
+  void evictsAnOverdueTaskOnlyIfAnotherSearchHasItsShape() {
+    long lateNanos = 2 * DemotedTasks.MAX_WAIT_NANOS;
+    TaskEntry first = createShardEntry(1);
+    assertThat(queue.addDemoted(first, lateNanos)).isNull();
+    assertThat(queue.addDemoted(createShardEntry(1), lateNanos)).isNull();
+
+    assertThat(queue.addDemoted(createShardEntry(2), lateNanos)).isSameAs(first);
+  }
+
+  @Test
   void servesALoneSearchBeforeAFloodThatHasUsedLess() {
     DemotedTasks tasks = new DemotedTasks(100);
     for (int count = 0; count < 50; count++) {
@@ -123,6 +155,12 @@ class ExpensiveQueueTest {
         new TaskEntry(task, 0, new ClassMetrics(), nextSubmitNanos++, TaskClock.SYSTEM);
     entry.addCpuTime(usedCpuMillis * MILLISECOND);
     return entry;
+  }
+
+  private TaskEntry createShardEntry(int searchId) {
+    FakeTask task = FakeTask.createInstant();
+    task.searchKey = searchId;
+    return createEntry(task, 10);
   }
 
   private TaskEntry createDemotedEntry(int shape, long usedCpuMillis) {

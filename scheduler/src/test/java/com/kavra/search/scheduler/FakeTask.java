@@ -13,6 +13,7 @@ final class FakeTask implements SearchTask {
   volatile KernelPriority completionPriority;
   volatile boolean cancelled;
   int shape;
+  Object searchKey = this;
   volatile boolean hasHighCostEstimate = true;
   private final Predicate<TimeSlice> sliceBody;
 
@@ -68,6 +69,11 @@ final class FakeTask implements SearchTask {
   @Override
   public boolean hasHighCostEstimate() {
     return hasHighCostEstimate;
+  }
+
+  @Override
+  public Object getSearchKey() {
+    return searchKey;
   }
 
   @Override

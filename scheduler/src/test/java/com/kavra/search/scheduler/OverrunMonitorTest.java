@@ -68,6 +68,41 @@ class OverrunMonitorTest {
   }
 
   @Test
+  void overrunningTasksOfOneSearchDoNotEvictEachOther() {
+    try (CoreScheduler scheduler =
+        CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
+      int taskCount = OverrunMonitor.TARGET_DETACHED_TASK_COUNT + 2;
+      CompletableFuture<Void> evictionCpuUsed = new CompletableFuture<>();
+      FakeTask oldest =
+          new FakeTask(
+              slice -> {
+                FakeTask.createSingleStep(Duration.ofMillis(500)).runSlice(slice);
+                evictionCpuUsed.complete(null);
+                // The monitor decides on an eviction before it detaches the last task.
+                while (scheduler.getOverrunCount() < taskCount) {
+                  CurrentTask.pollPreemption();
+                }
+                CurrentTask.pollPreemption();
+                return true;
+              });
+      scheduler.submit(oldest, SearchClass.SIMPLE, 0);
+      assertThat(evictionCpuUsed).succeedsWithin(TIMEOUT);
+      List<FakeTask> others =
+          Stream.generate(OverrunMonitorTest::createEndlessStep).limit(taskCount - 1).toList();
+      try {
+        for (FakeTask task : others) {
+          task.searchKey = oldest.searchKey;
+          scheduler.submit(task, SearchClass.SIMPLE, 0);
+        }
+
+        assertThat(oldest.outcome).succeedsWithin(TIMEOUT);
+      } finally {
+        others.forEach(task -> task.cancelled = true);
+      }
+    }
+  }
+
+  @Test
   void cancellationLetsAStaticInitializerFinish() {
     try (CoreScheduler scheduler =
         CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {

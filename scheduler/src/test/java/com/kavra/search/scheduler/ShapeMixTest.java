@@ -181,6 +181,35 @@ final class ShapeMixTest {
     }
   }
 
+  @ParameterizedTest(name = "{0} tasks, {1} ms apart")
+  @CsvSource({"2000, 1", "4000, 0"})
+  void searchIsNotRefusedBecauseOfItsOwnDeferredTasks(int shardCount, int intervalMillis) {
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.runTraffic(List.of(LIGHT), PHASE_DURATION);
+      workers.setAvailableCpuShare(0.4);
+      workers.submitShardTasks(COSTLY, shardCount, Duration.ofMillis(intervalMillis));
+      workers.runFor(Duration.ofSeconds(30));
+
+      assertThat(workers.countCompletions(List.of(COSTLY))).isEqualTo(shardCount);
+      assertThat(workers.getMaxDeferredCount()).isGreaterThan(shardCount / 2);
+    }
+  }
+
+  @Test
+  void floodOfSearchesOverManyShardsIsRefusedWhileLightSearchesAreNot() {
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.runTraffic(List.of(LIGHT), PHASE_DURATION);
+      for (int i = 0; i < 100; i++) {
+        workers.submitShardTasks(COSTLY, /* shardCount= */ 100, Duration.ZERO);
+        workers.runTraffic(List.of(LIGHT), Duration.ofMillis(50));
+      }
+
+      assertThat(workers.countRefusals(List.of(LIGHT))).isZero();
+      assertThat(workers.countRefusals(List.of(COSTLY))).isPositive();
+      assertThat(workers.getDeferredCount()).isLessThan(200);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 0.4", "1, 0.6", "20, 0.4", "20, 0.6"})
   void floodIsDetectedWhileTheWorkersArePreempted(int costlyShapeCount, double availableCpuShare) {

@@ -73,6 +73,23 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     }
   }
 
+  /** Submits the tasks of one admitted search, one in each {@code interval}. Each is counted. */
+  void submitShardTasks(Traffic traffic, int shardCount, Duration interval) {
+    Object searchKey = new Object();
+    for (int i = 0; i < shardCount; i++) {
+      runFor(interval);
+      if (!workers.offerTask(createEntry(traffic, searchKey))) {
+        refusals.add(traffic);
+      }
+    }
+  }
+
+  /** Runs the workers without arrivals. */
+  void runFor(Duration duration) {
+    arrivalNanos += duration.toNanos();
+    runStepsUntil(arrivalNanos);
+  }
+
   /** Stops the workers while searches keep arriving, as a garbage collection does. */
   void pauseWorkers(Duration duration) {
     Arrays.setAll(stepEndNanos, index -> stepEndNanos[index] + duration.toNanos());
@@ -146,6 +163,13 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   }
 
   private void submitSearch(Traffic traffic) {
+    TaskEntry entry = createEntry(traffic, new Object());
+    if (workers.shouldShedLoad() || !workers.offerTask(entry)) {
+      refusals.add(traffic);
+    }
+  }
+
+  private TaskEntry createEntry(Traffic traffic, Object searchKey) {
     double logFactor =
         random.nextGaussian(-traffic.logDeviation * traffic.logDeviation / 2, traffic.logDeviation);
     long[] remainingNanos = {(long) (traffic.meanMillis * 1e6 * StrictMath.exp(logFactor))};
@@ -164,14 +188,11 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
               return remainingNanos[0] <= 0;
             });
     task.shape = traffic.shape;
+    task.searchKey = searchKey;
     task.hasHighCostEstimate = traffic.meanMillis >= 2;
     task.outcome.whenComplete(
         (_, failure) -> (failure == null ? completions : refusals).add(traffic));
-
-    if (workers.shouldShedLoad()
-        || !workers.offerTask(new TaskEntry(task, 0, metrics, nowNanos, this))) {
-      refusals.add(traffic);
-    }
+    return new TaskEntry(task, 0, metrics, nowNanos, this);
   }
 
   /** Leaves the threads of the pool nothing to do. */

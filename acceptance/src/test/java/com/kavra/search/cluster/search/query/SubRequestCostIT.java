@@ -120,6 +120,7 @@ final class SubRequestCostIT {
     ReadRequest<QueryRequest> request =
         new ReadRequest<>(
             requestId,
+            /* searchId= */ requestId,
             target.index(),
             target.schemaEpoch(),
             0,

@@ -32,6 +32,11 @@ record CoordinatorTask<T>(ReadScope scope, ResumableTask<T> task, CompletableFut
   }
 
   @Override
+  public Object getSearchKey() {
+    return scope.getSearchId();
+  }
+
+  @Override
   public boolean isCancelled() {
     return scope.isClosed();
   }

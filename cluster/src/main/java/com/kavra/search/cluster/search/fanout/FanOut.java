@@ -186,6 +186,7 @@ final class FanOut<Q, R> {
     ReadRequest<Q> message =
         new ReadRequest<>(
             request.getRequestId(),
+            scope.getSearchId(),
             plan.index().id(),
             plan.index().schema().epoch(),
             plan.newestGeneration(),

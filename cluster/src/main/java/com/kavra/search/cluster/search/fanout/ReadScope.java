@@ -40,6 +40,7 @@ public final class ReadScope implements Executor {
   private final MemoryAccount memoryAccount;
   private final ReadDispatcher dispatcher;
   private final CompletableFuture<?> result;
+  private final long searchId;
   private final Duration timeout;
   private final long deadlineNanos;
   private final AtomicLong replyBytes = new AtomicLong();
@@ -65,6 +66,7 @@ public final class ReadScope implements Executor {
       MemoryAccount memoryAccount) {
     this.dispatcher = dispatcher;
     this.result = result;
+    searchId = dispatcher.createRequestId();
     this.timeout = timeout;
     deadlineNanos = dispatcher.getNowNanos() + timeout.toNanos();
     this.memoryAccount = memoryAccount;
@@ -210,6 +212,10 @@ public final class ReadScope implements Executor {
 
   long getRemainingNanos(long nowNanos) {
     return deadlineNanos - nowNanos;
+  }
+
+  long getSearchId() {
+    return searchId;
   }
 
   boolean isExpensive() {

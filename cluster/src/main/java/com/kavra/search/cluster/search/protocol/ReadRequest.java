@@ -10,6 +10,7 @@ import java.util.List;
  * Asks one node to read some partitions of one index.
  *
  * @param requestId unique among the sender's requests; names the read in probes and releases
+ * @param searchId equal for all requests of one client read, whatever their index
  * @param newestGeneration the coordinator reads every generation up to this one without being told
  * @param timeoutMillis the read is cancelled if it has not ended by then
  * @param toleratesQueueing whether an overloaded node should queue the read for longer than usual,
@@ -18,6 +19,7 @@ import java.util.List;
  */
 public record ReadRequest<Q>(
     long requestId,
+    long searchId,
     IndexId indexId,
     long schemaEpoch,
     int newestGeneration,
@@ -32,6 +34,7 @@ public record ReadRequest<Q>(
         (writer, request) -> {
           writer
               .writeLong(request.requestId)
+              .writeLong(request.searchId)
               .writeLong(request.indexId.value())
               .writeVarLong(request.schemaEpoch)
               .writeVarInt(request.newestGeneration)
@@ -43,6 +46,7 @@ public record ReadRequest<Q>(
         },
         reader ->
             new ReadRequest<>(
+                reader.readLong(),
                 reader.readLong(),
                 new IndexId(reader.readLong()),
                 reader.readVarLong(),

@@ -245,9 +245,11 @@ public final class SearchReplay {
         return;
       }
       RecordedSearch search = remainingSearches.next();
+      long requestId = dispatcher.createRequestId();
       ReadRequest<QueryRequest> request =
           new ReadRequest<>(
-              dispatcher.createRequestId(),
+              requestId,
+              /* searchId= */ requestId,
               search.indexId(),
               search.schemaEpoch(),
               /* newestGeneration= */ Integer.MAX_VALUE,

@@ -37,6 +37,7 @@ public final class ActiveRead {
   private final SerialExecutor clock;
   private final long arrivalNanos;
   private final AtomicLong queueNanos = new AtomicLong();
+  private final long searchId;
   private final IndexId indexId;
   private final MemoryAccount memoryAccount;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -63,12 +64,14 @@ public final class ActiveRead {
       Scheduler scheduler,
       WorkerProgress workerProgress,
       SerialExecutor clock,
+      long searchId,
       IndexId indexId,
       long timeoutNanos) {
     this.clock = clock;
     this.arrivalNanos = clock.getMonotonicNanos();
     this.scheduler = scheduler;
     this.workerProgress = workerProgress;
+    this.searchId = searchId;
     this.indexId = indexId;
     this.memoryAccount = scheduler.getMemoryBudget().openAccount();
     this.deadlineNanos = arrivalNanos + timeoutNanos;
@@ -147,6 +150,10 @@ public final class ActiveRead {
               .whenComplete((_, _) -> lastFinishedViewIndex = viewIndex));
     }
     return Futures.collectAll(results);
+  }
+
+  long getSearchId() {
+    return searchId;
   }
 
   void addView(ShardView view) {
@@ -266,6 +273,11 @@ public final class ActiveRead {
     @Override
     public int computeShape() {
       return shapeFunction.getAsInt();
+    }
+
+    @Override
+    public Object getSearchKey() {
+      return searchId;
     }
 
     @Override

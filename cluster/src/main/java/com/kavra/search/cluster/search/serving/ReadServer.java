@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search.serving;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -53,6 +55,10 @@ public final class ReadServer {
   private final CoverResolver coverResolver = new CoverResolver();
   private final WorkerProgress workerProgress = new WorkerProgress();
   private final Map<ReadKey, ActiveRead> reads = new ConcurrentHashMap<>();
+
+  /** The {@link ReadRequest#searchId} of each of {@link #reads}. */
+  private final Multiset<Long> openSearchIds = ConcurrentHashMultiset.create();
+
   private final AtomicBoolean sweepScheduled = new AtomicBoolean();
   private volatile int servingPercent = 100;
 
@@ -130,8 +136,11 @@ public final class ReadServer {
     if (areWorkersStalled()) {
       return failAsStalled();
     }
+    // A search sends one request for each index, and its earlier ones may have filled the queue.
+    boolean isSheddable =
+        handler.isSheddable(request.body()) && !openSearchIds.contains(request.searchId());
     if (reads.size() >= MAX_READ_COUNT
-        || (handler.isSheddable(request.body()) && shouldReject(request.toleratesQueueing()))) {
+        || (isSheddable && shouldReject(request.toleratesQueueing()))) {
       return CompletableFuture.completedFuture(createEmptyResponse(Status.OVERLOADED, List.of()));
     }
     ActiveRead read =
@@ -139,10 +148,13 @@ public final class ReadServer {
             scheduler,
             workerProgress,
             executor,
+            request.searchId(),
             request.indexId(),
             TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()));
     ReadKey key = new ReadKey(sender, request.requestId());
+    openSearchIds.add(request.searchId());
     if (reads.putIfAbsent(key, read) != null) {
+      openSearchIds.remove(request.searchId());
       return CompletableFuture.failedFuture(ActiveRead.createClosedException());
     }
     scheduleSweep();
@@ -334,6 +346,7 @@ public final class ReadServer {
   private void closeRead(ReadKey key) {
     ActiveRead read = reads.remove(key);
     if (read != null) {
+      openSearchIds.remove(read.getSearchId());
       read.close();
     }
   }

@@ -337,6 +337,32 @@ class FanOutTest {
   }
 
   @Test
+  void overloadedNodeAcceptsFurtherRequestsOfAReadThatItServes() {
+    ReadNode servingNode = cluster.nodes.get(3);
+    // With a queue delay, it would send the second request to another replica.
+    servingNode.overloadDelay = Duration.ZERO;
+    CompletableFuture<?> read =
+        servingNode.dispatcher.runRead(
+            TIMEOUT,
+            (scope, map) ->
+                servingNode
+                    .readIndex(scope, map, 1)
+                    .thenCompose(
+                        _ -> {
+                          cluster.nodes.subList(3, 6).forEach(node -> node.overloaded = true);
+                          return servingNode.readIndex(scope, map, 1);
+                        }));
+
+    cluster.simulator.waitFor(read);
+
+    assertThat(read).isCompleted();
+    assertThat(cluster.nodes.stream().flatMap(node -> node.searchKeys.stream()))
+        .hasSizeGreaterThan(1)
+        .containsOnly(servingNode.searchKeys.iterator().next());
+    assertThat(waitForFailure(servingNode.read(1, TIMEOUT))).isEqualTo(ErrorType.BUSY);
+  }
+
+  @Test
   void rejectsBeforeTheFanOutOnceAllReplicasAreKnownToBeOverloaded() {
     cluster.nodes.subList(3, 6).forEach(node -> node.overloaded = true);
     List<CompletableFuture<?>> reads = new ArrayList<>();

@@ -64,6 +64,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   boolean requiresPromptRelease;
   int sliceCount;
   final Set<Integer> taskShapes = new HashSet<>();
+  final Set<Object> searchKeys = new HashSet<>();
   int mapConfirmationCount;
   long reservedBytesPerAttempt;
   MemoryBudget memoryBudget = MemoryBudget.createUnlimited();
@@ -105,13 +106,18 @@ final class ReadNode implements ClusterMapSource, Scheduler {
           if (requiresPromptRelease) {
             scope.requirePromptRelease();
           }
-          return scope
-              .readPartitions(
-                  dispatcher.getPlan(currentMap, currentMap.getIndex(ReadCluster.INDEX_ID)),
-                  new ReadOperation<>(READ, _ -> slicesPerShard))
-              .thenApply(
-                  replies -> replies.stream().flatMap(reply -> reply.body().stream()).toList());
+          return readIndex(scope, currentMap, slicesPerShard);
         });
+  }
+
+  /** Reads the whole index as one part of {@code scope}. */
+  CompletableFuture<List<Finding>> readIndex(
+      ReadScope scope, ClusterMap currentMap, int slicesPerShard) {
+    return scope
+        .readPartitions(
+            dispatcher.getPlan(currentMap, currentMap.getIndex(ReadCluster.INDEX_ID)),
+            new ReadOperation<>(READ, _ -> slicesPerShard))
+        .thenApply(replies -> replies.stream().flatMap(reply -> reply.body().stream()).toList());
   }
 
   private static CompletableFuture<List<Finding>> serveRead(ActiveRead read, int slicesPerShard) {
@@ -157,6 +163,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
           }
           sliceCount++;
           taskShapes.add(task.computeShape());
+          searchKeys.add(task.getSearchKey());
           boolean isFinished;
           try {
             isFinished = task.runSlice(() -> true);
