@@ -141,6 +141,7 @@ final class StatusBuilder {
     } else {
       health =
           activeReplicas.size() < copyCount
+                  || shard.getVoters().size() < index.getVoterCount()
                   || isSuspendedByRecovery(map, shard, leader)
                   || moves.hasFailingMove(map, shard.id())
                   || !areHealthy(shard.getServingReplicas(), ShardService.toGroupId(shard.id()))

@@ -41,6 +41,21 @@ final class MissingCopyHealthScenarioTest {
   }
 
   @Test
+  void copyThatDoesNotVoteYetIsYellow() {
+    SingleShardScenario scenario = new SingleShardScenario(seed, 4);
+    scenario.updateSettings("{\"number_of_replicas\": 3, \"max_voters\": 3}");
+    scenario.cluster.waitUntilSettled();
+
+    scenario.updateSettings("{\"max_voters\": 4}");
+    Health health = scenario.fetchHealth();
+
+    assertThat(scenario.getShard().getVoters()).hasSize(3);
+    assertThat(health).isEqualTo(Health.YELLOW);
+    scenario.cluster.waitUntilSettled();
+    assertThat(scenario.fetchHealth()).isEqualTo(Health.GREEN);
+  }
+
+  @Test
   void voterThatCannotOpenConnectionsIsYellowAndThenReplaced() {
     SingleShardScenario scenario = new SingleShardScenario(seed, 4);
     SimulatedNode follower = scenario.getVoters().getFirst();
