@@ -61,6 +61,16 @@ final class SearchReplicaPlacementTest {
   }
 
   @Test
+  void eightCopiesRefuseAResetOfTheVoterCount() {
+    IndexSettings eightCopies =
+        IndexSettings.parse(Json.MAPPER.readTree("{\"number_of_replicas\": 7, \"max_voters\": 3}"));
+    IndexSettings reset = IndexSettings.parse(Json.MAPPER.readTree("{\"max_voters\": null}"));
+
+    assertThatThrownBy(() -> eightCopies.merge(reset))
+        .hasMessageContaining("set [index.max_voters]");
+  }
+
+  @Test
   void maxVotersLimitsTheVoterCount() {
     model.addNodes(7, 1);
     model.createIndex("{\"number_of_replicas\": 6, \"max_voters\": 5}", 1);

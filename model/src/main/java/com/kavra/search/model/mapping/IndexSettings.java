@@ -113,7 +113,9 @@ public record IndexSettings(
     String votersKey = IndexSetting.MAX_VOTERS.getKey();
     long replicaCount = getValue(IndexSetting.NUMBER_OF_REPLICAS);
     long maxVoterCount = getValue(IndexSetting.MAX_VOTERS);
-    if ((requested.values.containsKey(replicasKey) || requested.values.containsKey(votersKey))
+    if ((requested.values.containsKey(replicasKey)
+            || requested.values.containsKey(votersKey)
+            || requested.resetKeys.contains(votersKey))
         && replicaCount >= maxVoterCount
         && !hasValue(IndexSetting.MAX_VOTERS)) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
