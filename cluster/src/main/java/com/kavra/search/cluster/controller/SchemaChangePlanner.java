@@ -59,7 +59,18 @@ final class SchemaChangePlanner {
   }
 
   void createIndex(IndexMetadata index, List<String> aliases) {
+    checkNewIndexName(index);
+    new MappingBuilder(index.schema().mapping()).checkFieldLimit(getFieldLimit(index));
+    addIndex(index, aliases);
+  }
 
+  /** Like {@link #createIndex}, for a stored mapping, which may exceed a lowered field limit. */
+  void createRestoredIndex(IndexMetadata index) {
+    checkNewIndexName(index);
+    addIndex(index, index.aliases());
+  }
+
+  private void checkNewIndexName(IndexMetadata index) {
     if (map.getIndices().stream().anyMatch(other -> other.name().equals(index.name()))) {
       affectedNames.add(index.name());
       throw ErrorType.ALREADY_EXISTS.createException("index [%s] already exists", index.name());
@@ -69,11 +80,13 @@ final class SchemaChangePlanner {
       throw ErrorType.INVALID_INDEX_NAME.createException(
           "Invalid index name [%s], already exists as alias", index.name());
     }
+  }
+
+  private void addIndex(IndexMetadata index, List<String> aliases) {
     if (map.getIndices().size() >= MAX_INDEX_COUNT) {
       throw ErrorType.VALIDATION.createException(
           "the cluster has reached its limit of %d indices", MAX_INDEX_COUNT);
     }
-    new MappingBuilder(index.schema().mapping()).checkFieldLimit(getFieldLimit(index));
     DefinitionLimits.PROCESS.checkRoomForAnalyzers(
         map, SynonymSizes.measureExpansionBytes(index.schema().analysis()));
     IndexAnalyzers.validate(index.schema().mapping(), index.schema().analysis());

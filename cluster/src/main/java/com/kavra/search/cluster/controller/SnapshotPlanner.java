@@ -144,7 +144,7 @@ final class SnapshotPlanner {
   private static List<MapChange> planRestoredIndex(
       ClusterMap map, SnapshotJob.RestoredIndex restored) {
     IndexMetadata index = restored.definition();
-    new SchemaChangePlanner(map).createIndex(index, index.aliases());
+    new SchemaChangePlanner(map).createRestoredIndex(index);
     List<List<PartitionId>> partitionsByShard = restored.partitionsByShard();
     SortedMap<String, List<String>> layoutSettings = new TreeMap<>(index.settings().values());
     layoutSettings.put(

@@ -71,6 +71,20 @@ final class RestoreScenarioTest {
   }
 
   @Test
+  void mappingOverItsFieldLimitIsRestored() {
+    simulator.waitFor(
+        scenario
+            .client
+            .getClusterNode()
+            .getAdmin()
+            .updateSettings(
+                "listings", Json.MAPPER.readTree("{\"mapping.total_fields.limit\": 1}")));
+    scenario.createSnapshot("second");
+
+    scenario.assertRestored(scenario.startRestore("second", "{}"));
+  }
+
+  @Test
   void storedMapShowsTheEndOfARestoreAtOnce() {
     var downloads = scenario.holdMessages("snapshot.download");
     SnapshotJob job = scenario.startRestore("first", "{}");
