@@ -86,6 +86,18 @@ final class MoveCoordinator {
         .forEach(
             move -> context.tasks().startTask("move " + move.id(), () -> followMove(move.id())));
     context.commitIfNeeded("record move failures", this::planFailureRecords);
+    context.commitIfNeeded("abort obsolete moves", MoveCoordinator::planObsoleteAborts);
+  }
+
+  /** A move to a shard that has left the layout keeps that shard, and capacity that others need. */
+  private static List<MapChange.PutMove> planObsoleteAborts(ClusterMap map) {
+    return map.getMoves().stream()
+        .filter(
+            move ->
+                !move.abortRequested()
+                    && map.getShard(move.target()).state() == ShardState.DRAINING)
+        .map(move -> new MapChange.PutMove(move.withAbortRequested()))
+        .toList();
   }
 
   /** Records only that a failure starts or ends, because its text may change with each retry. */

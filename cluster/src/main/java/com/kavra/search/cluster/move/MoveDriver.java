@@ -98,6 +98,7 @@ final class MoveDriver {
   private long copiedBytes;
   private long targetSequenceNumber;
   private long fenceStartNanos;
+  private boolean isImportSent;
   private boolean isImported;
   private boolean isWarmedUp;
   private boolean wasCaughtUp;
@@ -170,7 +171,7 @@ final class MoveDriver {
           export == null ? MoveStatus.of(loggedPhase) : export.getStatus(pendingChangeCount);
       return status.phase() == MovePhase.EXPORTING
           ? status.withFailure(batcher.findFailure())
-          : status;
+          : status.withFailure(status.failure() == null ? catchUpFailure : status.failure());
     }
     MovePhase phase = loggedPhase == MovePhase.EXPORTING ? MovePhase.CATCHING_UP : loggedPhase;
     return new MoveStatus(phase, copiedBytes, copiedBytes, pendingChangeCount, 0, catchUpFailure);
@@ -189,6 +190,9 @@ final class MoveDriver {
         }
       }
       case IMPORTING -> {
+        if (!isImported) {
+          catchUpFailure = null;
+        }
         isImported = true;
         targetSequenceNumber = state.nextSequenceNumber();
         discardExport();
@@ -443,6 +447,7 @@ final class MoveDriver {
 
   private void sendToTarget(ShardCommand.TargetCommand command) {
     if (isCurrent()) {
+      isImportSent |= command instanceof ShardCommand.Import;
       continueAfter(
           context.shardClient().execute(target, command, TargetState.class),
           command instanceof ShardCommand.ApplyChanges
@@ -481,7 +486,7 @@ final class MoveDriver {
 
   /** The target may stay unavailable, so this move must not hold what others need. */
   private void restartAfterFailure(Throwable failure) {
-    if (isImported) {
+    if (isImported || isImportSent) {
       catchUpFailure = KavraException.unwrap(failure).getMessage();
     }
     if (outgoing.isAbortRequested()) {

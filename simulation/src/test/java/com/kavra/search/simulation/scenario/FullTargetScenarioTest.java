@@ -2,9 +2,15 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.ClusterStatus;
+import com.kavra.search.cluster.Health;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,5 +51,52 @@ final class FullTargetScenarioTest {
     scenario.cluster.addNode();
     scenario.simulator.waitFor(scenario.getAdmin().drainNodes(List.of(follower.getName())));
     scenario.waitUntilMovesEnd();
+  }
+
+  @Test
+  void importThatIsRefusedForDiskSpaceIsReported() {
+    Scenario scenario = new Scenario(/* seed= */ 1);
+    List<SimulatedNode> voters = startRefusedMove(scenario);
+
+    ClusterStatus status = scenario.simulator.waitFor(scenario.getAdmin().fetchStatus());
+    assertThat(status.moves().getFirst().status().failure()).contains("disk");
+    assertThat(status.health()).isEqualTo(Health.YELLOW);
+
+    voters.forEach(voter -> voter.getMachine().freeDisk());
+    scenario.waitUntilMovesEnd();
+    assertThat(scenario.getMappedOwner()).isEqualTo(scenario.target);
+  }
+
+  @Test
+  void moveIsAbortedWhenItsTargetLeavesTheLayout() {
+    Scenario scenario = new Scenario(/* seed= */ 1);
+    List<SimulatedNode> voters = startRefusedMove(scenario);
+
+    scenario.simulator.waitFor(
+        scenario.getAdmin().drainNodes(voters.stream().map(SimulatedNode::getName).toList()));
+    scenario.simulator.runFor(Duration.ofSeconds(60));
+
+    ClusterMap map = scenario.cluster.getNewestMap();
+    assertThat(map.getMoves()).isEmpty();
+    assertThat(voters).allMatch(voter -> map.isDrained(voter.getId()));
+    assertThat(map.getPlacement(scenario.cluster.getIndex().id()).manual()).isFalse();
+  }
+
+  /** Empties the target, takes the disk reserve of its voters, and returns them. */
+  private static List<SimulatedNode> startRefusedMove(Scenario scenario) {
+    scenario.simulator.waitFor(
+        scenario
+            .getAdmin()
+            .startMove(SimulatedCluster.INDEX_NAME, new PartitionId(0, 1), scenario.source));
+    scenario.waitUntilMovesEnd();
+    List<SimulatedNode> voters =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> node.findReplica(scenario.target) != null)
+            .toList();
+    voters.forEach(voter -> voter.getMachine().fillDisk(/* freeBytes= */ 12 << 10));
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+    scenario.startMove(scenario.target);
+    scenario.simulator.runFor(Duration.ofSeconds(40));
+    return voters;
   }
 }

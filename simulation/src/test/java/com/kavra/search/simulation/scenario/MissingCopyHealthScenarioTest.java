@@ -103,6 +103,8 @@ final class MissingCopyHealthScenarioTest {
     Simulator simulator = cluster.getSimulator();
     cluster.createIndex(2, 1);
     cluster.getNetwork().holdMessages(message -> message.typeName().equals("move.stage"));
+    // The next layout drops the target, which is in use only until the move's abort reaches it.
+    cluster.getNetwork().holdMessages(message -> Scenario.getKind(message).equals("Abort"));
     SimulatedNode replaced = cluster.addNode();
     cluster.addNode();
     cluster.addNode();

@@ -198,7 +198,7 @@ final class Scenario {
         .orElseThrow();
   }
 
-  private static String getKind(SimulatedNetwork.Message message) {
+  static String getKind(SimulatedNetwork.Message message) {
     return message.body() instanceof ShardMessages.CommandRequest request
         ? request.command().getClass().getSimpleName()
         : message.typeName();
