@@ -12,5 +12,4 @@
 
 **Test.** `BulkFieldOrderScenarioTest.strictModeAcceptsAValueInTheFieldOfAnEarlierItem`.
 
-**Open.** The later item still gets 400 if the earlier one is postponed because its id has two names in the bulk:
-`BulkFieldOrderScenarioTest.strictModeAcceptsAValueInTheFieldOfAPostponedItem`. Postponing it too could let a later item's field accept an invalid item.
+Items that are postponed had [the same bug](bug-postponed-items-lose-field-order.md).

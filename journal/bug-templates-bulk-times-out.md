@@ -13,6 +13,21 @@
 **Test.** `BulkFieldOrderScenarioTest.itemsWithIgnoredValuesTakeABoundedNumberOfChanges`.
 `laterFieldDoesNotRefuseAnIgnoredValueAfterManyMappingChanges` is expected to fail.
 
-**Still slow.** 4,000 mixed actions with 400 new fields, under three names of one index, also reached the timeout, with over 80% unwritten. Each round
-extended the mapping with the whole chunk, although past the bound that can only withdraw a strict refusal. Without that pass the bulk took 27 s, and
-1.3 s on 0.2.0 (one run each, three shared cores, C1 compiler only). Postponing fewer items past the bound gave 26 s, and was dropped. No test covers this.
+## Several names of one index
+
+4,000 mixed actions with 400 new fields, under three names, took 27 s on three shared cores. Each round of each name's group scanned the whole
+chunk for fractions, and extended a copy of the mapping with all of it. Those passes had 73% of the CPU samples.
+
+**Fix.** A write keeps its scan for as long as the mapping stays the same. The extension stops at the first postponed write that needs a field.
+
+| Build | Five such bulks, one run each, one node on four shared cores |
+|---|---|
+| 0.2.0 | 0.4 to 1.1 s |
+| Before | 9.6 to 17.5 s |
+| With kept scans | 6.4 to 9.7 s |
+| Also with the shorter extension | 4.5 to 6.2 s |
+
+**Test.** `MappingExtensionTest.writeIsScannedOnceForEachMapping`.
+
+**Open.** Such a bulk still takes 17 mapping changes, and each validates its remaining items again.
+`BulkFieldOrderScenarioTest.independentUpdatesTakeOneMappingChange` is expected to fail.

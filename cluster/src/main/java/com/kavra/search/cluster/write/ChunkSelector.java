@@ -122,7 +122,8 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
       validator.validateAll(List.of(write), map);
       return write.needsSchemaChange()
           || (write.validated != null
-              && indicesWithPostponedFields.contains(write.validated.index().name()));
+              && indicesWithPostponedFields.contains(write.validated.index().name()))
+          || MappingExtension.hasStrictRefusal(write);
     }
 
     private void recordPostponedWrite(PendingWrite write) {

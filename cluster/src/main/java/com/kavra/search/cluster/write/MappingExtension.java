@@ -2,6 +2,8 @@ package com.kavra.search.cluster.write;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -34,6 +36,9 @@ record MappingExtension(
     List<PendingWrite> extendingWrites,
     @Nullable PendingWrite unprobedUpdate,
     @Nullable PendingWrite awaitedUpdate) {
+  /** The documents of a bulk repeat their field names. */
+  private static final Interner<String> PATHS = Interners.newWeakInterner();
+
   /**
    * Infers the fields of the unvalidated {@code writes} in request order, and records the refusal
    * of those that are invalid under {@code base}. Stops after {@code maxWriteCount} extending
@@ -59,6 +64,8 @@ record MappingExtension(
     boolean skipsPostponedWrites = false;
     PendingWrite firstUpdate = null;
     for (PendingWrite write : writes) {
+      // The field of a later write could remove the cause of a refusal that is not final yet.
+      skipsPostponedWrites |= write.isPostponed && hasStrictRefusal(write);
       if (skipsPostponedWrites && write.isPostponed) {
         continue;
       }
@@ -135,13 +142,16 @@ record MappingExtension(
     if (extendingWrites.isEmpty() || !requiresTemplates(mapping)) {
       return null;
     }
+    // The first field cannot wait for a postponed write, which starts when this chunk has ended.
+    Set<PendingWrite> leadingWrites =
+        Set.copyOf(writes.subList(0, writes.indexOf(extendingWrites.getFirst())));
     return writes.stream()
         .limit(writes.indexOf(extendingWrites.getLast()))
         .filter(
             write ->
                 write.outcome == null
                     && write.refusal == null
-                    && !write.isPostponed
+                    && !(write.isPostponed && leadingWrites.contains(write))
                     && refusesWrite(write))
         .findFirst()
         .orElse(null);
@@ -168,15 +178,15 @@ record MappingExtension(
     boolean isExtended = false;
     boolean followsPostponedWrite = false;
     for (PendingWrite write : writes) {
-      // A postponed write starts only when this chunk has ended.
+      // A postponed write starts only when this chunk has ended, and the next marks what follows
+      // it.
+      if (followsPostponedWrite) {
+        write.awaitsEarlierField = false;
+        continue;
+      }
       write.awaitsEarlierField =
-          isExtended
-              && write.validated != null
-              && (write.isPostponed || !followsPostponedWrite)
-              && dependsOnFields(write, base, extended);
-      if (isExtended
-          && (write.isPostponed || !followsPostponedWrite)
-          && hasOutdatedRefusal(write, extended, inference)) {
+          isExtended && write.validated != null && dependsOnFields(write, base, extended);
+      if (isExtended && hasOutdatedRefusal(write, extended, inference)) {
         write.refusal = null;
       }
       if (write.needsSchemaChange()) {
@@ -246,11 +256,26 @@ record MappingExtension(
     }
   }
 
+  /**
+   * Parses {@code write} once for each mapping, although every round of every group scans the whole
+   * chunk.
+   */
   static void scanWrite(Mapping mapping, PendingWrite write, InferenceContext inference) {
+    if (write.fractionScan != null && write.fractionScan.isFor(mapping)) {
+      inference.addFractions(write.fractionScan.paths());
+      return;
+    }
+    List<String> paths = new ArrayList<>();
     try {
-      listDocuments(write.request).forEach(json -> inference.scanDocument(mapping, json));
+      listDocuments(write.request)
+          .forEach(json -> paths.addAll(inference.scanDocument(mapping, json)));
     } catch (RuntimeException _) {
       // extendMapping reports the error.
+    }
+    // The field limit of the context thus bounds the retained paths too.
+    if (paths.stream().allMatch(inference::hasFractions)) {
+      write.fractionScan =
+          new PendingWrite.FractionScan(mapping, paths.stream().map(PATHS::intern).toList());
     }
   }
 

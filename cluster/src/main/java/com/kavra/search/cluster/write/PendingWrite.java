@@ -61,6 +61,8 @@ final class PendingWrite {
   /** Set by a shard, and cleared when the definition of the index changes. */
   @Nullable RequiredMapping requiredMapping;
 
+  @Nullable FractionScan fractionScan;
+
   /** Every older partition of the slot is known to be sealed and to lack the id (I9). */
   int generation;
 
@@ -81,6 +83,14 @@ final class PendingWrite {
 
   /** The fields of the document that an update changes which {@code index} lacks. */
   record RequiredMapping(IndexMetadata index, Mapping additions) {}
+
+  /** The fields that {@code mapping} lacks and in which the write has a fraction. */
+  record FractionScan(Mapping mapping, List<String> paths) {
+    @SuppressWarnings("ReferenceEquality") // A comparison by value could cost more than a scan.
+    boolean isFor(Mapping other) {
+      return mapping == other;
+    }
+  }
 
   PendingWrite(WriteRequest request) {
     this.request = request;

@@ -3,6 +3,7 @@ package com.kavra.search.model.document;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.Mapping;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -36,14 +37,24 @@ public final class InferenceContext {
     return copy;
   }
 
-  /** Notes the unmapped fields in which {@code json} has a fraction, unless it is invalid. */
-  public void scanDocument(Mapping mapping, byte[] json) {
+  /**
+   * Notes and returns the unmapped fields in which {@code json} has a fraction, unless it is
+   * invalid.
+   */
+  public Set<String> scanDocument(Mapping mapping, byte[] json) {
     try {
       Set<String> paths = DocumentParser.listFractionalPaths(mapping, json, this);
-      paths.stream().limit(fieldLimit - fractionalPaths.size()).forEach(fractionalPaths::add);
+      addFractions(paths);
+      return paths;
     } catch (KavraException _) {
       // extendMapping reports the error.
+      return Set.of();
     }
+  }
+
+  /** Notes the result of an earlier {@link #scanDocument} under the same mapping. */
+  public void addFractions(Collection<String> paths) {
+    paths.stream().limit(fieldLimit - fractionalPaths.size()).forEach(fractionalPaths::add);
   }
 
   /** Returns {@code mapping} with the fields that {@code json} adds, or throws a 400. */
@@ -86,7 +97,7 @@ public final class InferenceContext {
     return fieldLimit;
   }
 
-  boolean hasFractions(String path) {
+  public boolean hasFractions(String path) {
     return fractionalPaths.contains(path);
   }
 }

@@ -104,6 +104,18 @@ final class BulkFieldOrderScenarioTest {
   }
 
   @Test
+  void fieldOfAPostponedItemDoesNotRefuseAnEarlierPostponedItem() {
+    mapOnlyIntegers();
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("live", "a", "{'code':1,'value':1}"),
+                createIndexRequest(INDEX, "a", "{'size':'M','value':2}"),
+                createIndexRequest(INDEX, "b", "{'size':42,'value':3}")))
+        .containsOnly(200);
+  }
+
+  @Test
   void fieldDoesNotRefuseAnItemThatIsPostponedBehindAnInvalidOne() {
     mapOnlyIntegers();
 
@@ -134,6 +146,16 @@ final class BulkFieldOrderScenarioTest {
 
     assertThat(client.executeBulk(prependUpdates(100))).containsOnly(200);
     assertThat(client.getIndex(INDEX).schema().epoch() - epoch).isLessThanOrEqualTo(17);
+  }
+
+  @Test
+  @ExpectedToFail("a field waits for earlier updates even if no stored value depends on it")
+  void independentUpdatesTakeOneMappingChange() {
+    mapOnlyIntegers();
+    long epoch = client.getIndex(INDEX).schema().epoch();
+    client.executeBulk(prependUpdates(100));
+
+    assertThat(client.getIndex(INDEX).schema().epoch() - epoch).isOne();
   }
 
   @Test
@@ -209,7 +231,6 @@ final class BulkFieldOrderScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a strict refusal does not wait for the field of an earlier, postponed item")
   void strictModeAcceptsAValueInTheFieldOfAPostponedItem() {
     allowOnlyStrings();
 
@@ -219,6 +240,44 @@ final class BulkFieldOrderScenarioTest {
                 createIndexRequest(INDEX, "a", "{'size':'M','value':2}"),
                 createIndexRequest(INDEX, "b", "{'size':42,'value':3}")))
         .containsOnly(200);
+  }
+
+  @Test
+  void laterFieldDoesNotAcceptAPostponedItemThatStrictModeRefuses() {
+    allowOnlyStrings();
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("live", "a", "{'color':'red','value':1}"),
+                createIndexRequest(INDEX, "a", "{'size':'M','value':2}"),
+                createIndexRequest(INDEX, "b", "{'code':42,'value':3}"),
+                createIndexRequest(INDEX, "c", "{'code':'M','value':4}")))
+        .containsExactly(200, 200, 400, 200);
+  }
+
+  @Test
+  void postponedItemDoesNotHideAnEarlierFieldFromStrictMode() {
+    allowOnlyStrings();
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("live", "a", "{'size':'M','value':1}"),
+                createIndexRequest(INDEX, "a", "{'size':41,'value':2}"),
+                createIndexRequest(INDEX, "b", "{'size':42,'value':3}")))
+        .containsOnly(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "an update is probed before the earlier update that would add its field has failed")
+  void invalidUpdateOfAMissingDocumentGets400AfterAFailedUpdate() {
+    allowOnlyStrings();
+
+    assertThat(
+            client.executeBulk(
+                createUpdate("a", "{'size':'M','value':1}"),
+                createUpdate("b", "{'size':42,'value':2}")))
+        .containsExactly(404, 400);
   }
 
   @Test
