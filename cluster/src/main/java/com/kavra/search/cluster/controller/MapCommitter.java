@@ -3,6 +3,7 @@ package com.kavra.search.cluster.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.metadata.CoalescedOperation;
+import com.kavra.search.cluster.metadata.DefinitionLimits;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.UpdateFragments;
 import com.kavra.search.cluster.planner.ReplicaCapacity;

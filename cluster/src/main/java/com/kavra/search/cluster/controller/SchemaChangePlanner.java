@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.controller;
 
 import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.metadata.DefinitionLimits;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.engine.analysis.IndexAnalyzers;

@@ -1,7 +1,7 @@
 package com.kavra.search.cluster.snapshot;
 
 import com.google.common.collect.Lists;
-import com.kavra.search.cluster.controller.DefinitionLimits;
+import com.kavra.search.cluster.metadata.DefinitionLimits;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
 import com.kavra.search.engine.analysis.IndexAnalyzers;

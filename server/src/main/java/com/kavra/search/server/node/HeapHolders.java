@@ -1,6 +1,6 @@
 package com.kavra.search.server.node;
 
-import com.kavra.search.cluster.controller.DefinitionLimits;
+import com.kavra.search.cluster.metadata.DefinitionLimits;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.LeafEngineFactory;

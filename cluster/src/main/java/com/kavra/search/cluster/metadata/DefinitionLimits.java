@@ -1,4 +1,4 @@
-package com.kavra.search.cluster.controller;
+package com.kavra.search.cluster.metadata;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -42,7 +42,8 @@ public final class DefinitionLimits {
           .weakKeys()
           .build(CacheLoader.from(DefinitionLimits::estimateMemoryBytes));
 
-  static final DefinitionLimits PROCESS = new DefinitionLimits(Runtime.getRuntime().maxMemory());
+  public static final DefinitionLimits PROCESS =
+      new DefinitionLimits(Runtime.getRuntime().maxMemory());
 
   DefinitionLimits(long heapBytes) {
     maxMemoryBytes = heapBytes / HEAP_SHARE_DIVISOR;
@@ -68,7 +69,7 @@ public final class DefinitionLimits {
   }
 
   /** Throws a 400 if a definition grows from {@code current} to {@code planned} past a limit. */
-  void checkGrowth(ClusterMap current, ClusterMap planned) {
+  public void checkGrowth(ClusterMap current, ClusterMap planned) {
     boolean hasGrown = false;
     Map<IndexId, IndexMetadata> currentDefinitions = getNewestDefinitions(current);
     Collection<IndexMetadata> plannedDefinitions = getNewestDefinitions(planned).values();
@@ -87,7 +88,7 @@ public final class DefinitionLimits {
   /**
    * Throws a 400 unless analyzers of {@code addedBytes} fit, before they are built for validation.
    */
-  void checkRoomForAnalyzers(ClusterMap map, long addedBytes) {
+  public void checkRoomForAnalyzers(ClusterMap map, long addedBytes) {
     if (addedBytes > MAX_EXEMPT_GROWTH_BYTES) {
       checkTotalMemory(sumMemoryBytes(getNewestDefinitions(map).values()) + addedBytes);
     }

@@ -1,4 +1,4 @@
-package com.kavra.search.cluster.controller;
+package com.kavra.search.cluster.metadata;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
