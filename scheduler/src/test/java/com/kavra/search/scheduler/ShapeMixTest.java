@@ -166,6 +166,21 @@ final class ShapeMixTest {
   }
 
   @Test
+  @ExpectedToFail("after 15 s, a shape that is still uncompiled is deferred with the flood")
+  void lightSearchesThatStayUncompiledAreNotRefusedBesideAFlood() {
+    Traffic light =
+        new Traffic(1, /* meanMillis= */ 0.25, /* logDeviation= */ 0.1, /* cpuShare= */ 0.0125);
+
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.setCompiling(true);
+      workers.setSlowdown(_ -> 20);
+      workers.runTraffic(List.of(light, COSTLY), Duration.ofSeconds(20));
+
+      assertThat(workers.countRefusals(List.of(light))).isZero();
+    }
+  }
+
+  @Test
   void backlogOfTheFirstSecondOfAFloodIsRefused() {
     Traffic light =
         new Traffic(1, /* meanMillis= */ 0.2, /* logDeviation= */ 0.1, /* cpuShare= */ 0.5);
