@@ -58,6 +58,11 @@ record CapturingLogFactory(LogFactory delegate, Consumer<ReplicatedLog> logConsu
   }
 
   @Override
+  public long getDiskReserveBytes() {
+    return delegate.getDiskReserveBytes();
+  }
+
+  @Override
   public long getMemoryBytes() {
     return delegate.getMemoryBytes();
   }
