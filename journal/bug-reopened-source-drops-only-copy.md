@@ -15,8 +15,8 @@ again, a second recovery reopened it. The index then had 13 of 20 documents. A s
 2. The reopened source gets `INCOMPLETE`, sends each id for which the target has neither a document nor a tombstone, and then drops its copy.
 3. The same command recovers the target again, which removes the ids that a later generation holds and activates the partition.
 
-**Limit.** The survivor replays its writes without the imported documents. A partial update of such a document is lost, and a `create` or an upsert
-replaces it. The log holds no outcomes that could correct this.
+**Still open.** The survivor replays its writes without the imported documents. A partial update of such a document is lost, and a `create` or an upsert
+replaces it. A fix must keep those operations until the merge, and was not tried. `updatesOfATargetWithoutFilesSurviveTheMerge` is expected to fail.
 
 **Cost.** The partition is unavailable until the source is reopened or its nodes are expelled. One new command in format 3.
 

@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.scenario;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -9,6 +10,8 @@ import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A recovery keeps every remaining document, also if it is interrupted at any step and repeated.
@@ -214,6 +218,40 @@ final class InterruptedRecoveryTest {
     client.cluster().getSimulator().runFor(Duration.ofSeconds(10));
 
     assertThat(client.countDocuments(INDEX)).isEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the survivor replays an update without its document",
+      withExceptions = AssertionError.class)
+  void updatesOfATargetWithoutFilesSurviveTheMerge() {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    WriteRequest[] updates =
+        IntStream.range(0, 20)
+            .mapToObj(
+                number ->
+                    NodeClient.createUpdateRequest(
+                        INDEX, "id-" + number, "{'value':7}", WriteCondition.NONE))
+            .toArray(WriteRequest[]::new);
+    fixture.abandonFencedSourceAfter(
+        writer -> checkState(Collections.frequency(writer.executeBulk(updates), 200) == 20));
+    NodeClient client = fixture.getClient();
+
+    client.runRecovery();
+
+    assertThat(
+            client
+                .cluster()
+                .getSimulator()
+                .waitFor(
+                    client.startBulk(
+                        IntStream.range(0, 20)
+                            .mapToObj(
+                                number -> NodeClient.createDeleteRequest(INDEX, "id-" + number))
+                            .toArray(WriteRequest[]::new))))
+        .map(outcome -> ((WriteOutcome.Success) outcome).version())
+        .as("versions after the creation, the update and a deletion")
+        .containsOnly(3L);
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -274,6 +275,14 @@ final class RecoveryFixture {
     } else {
       crashAndLoseMapChanges(move);
     }
+    abandonSource(survivor);
+  }
+
+  /** The target has applied {@code writes} while the source was fenced. */
+  void abandonFencedSourceAfter(Consumer<NodeClient> writes) {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    SimulatedNode survivor = selectTargetSurvivor();
+    writeBeforeDrop(survivor, () -> writes.accept(client));
     abandonSource(survivor);
   }
 
