@@ -1,5 +1,6 @@
 package com.kavra.search.replication.ratis;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Comparator;
@@ -24,9 +25,13 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
  */
 final class NotifyingAppender extends LogAppenderBase {
   private static final long RETRY_DELAY_MILLIS = 100;
+  private static final int MIN_REQUEST_LIMIT_BYTES = 256 << 10;
 
   /** The library's own signal loses a notification that comes before the wait. */
   private final Semaphore wakeUps = new Semaphore(0);
+
+  /** Adapts to what the link carries within {@link TransportRpc#TIMEOUT}. */
+  private long requestLimitBytes = Long.MAX_VALUE;
 
   private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
 
@@ -91,12 +96,48 @@ final class NotifyingAppender extends LogAppenderBase {
     if (request == null) {
       return false;
     }
+    request = limitEntries(request);
     resetHeartbeatTrigger();
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
-    AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
+    AppendEntriesReplyProto reply = sendEntries(request);
     sentCommitIndex = Math.max(commitIndex, request.getLeaderCommit());
     handleReply(request, reply);
     return true;
+  }
+
+  /** Keeps the first entry, and those that fit {@link #requestLimitBytes}. */
+  private AppendEntriesRequestProto limitEntries(AppendEntriesRequestProto request) {
+    long sizeBytes = 0;
+    for (int count = 0; count < request.getEntriesCount(); count++) {
+      sizeBytes += request.getEntries(count).getSerializedSize();
+      if (count > 0 && sizeBytes > requestLimitBytes) {
+        return request.toBuilder()
+            .clearEntries()
+            .addAllEntries(request.getEntriesList().subList(0, count))
+            .setLeaderCommit(
+                Math.min(request.getLeaderCommit(), request.getEntries(count - 1).getIndex()))
+            .build();
+      }
+    }
+    return request;
+  }
+
+  private AppendEntriesReplyProto sendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    long sizeBytes = request.getSerializedSize();
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try {
+      AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
+      if (stopwatch.elapsed().compareTo(TransportRpc.TIMEOUT.dividedBy(4)) < 0) {
+        requestLimitBytes = Math.max(requestLimitBytes, 2 * sizeBytes);
+      }
+      return reply;
+    } catch (IOException e) {
+      if (request.getEntriesCount() > 1) {
+        requestLimitBytes = Math.max(MIN_REQUEST_LIMIT_BYTES, sizeBytes / 4);
+      }
+      throw e;
+    }
   }
 
   private void handleReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)

@@ -35,6 +35,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 final class TransportRpc implements RaftServerRpc {
   static final Duration TIMEOUT = Duration.ofMillis(1500);
 
+  /** An entry cannot be split, so it extends the timeout by its transfer time at this rate. */
+  private static final int MIN_BYTES_PER_MILLISECOND = 1_000;
+
   private static final int VOTE_ATTEMPTS = 20;
   private static final Duration VOTE_RETRY_DELAY = Duration.ofMillis(20);
 
@@ -86,7 +89,13 @@ final class TransportRpc implements RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    return call(APPEND, request.getServerRequest(), request);
+    long firstEntryBytes =
+        request.getEntriesCount() == 0 ? 0 : request.getEntries(0).getSerializedSize();
+    return call(
+        APPEND,
+        request.getServerRequest(),
+        request,
+        TIMEOUT.plusMillis(firstEntryBytes / MIN_BYTES_PER_MILLISECOND));
   }
 
   /** Retries briefly, because the other founders of a new group may open it a moment later. */
@@ -95,7 +104,7 @@ final class TransportRpc implements RaftServerRpc {
     directory.syncCurrentDirectory();
     for (int attempt = 1; ; attempt++) {
       try {
-        return call(VOTE, request.getServerRequest(), request);
+        return call(VOTE, request.getServerRequest(), request, TIMEOUT);
       } catch (IOException e) {
         if (attempt == VOTE_ATTEMPTS || request.getCandidateTerm() > 0) {
           throw e;
@@ -112,13 +121,13 @@ final class TransportRpc implements RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return call(INSTALL, request.getServerRequest(), request);
+    return call(INSTALL, request.getServerRequest(), request, TIMEOUT);
   }
 
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    return call(TAKE_OVER, request.getServerRequest(), request);
+    return call(TAKE_OVER, request.getServerRequest(), request, TIMEOUT);
   }
 
   @Override
@@ -144,7 +153,8 @@ final class TransportRpc implements RaftServerRpc {
   @Override
   public void close() {}
 
-  private <Q, R> R call(MessageType<Request<Q>, R> type, RaftRpcRequestProto header, Q message)
+  private <Q, R> R call(
+      MessageType<Request<Q>, R> type, RaftRpcRequestProto header, Q message, Duration timeout)
       throws IOException {
     long admissionIndex = computeAdmissionIndex(header);
     if (isJoinerAbandoned && admissionIndex > 0) {
@@ -156,7 +166,7 @@ final class TransportRpc implements RaftServerRpc {
               RatisIds.toNodeId(header.getReplyId()),
               type,
               new Request<>(groupId, admissionIndex, message),
-              TIMEOUT)
+              timeout)
           .get();
     } catch (ExecutionException e) {
       throw new IOException(e.getMessage(), e);
