@@ -126,7 +126,8 @@ final class Follower implements Role {
       sendResponse(previousIndex, retryIndex);
       return;
     }
-    List<LogEntry> entries = store.hasMemoryFor(append.entries()) ? append.entries() : List.of();
+    List<LogEntry> entries =
+        store.hasMemoryFor(append.entries()) && admitBacklog(append) ? append.entries() : List.of();
     List<LogEntry> newEntries = skipMatchingEntries(entries);
     boolean isLearner = append.header().receiverKind() == MemberKind.LEARNER;
     if (!newEntries.isEmpty()) {
@@ -158,6 +159,13 @@ final class Follower implements Role {
     if (append.isHeartbeat() || (!entries.isEmpty() && newEntries.isEmpty())) {
       sendResponse(AppendResponse.NONE, AppendResponse.NONE);
     }
+  }
+
+  /** The leader limits new entries, and they may fit the preallocated space of a full disk. */
+  private boolean admitBacklog(Append append) {
+    return append.entries().isEmpty()
+        || append.previousIndex() >= append.commitIndex()
+        || store.admitEntries(append.entries());
   }
 
   /** Under load a follower is always a little behind, so its first target is remembered. */

@@ -125,11 +125,12 @@ final class Leader implements Role {
 
   /**
    * A full disk would stop the other replicas of its node too, so it gets entries only if it is
-   * needed.
+   * needed and they fit.
    */
   private boolean shouldPause(Replicator replicator) {
     return member.getVoters().contains(replicator.getFollower())
-        ? (replicator.getDiskSpace() == DiskSpace.EXHAUSTED && hasMajorityWith(DiskSpace.LOW))
+        ? replicator.getDiskSpace() == DiskSpace.FULL
+            || (replicator.getDiskSpace() == DiskSpace.EXHAUSTED && hasMajorityWith(DiskSpace.LOW))
             || (followersAtMemoryLimit.contains(replicator.getFollower())
                 && isSpareWithoutDiskReserve(replicator))
         : replicator.getDiskSpace() != DiskSpace.SUFFICIENT;

@@ -65,7 +65,7 @@ final class LearnerReplicators {
     Replicator replicator = replicators.get(sender);
     if (replicator != null) {
       replicator.receiveResponse(response);
-      replicator.setPaused(response.diskSpace() == DiskSpace.EXHAUSTED);
+      replicator.setPaused(response.diskSpace().compareTo(DiskSpace.EXHAUSTED) <= 0);
       replicator.sendUpdates();
     }
   }

@@ -73,7 +73,8 @@ final class PeerCatchUp {
         storedCount == 0 ? message.previousTerm() : entries.get(storedCount - 1).term();
     if (entries.getLast().term() != member.getTerm()
         || outline.getTerm(previousIndex + storedCount) != expectedTerm
-        || store.isBacklogged()) {
+        || store.isBacklogged()
+        || !store.admitEntries(entries.subList(storedCount, entries.size()))) {
       return;
     }
     if (storedCount < entries.size()) {

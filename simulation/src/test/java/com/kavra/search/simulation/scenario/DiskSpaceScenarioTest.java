@@ -65,6 +65,33 @@ final class DiskSpaceScenarioTest {
   }
 
   @Test
+  void searchesContinueIfTheBacklogDoesNotFitANeededFollower() {
+    SimulatedNode follower = scenario.getVoters().getFirst();
+    ShardReplica replica = follower.findReplica(scenario.getShard().id());
+    follower.getMachine().fillDisk(3 << 10);
+    scenario.runSeconds(2);
+    scenario.writeDocuments(70);
+    SimulatedNode leader = scenario.getLeader();
+    SimulatedNode other =
+        scenario.getVoters().stream()
+            .filter(node -> !node.equals(leader) && !node.equals(follower))
+            .findFirst()
+            .orElseThrow();
+
+    other.crash();
+    scenario.runSeconds(8);
+
+    NodeClient client = new NodeClient(cluster, leader);
+    assertThat(client.awaitStatus(client.startSearch(SimulatedCluster.INDEX_NAME))).isEqualTo(200);
+    assertThat(replica.getGroup().getStatus().failure()).isNull();
+    follower.getMachine().freeDisk();
+    scenario.runSeconds(3);
+    scenario.writeDocuments(1);
+    other.ensureRunning();
+    scenario.checkSettledState();
+  }
+
+  @Test
   void columnLimitOfAFollowerThatCannotMergeCountsOnlyWhileTheMajorityNeedsIt() {
     SimulatedNode follower = scenario.getVoters().getFirst();
     ShardReplica replica = follower.findReplica(scenario.getShard().id());

@@ -49,11 +49,11 @@ final class FullSourceScenarioTest {
 
     simulator.waitFor(
         controller.getAdmin().startMove(SimulatedCluster.INDEX_NAME, Scenario.PARTITION, target));
-    simulator.runFor(Duration.ofMinutes(3));
   }
 
   @Test
   void moveEndsOrHealthReportsIt() {
+    simulator.runFor(Duration.ofMinutes(3));
     var admin = cluster.findController().orElseThrow().getClusterNode().getAdmin();
     Health health = simulator.waitFor(admin.fetchStatus()).health();
     var moves = cluster.getNewestMap().getMoves();
@@ -63,16 +63,23 @@ final class FullSourceScenarioTest {
         .isTrue();
   }
 
+  /** The replacement of a stopped replica may free enough space for the move. */
   @Test
   void moveReportsItsCauseThroughChangesOfLeader() {
-    for (int second = 0; second < 120; second++) {
-      assertThat(fetchStatus().moves().getFirst().status().failure()).contains("out of disk space");
+    simulator.runFor(Duration.ofSeconds(30));
+    for (int second = 0; second < 270; second++) {
+      ClusterStatus status = fetchStatus();
+      if (second >= 120 && getMappedOwner().equals(target)) {
+        return;
+      }
+      assertThat(status.moves().getFirst().status().failure()).contains("out of disk space");
       simulator.runFor(Duration.ofSeconds(1));
     }
   }
 
   @Test
   void moveReportsItsCauseAfterAChangeOfController() {
+    simulator.runFor(Duration.ofMinutes(3));
     cluster
         .getNetwork()
         .holdMessages(message -> message.body() instanceof ShardMessages.MoveRequest);
@@ -94,6 +101,7 @@ final class FullSourceScenarioTest {
 
   @Test
   void moveCompletesOnceTheVotersHaveSpace() {
+    simulator.runFor(Duration.ofMinutes(3));
     sourceVoters.forEach(node -> node.getMachine().freeDisk());
 
     simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());

@@ -15,6 +15,7 @@ public final class LogMemory {
   private final int readLimitBytes;
   private final Semaphore readPermits;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong appendedBytes = new AtomicLong();
   private final AtomicInteger nonEmptyCacheCount = new AtomicInteger();
 
   /** Entries that are not durable yet may raise the total to twice {@code cacheLimitBytes}. */
@@ -70,5 +71,14 @@ public final class LogMemory {
     return usedBytes.get() <= limitBytes
         ? limitBytes
         : limitBytes / Math.max(1, nonEmptyCacheCount.get());
+  }
+
+  void addAppendedBytes(long byteCount) {
+    appendedBytes.addAndGet(byteCount);
+  }
+
+  /** Returns the size of all entries that the logs of this node have appended since its start. */
+  long getAppendedBytes() {
+    return appendedBytes.get();
   }
 }

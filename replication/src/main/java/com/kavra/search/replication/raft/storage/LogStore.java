@@ -1,5 +1,6 @@
 package com.kavra.search.replication.raft.storage;
 
+import com.google.common.math.LongMath;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.LogPosition;
@@ -76,6 +77,12 @@ public final class LogStore {
   private volatile long unflushedBytes;
   private long remainingCatchUpBytes;
   private boolean isCheckingFreeSpace;
+
+  /** The value of {@link LogMemory#getAppendedBytes} at which the disk is full. */
+  private long maxAppendedBytes = Long.MAX_VALUE;
+
+  /** The size of the entries that {@link #admitEntries} has refused since the last append, or 0. */
+  private long refusedBytes;
 
   private LogStore(
       LogFiles files,
@@ -200,10 +207,33 @@ public final class LogStore {
 
   /** Returns the result of the last {@link #checkFreeSpace}. */
   public DiskSpace getDiskSpace() {
+    if (wouldFillDisk(refusedBytes)) {
+      return DiskSpace.FULL;
+    }
     if (!isDiskAlmostFull()) {
       return DiskSpace.SUFFICIENT;
     }
     return freeDiskBytes < settings.minFreeDiskBytes() / 4 ? DiskSpace.EXHAUSTED : DiskSpace.LOW;
+  }
+
+  /**
+   * Returns whether a follower has the disk space for {@code entries}. If not, it reports {@link
+   * DiskSpace#FULL} until they fit.
+   */
+  public boolean admitEntries(List<LogEntry> entries) {
+    long sizeBytes = entries.stream().mapToLong(LogEntry::getSizeBytes).sum();
+    if (wouldFillDisk(sizeBytes)) {
+      refusedBytes = sizeBytes;
+      return false;
+    }
+    return true;
+  }
+
+  /** A backlog leaves space for preallocation, votes and the small entries of other logs. */
+  private boolean wouldFillDisk(long sizeBytes) {
+    return sizeBytes > 0
+        && maxAppendedBytes - memory.getAppendedBytes() - sizeBytes
+            < Math.min(settings.minFreeDiskBytes() / 8, 8 * sizeBytes);
   }
 
   /** Returns whether an entry leaves the space that votes and preallocation need. */
@@ -258,7 +288,9 @@ public final class LogStore {
       deferredBytes += entry.getSizeBytes();
       remainingCatchUpBytes -= entry.getSizeBytes();
       freeDiskBytes -= entry.getSizeBytes();
+      memory.addAppendedBytes(entry.getSizeBytes());
     }
+    refusedBytes = 0;
     if (!isClosed) {
       queuedOperations.add(() -> files.append(entries, previousTerm));
     }
@@ -351,12 +383,14 @@ public final class LogStore {
       return;
     }
     isCheckingFreeSpace = true;
+    long appendedBytes = memory.getAppendedBytes();
     enqueueOperation(
         () -> {
           long freeBytes = files.getFreeBytes();
           long logBytes = files.getSizeBytes();
           synchronized (this) {
             freeDiskBytes = freeBytes;
+            maxAppendedBytes = LongMath.saturatedAdd(appendedBytes, freeBytes);
             remainingCatchUpBytes = Math.min(settings.maxCatchUpBytes(), freeBytes / 2) - logBytes;
             isCheckingFreeSpace = false;
           }
