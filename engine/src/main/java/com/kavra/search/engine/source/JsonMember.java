@@ -2,16 +2,24 @@ package com.kavra.search.engine.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.kavra.search.model.codec.Json;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** The byte range of one member of a JSON object: its name from {@code start}, then its value. */
 record JsonMember(byte[] json, int start, int valueStart, int end) {
   private static final long EACH_BYTE = 0x0101010101010101L;
+
+  /** Members below a longer path share it, which bounds the memory of their paths. */
+  private static final int MAX_PATH_LENGTH = 256;
 
   /** Returns the members, by name and in order, of the valid object at {@code objectStart}. */
   static Map<String, JsonMember> listMembers(byte[] json, int objectStart) {
@@ -55,6 +63,43 @@ record JsonMember(byte[] json, int start, int valueStart, int end) {
           .equals(decodeString(other.json, other.valueStart, other.end));
     }
     return Json.MAPPER.readTree(copyValue()).equals(Json.MAPPER.readTree(other.copyValue()));
+  }
+
+  /**
+   * Compares the text of each number at or below {@code path} whose path {@code isIgnored} rejects.
+   */
+  boolean hasEqualNumberLiterals(JsonMember other, String path, Predicate<String> isIgnored) {
+    return json[valueStart] == '"'
+        || Arrays.equals(json, valueStart, end, other.json, other.valueStart, other.end)
+        || listNumberLiterals(path, isIgnored).equals(other.listNumberLiterals(path, isIgnored));
+  }
+
+  private ListMultimap<String, String> listNumberLiterals(
+      String path, Predicate<String> isIgnored) {
+    ListMultimap<String, String> literals = ArrayListMultimap.create();
+    try (JsonParser parser = Json.MAPPER.createParser(copyValue())) {
+      parser.nextToken();
+      collectNumberLiterals(parser, path, literals);
+    }
+    literals.keySet().removeIf(isIgnored);
+    return literals;
+  }
+
+  private static void collectNumberLiterals(
+      JsonParser parser, String path, ListMultimap<String, String> literals) {
+    if (parser.isExpectedStartObjectToken()) {
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        parser.nextToken();
+        collectNumberLiterals(
+            parser, path.length() > MAX_PATH_LENGTH ? path : path + "." + name, literals);
+      }
+    } else if (parser.isExpectedStartArrayToken()) {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        collectNumberLiterals(parser, path, literals);
+      }
+    } else if (parser.currentToken().isNumeric()) {
+      literals.put(path, parser.getString());
+    }
   }
 
   private static @Nullable JsonMember findMember(byte[] json, int offset) {

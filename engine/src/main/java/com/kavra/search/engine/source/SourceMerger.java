@@ -3,6 +3,7 @@ package com.kavra.search.engine.source;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Applies a partial update to a document's JSON: objects merge recursively, and any other value
@@ -14,29 +15,41 @@ public final class SourceMerger {
 
   private final byte[] source;
   private final Splicer splicer;
+  private final Predicate<String> comparesByValue;
   private boolean isChanged;
 
-  private SourceMerger(byte[] source) {
+  private SourceMerger(byte[] source, Predicate<String> comparesByValue) {
+    this.comparesByValue = comparesByValue;
     this.source = source;
     this.splicer = new Splicer(source, 0, source.length);
   }
 
   /** Merges two valid JSON objects. {@code source} ends with its closing brace. */
   public static Result merge(byte[] source, byte[] patch) {
-    SourceMerger merger = new SourceMerger(source);
-    merger.mergeObject(0, source.length, JsonMember.listMembers(patch, 0));
+    return merge(source, patch, _ -> true);
+  }
+
+  /**
+   * Also reports a number with another text as changed, unless {@code comparesByValue} accepts its
+   * path.
+   */
+  public static Result merge(byte[] source, byte[] patch, Predicate<String> comparesByValue) {
+    SourceMerger merger = new SourceMerger(source, comparesByValue);
+    merger.mergeObject("", 0, source.length, JsonMember.listMembers(patch, 0));
     return new Result(merger.splicer.toByteArray(), merger.isChanged);
   }
 
-  private void mergeObject(int objectStart, int objectEnd, Map<String, JsonMember> changes) {
+  private void mergeObject(
+      String pathPrefix, int objectStart, int objectEnd, Map<String, JsonMember> changes) {
     JsonMember firstMember = JsonMember.findFirstMember(source, objectStart);
     // Names are unique, so the scan ends at the last changed member.
     for (JsonMember member = firstMember;
         member != null;
         member = changes.isEmpty() ? null : member.findNextMember()) {
-      JsonMember change = changes.remove(member.decodeName());
+      String name = member.decodeName();
+      JsonMember change = changes.remove(name);
       if (change != null) {
-        mergeMember(member, change);
+        mergeMember(pathPrefix.concat(name), member, change);
       }
     }
     if (changes.isEmpty()) {
@@ -54,15 +67,19 @@ public final class SourceMerger {
     isChanged = true;
   }
 
-  private void mergeMember(JsonMember member, JsonMember change) {
+  private void mergeMember(String path, JsonMember member, JsonMember change) {
     if (member.isObject() && change.isObject()) {
       mergeObject(
+          path + ".",
           member.valueStart(),
           member.end(),
           JsonMember.listMembers(change.json(), change.valueStart()));
     } else {
       splicer.replace(member.valueStart(), member.end(), change.copyValue());
-      isChanged = isChanged || !member.hasEqualValue(change);
+      isChanged =
+          isChanged
+              || !member.hasEqualValue(change)
+              || !member.hasEqualNumberLiterals(change, path, comparesByValue);
     }
   }
 }

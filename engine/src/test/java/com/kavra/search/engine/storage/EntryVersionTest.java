@@ -131,6 +131,35 @@ final class EntryVersionTest {
         .isNotNull();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "type":"keyword"                                    | %s         | UPDATED
+          "type":"text"                                       | [2,%s]     | UPDATED
+          "type":"double","fields":{"raw":{"type":"keyword"}} | %s         | UPDATED
+          "type":"double","copy_to":"brand"                   | %s         | UPDATED
+          "properties":{"x":{"type":"keyword"}}               | [{"x":%s}] | UPDATED
+          "type":"object","enabled":false                     | {"x":%s}   | UPDATED
+          "type":"double"                                     | %s         | NOOP
+          "type":"double"                                     | [2,%s]     | NOOP
+          "properties":{"x":{"type":"double"}}                | {"x":%s}   | NOOP
+          "type":"nested","properties":{"x":{"type":"float"}} | [{"x":%s}] | NOOP
+          """)
+  void otherLiteralOfANumberChangesANonNumericFieldFromVersion3On(
+      String field, String value, WriteResult expected) {
+    harness.extendMapping("{\"properties\":{\"revision\":{" + field + "}}}");
+    String source = "{\"revision\":" + value + "}";
+    harness.apply(EngineHarness.createIndex("a", source.formatted("1.1")), EntryVersion.V1);
+    WriteOperation update =
+        EngineHarness.createUpdate(harness.getSchema(), "a", source.formatted("1.10"));
+
+    assertThat(List.of(EntryVersion.V1, EntryVersion.V2, EntryVersion.V3, EntryVersion.V3))
+        .map(version -> ((OperationOutcome.Success) harness.apply(update, version)).result())
+        .containsExactly(WriteResult.NOOP, WriteResult.NOOP, expected, WriteResult.NOOP);
+  }
+
   private void assertAcceptedOnlyInVersion1(String source) {
     WriteOperation operation = EngineHarness.createIndex("a", source);
     assertThat(harness.apply(operation, EntryVersion.V1))

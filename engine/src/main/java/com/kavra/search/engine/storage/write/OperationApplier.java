@@ -16,8 +16,10 @@ import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -280,7 +282,22 @@ final class OperationApplier {
 
   private SourceMerger.Result mergePatch(CurrentDocument document, WriteAction.Update update) {
     meter.addUsedBytes(document.getSourceRecordLength());
-    return SourceMerger.merge(document.readSource(store.getMapping()), update.patch());
+    return SourceMerger.merge(
+        document.readSource(store.getMapping()), update.patch(), this::comparesNumbersByValue);
+  }
+
+  /**
+   * A keyword or text field, also one that is mapped later, has different terms for 1.1 and 1.10.
+   */
+  private boolean comparesNumbersByValue(String path) {
+    if (!meter.getBudget().entryVersion().isAtLeast(EntryVersion.V3)) {
+      return true;
+    }
+    List<FieldMapping> fields = store.getMapping().findFieldsAt(path);
+    return !fields.isEmpty()
+        && fields.stream()
+            .allMatch(
+                field -> field.type().isNumeric() && field.options().getCopyTargets().isEmpty());
   }
 
   private OperationOutcome indexSource(byte[] json, long version) {
