@@ -150,13 +150,19 @@ public final class DateFormat {
     return tryParseMillis(text, /* roundUp= */ false, ZoneOffset.UTC) != null;
   }
 
-  /** Formats an instant in UTC with the first alternative. */
+  /** Formats an instant in UTC with the first alternative. Stored sources depend on this text. */
   public String formatMillis(long epochMillis) {
     return alternatives.getFirst().formatMillis(epochMillis, ZoneOffset.UTC, Locale.ROOT);
   }
 
   /** Formats an instant in {@code zone}, with ISO 8601 weeks and the first alternative. */
   public String formatMillis(long epochMillis, ZoneId zone) {
+    if (alternatives.getFirst() instanceof EpochCount(long millisPerUnit)
+        && epochMillis % millisPerUnit != 0) {
+      return BigDecimal.valueOf(epochMillis)
+          .divide(BigDecimal.valueOf(millisPerUnit))
+          .toPlainString();
+    }
     try {
       return alternatives.getFirst().formatMillis(epochMillis, zone, ISO_WEEK_LOCALE);
     } catch (DateTimeException e) {

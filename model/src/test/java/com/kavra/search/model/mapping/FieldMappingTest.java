@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.kavra.search.model.codec.Json;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,16 @@ final class FieldMappingTest {
   void dateUsesEveryPartOfItsText(String pattern, String text, Instant expected) {
     DateFormat format = DateFormat.forPattern(DateFormat.checkPattern(pattern));
     assertThat(format.parseMillis(text, false)).isEqualTo(expected.toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1775001599999, 1775001599.999", "10, 0.01", "10000, 10", "0, 0", "-1, -0.001"})
+  void epochSecondHasAFractionInResponsesButNotInStoredLiterals(long millis, String expected) {
+    DateFormat format = DateFormat.forPattern("epoch_second");
+
+    assertThat(format.formatMillis(millis, ZoneOffset.UTC)).isEqualTo(expected);
+    assertThat(format.parseMillis(expected, false)).isEqualTo(millis);
+    assertThat(format.formatMillis(millis)).isEqualTo(Long.toString(Math.floorDiv(millis, 1000)));
   }
 
   @ParameterizedTest
