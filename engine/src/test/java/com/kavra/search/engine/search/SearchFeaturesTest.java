@@ -264,6 +264,17 @@ class SearchFeaturesTest {
     assertThatThrownBy(() -> compiler.apply(1025)).hasMessageContaining("too many clauses");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1.15, 23", "0.7, 14", "1.14, 22", "-0.35, -7"})
+  void scaledFloatOnAHistogramBoundaryStartsItsBucket(String fee, int intervalCount) {
+    fixture.addDocuments("{\"fee\": " + fee + "}");
+    String request =
+        "{\"aggs\": {\"a\": {\"histogram\": {\"field\": \"fee\", \"interval\": 0.05}}}}";
+
+    assertThat(NaiveAggregations.describeResults(fixture.search(request).aggregations()))
+        .contains("[" + intervalCount * 0.05 + "=1");
+  }
+
   @Test
   void wildcardThatMatchesNoTermStillYields() {
     addNumberedDocuments(20_000);

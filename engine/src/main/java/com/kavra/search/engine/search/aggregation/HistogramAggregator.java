@@ -2,6 +2,8 @@ package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.search.Aggregation;
 
 /** Keys a value by the number of whole intervals from the offset. */
@@ -16,7 +18,13 @@ final class HistogramAggregator extends KeyedAggregator {
 
   @Override
   int getKeyId(long value) {
-    double number = plan.values().field().decodeValue(value);
+    FieldMapping field = plan.values().field();
+    double number = field.decodeValue(value);
+    if (field.type() == FieldType.SCALED_FLOAT) {
+      // OpenSearch multiplies by the inverse. The two results differ only by rounding, and the
+      // lower one can fall below the bucket that the value starts.
+      number = Math.max(number, value * (1 / field.getScalingFactor()));
+    }
     // Adding 0 turns -0 into 0.
     double intervalCount = Math.floor((number - definition.offset()) / definition.interval()) + 0.0;
     return keys.getOrAssignId(Double.doubleToRawLongBits(intervalCount));

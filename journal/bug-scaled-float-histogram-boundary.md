@@ -1,0 +1,14 @@
+# A `scaled_float` on a bucket's boundary was counted in the bucket below
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With `scaling_factor` 100 and `interval` 0.05, the value 1.15 was in bucket 1.1. OpenSearch 3.5 has it in bucket 1.15.
+
+**Cause.** `115 / 100.0 / 0.05` is just under 23. OpenSearch's value, 1.1500000000000001, is `115 * 0.01`.
+
+**Fix.** `HistogramAggregator` uses the higher of the two. The product alone would make 1 less than 1 with a factor of 49.
+Buckets are still computed with doubles: as in OpenSearch, a scaled 0.15 is in bucket 0.1, and a `double` 1.15 in bucket 1.1.
+
+**Cost.** One more division for each scaled value, not measured.
+
+**Test.** `SearchFeaturesTest.scaledFloatOnAHistogramBoundaryStartsItsBucket`.
