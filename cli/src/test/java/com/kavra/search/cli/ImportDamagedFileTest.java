@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A damaged or ambiguous file gives its right rows or an error, never other rows. */
 final class ImportDamagedFileTest extends ImportTestCase {
@@ -33,6 +34,9 @@ final class ImportDamagedFileTest extends ImportTestCase {
   @ValueSource(
       strings = {
         "id,v,w,,,\n1,Table,\"Oak\nSeats six\",,,\n",
+        "id,v,w\n1,\"Flat 3, Rose House, Leeds\n12, High Street\",5\n",
+        "id,v,w\n1,\"Oak, brass, steel\nRed, blue\",5\n",
+        "id,v\n1,\"1,2\n3,4\"\n",
         "id,v,w,x\n1,\"Oak\nSeats six\",5,1\n",
         "\"id\",\"v\"\n\"1\",\"Oak.\n\nRed, blue.\"\n"
       })
@@ -88,6 +92,10 @@ final class ImportDamagedFileTest extends ImportTestCase {
         Arguments.of("a.csv", "title\nRed shoes\n\nLamp; brass\nDesk; oak\n", "--header-line"),
         Arguments.of("a.csv", "Exported:,Monday\n\n" + PRICES, "--header-line"),
         Arguments.of("a.csv", "Exported:,2026-01-01\n" + PRICES, "--header-line"),
+        Arguments.of("a.csv", "n,v,w\n1,\"Big, red sofa,5\n2,Desk,6\n3,27\",7\n", "--quotes"),
+        Arguments.of("a.csv", "n,v,price\n1,a,5\n\nn,v,stock\n2,b,7\n", "line 4: [n, v, stock]"),
+        Arguments.of("a.csv", "n\0,\0v\0\n\0a\0,\0b\0", "--encoding"),
+        Arguments.of("a.csv", "\0n\0,\0v\0\n\0a\0,\0b", "--encoding"),
         Arguments.of("a.csv", PRICES + "price,id\n5,3\n", "line 4"));
   }
 
@@ -110,6 +118,32 @@ final class ImportDamagedFileTest extends ImportTestCase {
                 writeFile("a.csv", "\ufeff%1$s\n1,19.99\n\ufeff%1$s\n2,29.99\n".formatted(header))))
         .isZero();
     assertThat(server.getDocuments()).hasSize(2).containsEntry("1", FIRST_ROW);
+  }
+
+  @Test
+  void rowMayRepeatColumnNames() throws IOException {
+    assertThat(runImport(writeFile("a.csv", "id,Red,Blue\nx,Red,\n\ny,Red,Blue\n"))).isZero();
+    assertThat(server.getDocuments()).containsOnlyKeys("x", "y");
+  }
+
+  @Test
+  void headerWithANumberGetsANote() throws IOException {
+    assertThat(runCommand(List.of(writeFile("a.csv", "city,2019\nOslo,6\n").toString()))).isZero();
+    assertThat(messages.toString()).contains("[city, 2019] is read as the header");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the damaged file is also a valid table",
+      withExceptions = AssertionError.class)
+  void damagedFileThatIsAValidTableIsRefused() throws IOException {
+    List<Path> files =
+        List.of(
+            writeFile("no-header.csv", "A1,Sofa,19.99\nA2,Desk,6.50\n"),
+            writeFile("stray-quotes.csv", "n,v\na,\"Big, red sofa\nb,27\"\n"),
+            writeFile("two-tables.csv", "n,v\na,Sofa\nsku,colour\nb,red\n"));
+
+    assertThat(files).map(file -> runCommand(List.of(file.toString()))).containsOnly(1);
   }
 
   @Test

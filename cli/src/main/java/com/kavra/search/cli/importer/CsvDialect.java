@@ -37,6 +37,10 @@ record CsvDialect(char delimiter, boolean hasQuoting) {
       return cellCount > 1;
     }
 
+    boolean hasFormattedValue() {
+      return cells.stream().anyMatch(CsvColumn.FORMATTED_VALUE.asMatchPredicate());
+    }
+
     long countValues() {
       return cells.stream().filter(cell -> !cell.isEmpty()).count();
     }

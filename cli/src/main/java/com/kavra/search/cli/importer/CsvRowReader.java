@@ -26,6 +26,7 @@ final class CsvRowReader {
   private final String inputName;
   private final RowSink sink;
   private final boolean allowsShortRows;
+  private final boolean hasExplicitHeader;
 
   /** -1 without {@code --id-field}. */
   private final int idColumnIndex;
@@ -39,6 +40,7 @@ final class CsvRowReader {
     this.inputName = table.input().name();
     this.sink = sink;
     this.allowsShortRows = options.csv().allowsShortRows();
+    this.hasExplicitHeader = options.csv().headerLine() != null || options.idField() != null;
     List<String> names = table.header().cells();
     if (options.idField() != null && !names.contains(options.idField())) {
       throw new CommandException(
@@ -93,6 +95,11 @@ final class CsvRowReader {
   private void readRows(LongConsumer progress) throws IOException {
     if (table.header().number() > 1) {
       sink.printNote(getLocation(table.header()) + " is the header; earlier lines are skipped");
+    }
+    if (!hasExplicitHeader && table.header().hasFormattedValue()) {
+      sink.printNote(
+          "%s: %s is read as the header although it has a number; if it is a row, add a header and import into a new index"
+              .formatted(getLocation(table.header()), table.header().cells()));
     }
 
     columns.forEach(column -> column.printNotes(sink));

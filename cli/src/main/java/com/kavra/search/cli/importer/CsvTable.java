@@ -21,7 +21,23 @@ record CsvTable(Input input, CsvDialect dialect, Line header) {
           "%s: %s is the header in another order; import each table from its own file"
               .formatted(Row.formatLocation(input.name(), line.number()), line.cells()));
     }
+    if (isHeaderOfAnotherTable(line)) {
+      throw new CommandException(
+          "%s: %s is the header of another table; import each table from its own file, or remove the blank line above it if it is a row"
+              .formatted(Row.formatLocation(input.name(), line.number()), line.cells()));
+    }
     return true;
+  }
+
+  /** A row may repeat column names too, as a survey's checkboxes do, but hardly the first one. */
+  private boolean isHeaderOfAnotherTable(Line line) {
+    return line.followsBlankLine()
+        && line.cells().getFirst().equals(header.cells().getFirst())
+        && !line.cells().contains("")
+        && !line.hasFormattedValue()
+        && !header.cells().containsAll(line.cells())
+        && 2 * line.cells().stream().distinct().filter(header.cells()::contains).count()
+            > line.cells().size();
   }
 
   /** Passes each data line to {@code action}. */

@@ -1,5 +1,6 @@
 package com.kavra.search.cli.importer;
 
+import com.google.common.base.Splitter;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvDialect.Line;
 import java.io.IOException;
@@ -35,6 +36,11 @@ final class CsvTableLocator {
   <T> T scanTable(Function<CsvTable, T> createObserver, BiConsumer<T, Line> observeLine)
       throws IOException {
     CsvTable table = findHeader();
+    if (table.header().cells().stream().anyMatch(cell -> cell.contains("\0"))) {
+      throw new CommandException(
+          getLocation(table.header())
+              + ": the header contains a NUL character; pass the file's --encoding, such as UTF-16LE or UTF-16BE");
+    }
     if (csv.headerLine() == null) {
       checkHeader(table);
     }
@@ -104,7 +110,11 @@ final class CsvTableLocator {
       return;
     }
     int minCount = csv.allowsShortRows() ? 2 : table.header().cells().size();
-    int maxCount = Math.max(table.header().cellCount(), line.cellCount());
+    // The cell that a stray quote opens may contain delimiters, which only numbers tell from prose.
+    int maxCount =
+        hasNumbersAroundEachLine(table, line)
+            ? Integer.MAX_VALUE
+            : Math.max(table.header().cellCount(), line.cellCount());
     Predicate<Integer> isComplete = count -> count >= minCount && count <= maxCount;
     if (isComplete.test(counts.getFirst())
         && (counts.getLast() == line.cellCount() || counts.getLast() == table.header().cellCount())
@@ -113,6 +123,23 @@ final class CsvTableLocator {
           getLocation(line)
               + ": a pair of double quotes joins lines that are complete rows; pass --quotes if that is one cell, or --no-quotes if they are ordinary characters");
     }
+  }
+
+  /** Returns whether the record, and each line that it joins, starts and ends with a number. */
+  private static boolean hasNumbersAroundEachLine(CsvTable table, Line line) {
+    String delimiter = String.valueOf(table.dialect().delimiter());
+    return hasNumbersAtBothEnds(line.cells())
+        && String.join(delimiter, line.cells())
+            .lines()
+            .filter(text -> !text.isBlank())
+            .allMatch(text -> hasNumbersAtBothEnds(Splitter.on(delimiter).splitToList(text)));
+  }
+
+  /** A space after the delimiter shows prose, such as {@code Leeds, 12345}. */
+  private static boolean hasNumbersAtBothEnds(List<String> cells) {
+    return CsvColumn.FORMATTED_VALUE.matcher(cells.getFirst()).matches()
+        && CsvColumn.FORMATTED_VALUE.matcher(cells.getLast()).matches()
+        && !cells.getLast().startsWith(" ");
   }
 
   /** The header is the first line with two values or more, and only its delimiter divides it. */
@@ -180,13 +207,9 @@ final class CsvTableLocator {
             && !sample.get(index + 2).followsBlankLine();
     if (next.cells().size() > header.cells().size()
         || !next.hasDelimiter()
-        || ((isSeparated || hasFormattedValue(header)) && !hasFormattedValue(next))) {
+        || ((isSeparated || header.hasFormattedValue()) && !next.hasFormattedValue())) {
       throw createHeaderException(header, next);
     }
-  }
-
-  private static boolean hasFormattedValue(Line line) {
-    return line.cells().stream().anyMatch(CsvColumn.FORMATTED_VALUE.asMatchPredicate());
   }
 
   /**
