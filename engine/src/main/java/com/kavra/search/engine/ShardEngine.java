@@ -95,6 +95,14 @@ public interface ShardEngine extends AutoCloseable {
     return 0;
   }
 
+  /** Returns the free disk space that the node's engines are using to free dropped partitions. */
+  default long getNodeReclaimingBytes() {
+    return 0;
+  }
+
+  /** Asks all of the node's engines to free the disk space of dropped partitions. Thread-safe. */
+  default void requestNodeDiskSpace() {}
+
   /** Counts the heap of the shard's sessions and moves against the node's limit. */
   default void setMetadataBytes(long byteCount) {}
 

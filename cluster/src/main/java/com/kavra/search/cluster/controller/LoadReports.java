@@ -39,6 +39,7 @@ final class LoadReports implements ReplicaStates {
   private final Map<NodeId, Map<GroupId, ReplicaReport>> reportsByNode = new HashMap<>();
   private final Map<NodeId, List<GroupId>> unusableReplicasByNode = new HashMap<>();
   private final Map<NodeId, Integer> maxReplicaCounts = new HashMap<>();
+  private final Map<NodeId, Long> spareDiskBytesByNode = new HashMap<>();
 
   /** For each failed joiner, the number of poll intervals since its last attempt. */
   private final Map<Replica, Integer> failedJoiners = new HashMap<>();
@@ -82,6 +83,7 @@ final class LoadReports implements ReplicaStates {
                 : null);
     unusableReplicasByNode.put(nodeId, nodeReport.unusableReplicas());
     maxReplicaCounts.put(nodeId, nodeReport.maxReplicaCount());
+    spareDiskBytesByNode.put(nodeId, nodeReport.spareDiskBytes());
     if (nodeReport.hasFailingDisk()) {
       nodesWithFailingDisk.add(nodeId);
     } else {
@@ -102,6 +104,7 @@ final class LoadReports implements ReplicaStates {
     reportsByNode.remove(nodeId);
     unusableReplicasByNode.remove(nodeId);
     maxReplicaCounts.remove(nodeId);
+    spareDiskBytesByNode.remove(nodeId);
     failedJoiners.keySet().removeIf(joiner -> joiner.nodeId().equals(nodeId));
     fullDiskIntervalCounts.remove(nodeId);
     nodesWithFailingDisk.remove(nodeId);
@@ -193,6 +196,11 @@ final class LoadReports implements ReplicaStates {
   @Override
   public boolean hasLastingFullDisk(NodeId nodeId) {
     return fullDiskIntervalCounts.getOrDefault(nodeId, 0) > MAX_FULL_DISK_INTERVALS;
+  }
+
+  @Override
+  public long getSpareDiskBytes(NodeId nodeId) {
+    return spareDiskBytesByNode.getOrDefault(nodeId, Long.MAX_VALUE);
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class MembershipMessages {
    * @param maxReplicaCount how many open replicas its memory holds
    * @param hasFailingDisk whether writes to its data directory fail or hang
    * @param lacksDiskReserve true from when it loses the disk reserve until twice that is free
+   * @param spareDiskBytes its free disk space less 1.25 times the reserve; may be negative
    * @param reachesController false if its own requests to the sender of the poll fail
    */
   public record NodeReport(
@@ -48,6 +49,7 @@ public final class MembershipMessages {
       int maxReplicaCount,
       boolean hasFailingDisk,
       boolean lacksDiskReserve,
+      long spareDiskBytes,
       boolean reachesController) {}
 
   /**

@@ -185,6 +185,7 @@ public final class MembershipService {
         maxReplicaCount,
         epochMonitor.isDiskFailing(),
         lacksDiskReserve,
+        directory.getFreeBytes() - diskReserveBytes * 5 / 4,
         outboundCheck.checkLink(controller));
   }
 

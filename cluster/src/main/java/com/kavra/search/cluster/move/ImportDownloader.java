@@ -7,6 +7,7 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.state.ImportStore;
 import com.kavra.search.cluster.shard.state.ImportStore.DamagedExportException;
+import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -104,13 +105,17 @@ final class ImportDownloader {
   private void startAttempt(NodeId source, StageMessage.Request request, Staging staging) {
     staging.isRunning = true;
     String shareName = StageMessage.getShareName(replica.getShardId(), request.export());
+    ShardEngine engine = replica.getStateMachine().getEngine();
+    long pendingBytes = engine.getNodeUnflushedBytes() + engine.getNodeReclaimingBytes();
 
     var _ =
         imports
             .stageExport(
                 request.export(),
                 directory -> {
-                  FileDownload download = fileTransfer.download(source, shareName, directory);
+                  FileDownload download =
+                      fileTransfer.downloadLeavingReserve(
+                          source, shareName, directory, pendingBytes);
                   staging.download = download;
                   return download.getCompletion();
                 })
@@ -130,9 +135,12 @@ final class ImportDownloader {
                         KavraException.unwrap(failure) instanceof DamagedExportException;
                     boolean isOutOfMemory =
                         KavraException.from(failure).getType() == ErrorType.TOO_LARGE;
-                    staging.isOutOfSpace =
-                        isOutOfMemory
-                            || KavraException.unwrap(failure) instanceof InsufficientSpaceException;
+                    boolean isDiskFull =
+                        KavraException.unwrap(failure) instanceof InsufficientSpaceException;
+                    staging.isOutOfSpace = isOutOfMemory || isDiskFull;
+                    if (isDiskFull) {
+                      engine.requestNodeDiskSpace();
+                    }
                     if (isOutOfMemory) {
                       staging.isRetryDelayed = true;
                       replica.scheduleWhileOpen(

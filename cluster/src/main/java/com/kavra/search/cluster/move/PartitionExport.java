@@ -171,7 +171,9 @@ final class PartitionExport {
         totalBytes,
         pendingChangeCount,
         remainingMillis,
-        isWaitingForSpace ? "a replica of the target lacks the space for the partition" : null);
+        isWaitingForSpace
+            ? "a replica of the target lacks the space for the partition on its disk or heap"
+            : null);
   }
 
   boolean hasFailingVoter() {

@@ -16,7 +16,9 @@ import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,12 +48,21 @@ public final class MoveScheduler {
 
   private static final int MAX_BATCH_PARTITION_COUNT = 24;
 
+  /** The running moves take a third of a node's spare space. Merges and writes need the rest. */
+  private static final int SPARE_DISK_DIVISOR = 3;
+
   private final ClusterMap map;
   private final GenerationSizes sizes;
   private final Limits limits;
   private final Map<Batch, List<PartitionId>> partitionsByBatch = new HashMap<>();
   private final SetMultimap<NodeId, Batch> batchesByNode = HashMultimap.create();
   private final SetMultimap<String, Batch> batchesByHost = HashMultimap.create();
+
+  /** The size of the exports and downloads of the running moves. */
+  private final Map<NodeId, Long> movingBytesByNode = new HashMap<>();
+
+  /** The nodes that export or download for a move that reports no failure. */
+  private final Set<NodeId> nodesWithProgress = new HashSet<>();
 
   private MoveScheduler(ClusterMap map, GenerationSizes sizes, Limits limits) {
     this.map = map;
@@ -109,7 +120,40 @@ public final class MoveScheduler {
         && isReady(map.getShard(move.source()), states)
         && isReady(target, states)
         && getNodes(move.source(), move.target()).allMatch(node -> hasCapacity(node, batch))
-        && fitsBatch(move.partitions(), batch);
+        && fitsBatch(move.partitions(), batch)
+        && !shouldWaitForSpace(move, states);
+  }
+
+  /**
+   * Returns whether a node lacks the space for the move beside its other moves. A single move
+   * always starts, so that it either ends or reports its failure.
+   */
+  private boolean shouldWaitForSpace(PlannedMove move, ReplicaStates states) {
+    long moveBytes = sumBytes(move.partitions());
+    List<NodeId> copyingNodes = listCopyingNodes(move.source(), move.target());
+    List<NodeId> receivers = map.getShard(move.target()).getServingReplicas();
+    for (NodeId nodeId : copyingNodes) {
+      long addedBytes = Collections.frequency(copyingNodes, nodeId) * moveBytes;
+      long movingBytes = movingBytesByNode.getOrDefault(nodeId, 0L);
+      long spareBytes = Math.max(0, states.getSpareDiskBytes(nodeId));
+      // Moves that all fail may be waiting for the space that this one frees.
+      boolean lacksSpace =
+          nodesWithProgress.contains(nodeId)
+              ? movingBytes + addedBytes > spareBytes / SPARE_DISK_DIVISOR
+              : receivers.contains(nodeId) && addedBytes > spareBytes;
+      if (movingBytes > 0 && lacksSpace) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the node that exports and those that download, so one node may occur twice. */
+  private List<NodeId> listCopyingNodes(ShardId source, ShardId target) {
+    return Stream.concat(
+            Stream.ofNullable(map.getShard(source).getLeader()),
+            map.getShard(target).getServingReplicas().stream())
+        .toList();
   }
 
   /** Returns whether the partitions would have as many usable copies as now, or as planned. */
@@ -170,6 +214,12 @@ public final class MoveScheduler {
   private void addMove(MoveInfo move) {
     Batch batch = new Batch(move.source(), move.startEpochMillis());
     partitionsByBatch.computeIfAbsent(batch, _ -> new ArrayList<>()).add(move.partition());
+    for (NodeId nodeId : listCopyingNodes(move.source(), move.target())) {
+      movingBytesByNode.merge(nodeId, sumBytes(List.of(move.partition())), Long::sum);
+      if (move.failure() == null) {
+        nodesWithProgress.add(nodeId);
+      }
+    }
     getNodes(move.source(), move.target())
         .forEach(
             nodeId -> {

@@ -17,6 +17,9 @@ public interface ReplicaStates {
   /** Returns whether writes to the node's data directory fail or hang. */
   boolean hasFailingDisk(NodeId nodeId);
 
+  /** Returns the disk space that moves can take on the node without stopping its writes. */
+  long getSpareDiskBytes(NodeId nodeId);
+
   /** Returns how many open replicas the memory of the node holds. */
   int getMaxReplicaCount(NodeId nodeId);
 

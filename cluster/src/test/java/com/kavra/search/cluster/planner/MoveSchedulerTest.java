@@ -15,6 +15,25 @@ import org.junit.jupiter.api.Test;
 
 final class MoveSchedulerTest {
   @Test
+  void runningMovesTakeAThirdOfTheSpareDiskSpace() {
+    MoveScheduler.Limits limits = new MoveScheduler.Limits(2, 2);
+    PlacementModel model = new PlacementModel(1);
+    model.addNodes(3, 1);
+    model.createIndex("{}", 1);
+    model.addNodes(1, 1);
+    model.runStep();
+    assertThat(model.planMoveStarts(limits)).hasSizeGreaterThan(12);
+
+    // Each move of 1 MiB takes that space on three of the four nodes.
+    model.spareDiskBytes = 9 << 20;
+    assertThat(model.planMoveStarts(limits)).hasSizeBetween(1, 4);
+    model.spareDiskBytes = 0;
+    assertThat(model.planMoveStarts(limits)).hasSize(1);
+    model.apply(model.planMoveStarts(limits));
+    assertThat(model.planMoveStarts(limits)).isEmpty();
+  }
+
+  @Test
   void movesOfAnAbandonedShardLeaveTheirCapacityToOthers() {
     MoveScheduler.Limits limits = new MoveScheduler.Limits(1, 1);
     PlacementModel model = new PlacementModel(1);

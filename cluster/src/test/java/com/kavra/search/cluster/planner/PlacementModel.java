@@ -38,6 +38,7 @@ final class PlacementModel implements ReplicaStates {
   static final long MAX_GROUP_BYTES = 4L << 30;
 
   long maxGroupBytes = MAX_GROUP_BYTES;
+  long spareDiskBytes = Long.MAX_VALUE;
 
   /** The groups that every node has failed to join. */
   final Set<GroupId> groupsWithFailedJoins = new HashSet<>();
@@ -73,6 +74,11 @@ final class PlacementModel implements ReplicaStates {
   @Override
   public boolean hasLastingFullDisk(NodeId nodeId) {
     return false;
+  }
+
+  @Override
+  public long getSpareDiskBytes(NodeId nodeId) {
+    return spareDiskBytes;
   }
 
   @Override

@@ -40,7 +40,7 @@ final class LinkedSourceFiles {
     usageByInput.forEach(
         (segment, usage) -> {
           if (segment.getDictionary() == dictionary) {
-            addFiles(segment, usage, limits.minLinkedRecordCount());
+            addFiles(segment, usage, limits);
           }
         });
   }
@@ -66,7 +66,7 @@ final class LinkedSourceFiles {
     return newFileNumbers == null ? WRITTEN_FILE_NUMBER : newFileNumbers[fileNumber];
   }
 
-  private void addFiles(Segment segment, FileUsage usage, int minRecordCount) {
+  private void addFiles(Segment segment, FileUsage usage, SourceFileLimits limits) {
     DocumentRows rows = segment.getRows();
     int[] selectedCounts = usage.recordCounts();
     long[] selectedBytes = usage.storedBytes();
@@ -75,12 +75,12 @@ final class LinkedSourceFiles {
     for (int fileNumber = 0; fileNumber < newFileNumbers.length; fileNumber++) {
       long fileBytes = rows.getSourceFileBytes(fileNumber);
       long unselectedBytes = fileBytes - selectedBytes[fileNumber];
-      boolean isWasteful = unselectedBytes > fileBytes * MAX_UNREFERENCED_SHARE;
+      boolean isWasteful = unselectedBytes > fileBytes * limits.maxUnreferencedShare();
       boolean isCopied =
           isSpaceLimited
               ? selectedCounts[fileNumber] == 0
                   || (isWasteful && selectedBytes[fileNumber] <= remainingCopyBytes)
-              : isWasteful || selectedCounts[fileNumber] < minRecordCount;
+              : isWasteful || selectedCounts[fileNumber] < limits.minLinkedRecordCount();
       if (!isCopied && fileNames.size() < MAX_FILE_COUNT) {
         fileNames.add(segment.getSourceFileName(fileNumber));
         writerIds.add(segment.getMetadata().sourceWriterIds().get(fileNumber));

@@ -161,13 +161,13 @@ public final class Segment implements LeafContent, IdHashIndex {
   }
 
   /** Returns the bytes that a merge writes for {@code currentCount} of the documents. */
-  public long estimateMergeBytes(int currentCount) {
+  public long estimateMergeBytes(int currentCount, SourceFileLimits limits) {
     double usedShare = estimateUsedShare(currentCount);
     long linkedBytes = 0;
     if (1 - usedShare < LinkedSourceFiles.MAX_UNREFERENCED_SHARE) {
-      for (int fileNumber = 0; fileNumber < rows.getSourceFileCount(); fileNumber++) {
-        linkedBytes += rows.getSourceFileBytes(fileNumber);
-      }
+      int maxLinkedCount = currentCount / limits.minLinkedRecordCount();
+      int minCopiedCount = Math.max(0, rows.getSourceFileCount() - maxLinkedCount);
+      linkedBytes = streamSourceFileBytes().sorted().skip(minCopiedCount).sum();
     }
     return (long) (usedShare * (diskBytes - linkedBytes));
   }
@@ -184,8 +184,11 @@ public final class Segment implements LeafContent, IdHashIndex {
   public long getMaxSourceFileCopyBytes() {
     return (long)
         Math.ceil(
-            (1 - LinkedSourceFiles.MAX_UNREFERENCED_SHARE)
-                * (double) streamSourceFileBytes().max().orElse(0));
+            (1 - LinkedSourceFiles.MAX_UNREFERENCED_SHARE) * (double) getMaxSourceFileBytes());
+  }
+
+  public long getMaxSourceFileBytes() {
+    return streamSourceFileBytes().max().orElse(0);
   }
 
   @Override

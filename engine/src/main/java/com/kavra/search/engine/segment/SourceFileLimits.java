@@ -7,12 +7,29 @@ package com.kavra.search.engine.segment;
  * @param minWrittenFileBytes a segment starts no further source file before its last has this size
  * @param maxCopiedBytes beyond this many bytes of copied records, files are linked with their dead
  *     records
+ * @param maxUnreferencedShare a source file with a larger share of unselected bytes is copied
  */
 public record SourceFileLimits(
-    int minLinkedRecordCount, long minWrittenFileBytes, long maxCopiedBytes) {
+    int minLinkedRecordCount,
+    long minWrittenFileBytes,
+    long maxCopiedBytes,
+    double maxUnreferencedShare) {
   public static final long UNLIMITED_BYTES = Long.MAX_VALUE;
 
+  public SourceFileLimits(int minLinkedRecordCount, long minWrittenFileBytes, long maxCopiedBytes) {
+    this(
+        minLinkedRecordCount,
+        minWrittenFileBytes,
+        maxCopiedBytes,
+        LinkedSourceFiles.MAX_UNREFERENCED_SHARE);
+  }
+
+  public SourceFileLimits withMaxUnreferencedShare(double share) {
+    return new SourceFileLimits(minLinkedRecordCount, minWrittenFileBytes, maxCopiedBytes, share);
+  }
+
   public SourceFileLimits withMaxCopiedBytes(long byteCount) {
-    return new SourceFileLimits(minLinkedRecordCount, minWrittenFileBytes, byteCount);
+    return new SourceFileLimits(
+        minLinkedRecordCount, minWrittenFileBytes, byteCount, maxUnreferencedShare);
   }
 }

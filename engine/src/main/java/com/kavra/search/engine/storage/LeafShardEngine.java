@@ -248,6 +248,16 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
+  public long getNodeReclaimingBytes() {
+    return context.memory().getMergeBudget().getReclaimingBytes();
+  }
+
+  @Override
+  public void requestNodeDiskSpace() {
+    context.memory().getMergeBudget().requestDiskSpace();
+  }
+
+  @Override
   public long getNodeUnflushedBytes() {
     return context.memory().getUnflushedBytes();
   }
@@ -283,12 +293,16 @@ final class LeafShardEngine implements ShardEngine {
     LeafSnapshot snapshot = createSnapshot();
     List<PartitionCounters> partitions =
         totals.getAll().stream().map(PartitionCounters::copy).toList();
-    return write(new CheckpointWriter(context, directory, partitions, state), snapshot);
+    CompletableFuture<Void> completion =
+        write(new CheckpointWriter(context, directory, partitions, state), snapshot);
+    mergeScheduler.getSpaceReclaimer().recordCheckpoint(completion);
+    return completion;
   }
 
   @Override
   public boolean isCheckpointWasteful() {
-    return meter.isCheckpointWasteful();
+    return mergeScheduler.getSpaceReclaimer().needsCheckpoint()
+        || meter.isCheckpointWasteful(mergeScheduler.getMeasuredDiskBytes());
   }
 
   @Override
@@ -352,6 +366,7 @@ final class LeafShardEngine implements ShardEngine {
   public void attachPartition(PreparedImport preparedImport) {
     LoadedContent content = (LoadedContent) preparedImport;
     content.partitions().forEach(counters -> removePartition(counters.getPartitionOrdinal()));
+    content.leaves().forEach(meter::recordImport);
     addContent(content);
     mergeScheduler.getWorkloadDetector().recordImport();
     onLayoutChange();

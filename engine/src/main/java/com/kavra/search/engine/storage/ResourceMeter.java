@@ -28,6 +28,11 @@ final class ResourceMeter {
 
   private static final long MIN_WASTED_BYTES = 16 << 20;
 
+  /** Near the disk reserve, the replaced files of a few shards would stop moves and writes. */
+  private static final long SCARCE_DISK_BYTES = 192 << 20;
+
+  private static final long MIN_WASTED_BYTES_ON_SCARCE_DISK = 1 << 20;
+
   /** The rest of an undo log is freed when a slow checkpoint, export or search ends. */
   private static final long NORMAL_UNDO_BYTES = 256 << 10;
 
@@ -41,7 +46,7 @@ final class ResourceMeter {
   private final LeafSet leaves;
   private final PartitionTotals totals;
   private final EngineMemory.Account account;
-  private Map<Object, Long> checkpointedFileSizes = Map.of();
+  private Map<Object, Long> checkpointedFileSizes = new HashMap<>();
   private volatile Measurement measurement = new Measurement(EngineStatistics.EMPTY, false, 0);
 
   ResourceMeter(
@@ -76,12 +81,25 @@ final class ResourceMeter {
     checkpointedFileSizes = listSegmentFileSizes();
   }
 
-  /** Returns whether the files that only the checkpoint has are a tenth of the size of the rest. */
-  boolean isCheckpointWasteful() {
+  /** Records that a download has hard links to {@code leaf} until the next checkpoint. */
+  void recordImport(OpenLeaf leaf) {
+    if (leaf.getContent() instanceof Segment segment) {
+      checkpointedFileSizes.putAll(segment.getFileSizes());
+    }
+  }
+
+  /**
+   * Returns whether the files that only the checkpoint has are a tenth of the size of the rest, or
+   * matter beside {@code freeDiskBytes}.
+   */
+  boolean isCheckpointWasteful(long freeDiskBytes) {
     Map<Object, Long> currentFileSizes = listSegmentFileSizes();
     long replacedBytes = 0;
     for (Map.Entry<Object, Long> file : checkpointedFileSizes.entrySet()) {
       replacedBytes += currentFileSizes.containsKey(file.getKey()) ? 0 : file.getValue();
+    }
+    if (freeDiskBytes < SCARCE_DISK_BYTES) {
+      return replacedBytes > MIN_WASTED_BYTES_ON_SCARCE_DISK;
     }
     return replacedBytes > Math.max(MIN_WASTED_BYTES, measurement.statistics.diskBytes() / 10);
   }

@@ -3,11 +3,14 @@ package com.kavra.search.engine.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +75,106 @@ final class ScarceDiskMergeTest {
 
       assertThat(harness.getEngine().getStatistics().columnBytes()).isLessThan(columnBytes / 3);
     }
+  }
+
+  @Test
+  void droppedPartitionIsFreedOnceTheDiskIsScarce(@TempDir Path directory) throws IOException {
+    try (EngineHarness harness = openWithTenPartitions(directory)) {
+      long loadedBytes = harness.getEngine().getStatistics().diskBytes();
+      harness.getEngine().dropPartition(new PartitionId(0, 1));
+      assertThat(runMergesAndGetDiskBytes(harness)).isEqualTo(loadedBytes);
+
+      freeDiskBytes = loadedBytes / 2;
+
+      // A tenth is dead, and up to 5% stays on a disk without the reserve.
+      assertThat(runMergesAndGetDiskBytes(harness)).isLessThan(loadedBytes * 95 / 100);
+      harness.reopen(harness.writeCheckpoint());
+      for (int number = 0; number < DOCUMENT_COUNT; number += 10) {
+        assertThat(harness.getSource(Integer.toString(number))).isEqualTo(createSource(number));
+      }
+    }
+  }
+
+  @Test
+  void droppedPartitionIsFreedAfterARestart(@TempDir Path directory) throws IOException {
+    try (EngineHarness harness = openWithTenPartitions(directory)) {
+      long loadedBytes = harness.getEngine().getStatistics().diskBytes();
+      harness.getEngine().dropPartition(new PartitionId(0, 1));
+      harness.reopen(harness.writeCheckpoint());
+
+      freeDiskBytes = loadedBytes / 2;
+
+      assertThat(runMergesAndGetDiskBytes(harness)).isLessThan(loadedBytes * 95 / 100);
+    }
+  }
+
+  @Test
+  void mergeOfSmallSourceFilesWaitsUntilTheirCopiesFit(@TempDir Path directory) throws IOException {
+    try (EngineHarness harness = openWithThreeImports(directory, /* remainingBytes= */ 6 << 20)) {
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(3);
+      assertThat(harness.indexingTasks).isEmpty();
+    }
+  }
+
+  @Test
+  void mergeOfImportsOnAScarceDiskAsksForACheckpoint(@TempDir Path directory) throws IOException {
+    try (EngineHarness harness = openWithThreeImports(directory, /* remainingBytes= */ 100 << 20)) {
+      harness.runAllTasks();
+
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(1);
+      assertThat(harness.getEngine().isCheckpointWasteful()).isTrue();
+      harness.writeCheckpoint();
+      assertThat(harness.getEngine().isCheckpointWasteful()).isFalse();
+    }
+  }
+
+  /** Returns an engine that has just attached three partitions of about 1.5 MB each. */
+  private EngineHarness openWithThreeImports(Path directory, long remainingBytes)
+      throws IOException {
+    EngineHarness harness =
+        new EngineHarness(
+            ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes),
+            EngineHarness.createSettings(DOCUMENT_COUNT));
+    for (int number = 0; number < 1_200; number++) {
+      harness.apply(
+          new PartitionId(0, number % 3),
+          EngineHarness.createIndex(Integer.toString(number), createSource(number)),
+          /* timestampMillis= */ 1);
+    }
+    List<Path> exports =
+        IntStream.range(0, 3).mapToObj(slot -> harness.export(new PartitionId(0, slot))).toList();
+    freeDiskBytes = remainingBytes;
+    harness.reopen(/* checkpoint= */ null);
+    exports.forEach(harness::attach);
+    return harness;
+  }
+
+  private EngineHarness openWithTenPartitions(Path directory) throws IOException {
+    EngineHarness harness =
+        new EngineHarness(
+            ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes),
+            new EngineSettings(
+                DOCUMENT_COUNT, 512 << 10, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30));
+    for (int number = 0; number < DOCUMENT_COUNT; number++) {
+      harness.apply(
+          new PartitionId(0, number % 10),
+          EngineHarness.createIndex(Integer.toString(number), createSource(number)),
+          /* timestampMillis= */ 1);
+    }
+    harness.reopen(harness.writeCheckpoint());
+    runMergesAndGetDiskBytes(harness);
+    return harness;
+  }
+
+  private static long runMergesAndGetDiskBytes(EngineHarness harness) {
+    for (int round = 0; round < 40; round++) {
+      harness.getEngine().runPeriodicChecks(/* nowNanos= */ 0);
+      harness.runAllTasks();
+      if (harness.getEngine().isCheckpointWasteful()) {
+        harness.writeCheckpoint();
+      }
+    }
+    return harness.getEngine().getStatistics().diskBytes();
   }
 
   private static String createSource(int seed) {

@@ -32,14 +32,20 @@ final class DownloadDirectory {
   private final Path directory;
   private final RelayedFiles relayedFiles;
   private final SpaceReservations reservations;
+  private final long minFreeBytes;
   private final Map<String, Long> initialSizesByFileName = new ConcurrentHashMap<>();
   private final Map<String, Long> sizesByFileName = new ConcurrentHashMap<>();
   private final Queue<FileRange> cachedIntervalEnds = new ConcurrentLinkedQueue<>();
 
-  DownloadDirectory(Path directory, RelayedFiles relayedFiles, SpaceReservations reservations) {
+  DownloadDirectory(
+      Path directory,
+      RelayedFiles relayedFiles,
+      SpaceReservations reservations,
+      long minFreeBytes) {
     this.directory = directory.toAbsolutePath().normalize();
     this.relayedFiles = relayedFiles;
     this.reservations = reservations;
+    this.minFreeBytes = minFreeBytes;
   }
 
   RelayedFiles getRelayedFiles() {
@@ -69,7 +75,7 @@ final class DownloadDirectory {
           Files.delete(path);
         }
       }
-      reservations.reserveSpace(this, directory, missingBytes);
+      reservations.reserveSpace(this, directory, missingBytes, minFreeBytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -45,17 +45,23 @@ public final class FileTransfer {
   private final SerialExecutor timerExecutor;
   private final Executor fileExecutor;
   private final ByteRateLimiter rateLimiter;
+  private final long diskReserveBytes;
   private final Map<NodeId, AsyncSemaphore> requestsByPeer = new ConcurrentHashMap<>();
   private final SpaceReservations reservations = new SpaceReservations();
   private final SharedSets sharedSets = new SharedSets();
   private final Map<DownloadKey, RelayedFiles> relayedDownloads = new ConcurrentHashMap<>();
 
-  /** {@code bytesPerSecond} limits all downloads of this node together. */
+  /**
+   * {@code bytesPerSecond} limits all downloads of this node together. {@code diskReserveBytes} is
+   * the free space without which its logs refuse writes.
+   */
   public FileTransfer(
       Transport transport,
       SerialExecutor timerExecutor,
       Executor fileExecutor,
-      long bytesPerSecond) {
+      long bytesPerSecond,
+      long diskReserveBytes) {
+    this.diskReserveBytes = diskReserveBytes;
     this.transport = transport;
     this.timerExecutor = timerExecutor;
     this.fileExecutor = fileExecutor;
@@ -95,6 +101,23 @@ public final class FileTransfer {
    * name}. Existing files are modified in place, and files outside the set are deleted.
    */
   public FileDownload download(NodeId source, String name, Path directory) {
+    return startDownload(source, name, directory, /* minFreeBytes= */ 0);
+  }
+
+  /**
+   * Like {@link #download}, but fails with {@link InsufficientSpaceException} unless the logs can
+   * afterwards accept writes of half of the disk reserve.
+   *
+   * @param pendingBytes the disk space that flushes, checkpoints and merges are about to need
+   */
+  public FileDownload downloadLeavingReserve(
+      NodeId source, String name, Path directory, long pendingBytes) {
+    long writeLimitBytes = Math.max(diskReserveBytes, pendingBytes + diskReserveBytes / 2);
+    return startDownload(source, name, directory, writeLimitBytes + diskReserveBytes / 2);
+  }
+
+  private FileDownload startDownload(
+      NodeId source, String name, Path directory, long minFreeBytes) {
     DownloadKey key = new DownloadKey(source, name);
     RelayedFiles relayedFiles = new RelayedFiles(timerExecutor, fileExecutor);
     relayedDownloads.put(key, relayedFiles);
@@ -107,7 +130,7 @@ public final class FileTransfer {
             fileExecutor,
             rateLimiter,
             new ChunkSource(transport, timerExecutor, source, name, sourceRequests),
-            new DownloadDirectory(directory, relayedFiles, reservations));
+            new DownloadDirectory(directory, relayedFiles, reservations, minFreeBytes));
     download.start();
     return download;
   }

@@ -17,12 +17,13 @@ final class SpaceReservations {
    * Reserves {@code sizeBytes} on the disk of {@code directory}, or throws {@link
    * InsufficientSpaceException}. The logs grow during a copy, so it must leave a tenth of its size,
    * and the disk reserve. A smaller copy leaves only its own size, so that a disk without the
-   * reserve can still be repaired.
+   * reserve can still be repaired. Any copy that adds bytes leaves {@code minFreeBytes}.
    */
-  synchronized void reserveSpace(DownloadDirectory copy, Path directory, long sizeBytes)
+  synchronized void reserveSpace(
+      DownloadDirectory copy, Path directory, long sizeBytes, long minFreeBytes)
       throws IOException {
-    long requiredBytes =
-        sizeBytes + Math.max(sizeBytes / 10, Math.min(sizeBytes, DISK_RESERVE_BYTES));
+    long marginBytes = Math.max(sizeBytes / 10, Math.min(sizeBytes, DISK_RESERVE_BYTES));
+    long requiredBytes = sizeBytes == 0 ? 0 : sizeBytes + Math.max(marginBytes, minFreeBytes);
     long reservedBytes = remainingBytesByCopy.values().stream().mapToLong(Long::longValue).sum();
     long freeBytes = Math.max(0, Files.getFileStore(directory).getUsableSpace() - reservedBytes);
     if (requiredBytes > freeBytes) {

@@ -74,7 +74,12 @@ public final class ReplicationService {
     this.logFactory = logFactory;
     this.fileExecutor = fileExecutor;
     this.fileTransfer =
-        new FileTransfer(transport, timerExecutor, fileExecutor, settings.fileCopyBytesPerSecond());
+        new FileTransfer(
+            transport,
+            timerExecutor,
+            fileExecutor,
+            settings.fileCopyBytesPerSecond(),
+            logFactory.getDiskReserveBytes());
     this.settings = settings;
     this.roundScheduler =
         new BarrierRoundScheduler(

@@ -225,7 +225,8 @@ final class FileTransferTest {
         boot.transport(),
         boot.process().createSerialExecutor(),
         boot.process().getFileExecutor(),
-        BYTES_PER_SECOND);
+        BYTES_PER_SECOND,
+        /* diskReserveBytes= */ 0);
   }
 
   private Duration measureDownload() {

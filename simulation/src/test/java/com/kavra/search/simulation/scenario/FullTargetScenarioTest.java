@@ -16,6 +16,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move to a shard with a replica whose disk is too small for the partition. */
 final class FullTargetScenarioTest {
+  @Test
+  void moveWaitsWhileItWouldTakeTheSpaceThatWritesNeed() {
+    Scenario scenario = new Scenario(1);
+    List<SimulatedNode> targetNodes =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> node.findReplica(scenario.target) != null)
+            .toList();
+    // The simulated disk reserve is 16 KiB.
+    targetNodes.forEach(node -> node.getMachine().fillDisk(/* freeBytes= */ 20 << 10));
+
+    scenario.startMove(scenario.target);
+    scenario.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(scenario.simulator.waitFor(scenario.getAdmin().fetchStatus()).moves())
+        .singleElement()
+        .satisfies(move -> assertThat(move.status().failure()).contains("lacks the space"));
+    targetNodes.forEach(node -> node.getMachine().freeDisk());
+    scenario.waitUntilMovesEnd();
+    assertThat(scenario.getMappedOwner()).isEqualTo(scenario.target);
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2})
   void partitionKeepsItsCopiesUntilThatReplicaIsReplaced(long seed) {
@@ -58,6 +79,29 @@ final class FullTargetScenarioTest {
     Scenario scenario = new Scenario(/* seed= */ 1);
     List<SimulatedNode> voters = startRefusedMove(scenario);
 
+    assertFailureUntilDisksAreFreed(scenario, voters);
+  }
+
+  @Test
+  void lossOfTheDiskReserveAfterTheDownloadIsReported() {
+    Scenario scenario = new Scenario(/* seed= */ 1);
+    var imports = scenario.holdMessages("Import");
+    scenario.startMove(scenario.target);
+    scenario.waitUntilHeld(imports);
+    List<SimulatedNode> voters =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> node.findReplica(scenario.target) != null)
+            .toList();
+    voters.forEach(voter -> voter.getMachine().fillDisk(/* freeBytes= */ 12 << 10));
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+    imports.release();
+    scenario.simulator.runFor(Duration.ofSeconds(40));
+
+    assertFailureUntilDisksAreFreed(scenario, voters);
+  }
+
+  private static void assertFailureUntilDisksAreFreed(
+      Scenario scenario, List<SimulatedNode> voters) {
     ClusterStatus status = scenario.simulator.waitFor(scenario.getAdmin().fetchStatus());
     assertThat(status.moves().getFirst().status().failure()).contains("disk");
     assertThat(status.health()).isEqualTo(Health.YELLOW);

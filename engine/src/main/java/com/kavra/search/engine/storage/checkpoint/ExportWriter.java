@@ -153,6 +153,7 @@ public final class ExportWriter implements SnapshotWriter {
     long freeBytes = context.workingDirectory().readFreeBytes();
     double maxShare = requests.size() == 1 ? MAX_FREE_SPACE_SHARE : MAX_BATCH_FREE_SPACE_SHARE;
     if (estimatedBytes > (long) (maxShare * (double) freeBytes)) {
+      context.memory().getMergeBudget().requestDiskSpace();
       throw new IOException(
           "the export needs about %d bytes, and the disk has only %d free"
               .formatted(estimatedBytes, freeBytes));

@@ -91,6 +91,7 @@ public final class MergeScheduler {
   private final WriterActivity writerActivity =
       new WriterActivity(System::nanoTime, LockSupport::parkNanos);
   private final MergePolicy policy;
+  private final SpaceReclaimer reclaimer;
   private final Runnable installListener;
   private final Deque<StartedTask> unfinishedFlushes = new ArrayDeque<>();
   private final Set<StartedTask> unfinishedTasks = new LinkedHashSet<>();
@@ -120,6 +121,7 @@ public final class MergeScheduler {
     this.mappingSupplier = mappingSupplier;
     this.workloadDetector = new WorkloadDetector(isEmpty);
     this.policy = new MergePolicy(context.settings());
+    this.reclaimer = new SpaceReclaimer(mergeBudget);
     this.installListener = installListener;
     measureFreeDisk();
   }
@@ -161,6 +163,7 @@ public final class MergeScheduler {
         abandon(started);
       }
     }
+    reclaimer.endStep();
     account.close();
   }
 
@@ -174,10 +177,12 @@ public final class MergeScheduler {
     long liveCount =
         leaves.getLeaves().stream().mapToLong(leaf -> leaf.getColumns().getLiveCount()).sum();
     workloadDetector.recordSample(nowNanos, liveCount, textChangeCount);
+    reclaimer.recordSample();
     long diskBytes =
         leaves.getLeaves().stream().mapToLong(leaf -> leaf.getContent().getDiskBytes()).sum();
     // A merge may be waiting for space, which other work frees.
-    if (diskBytes > mergeBudget.getAvailable(freeDiskBytes).diskBytes()
+    if ((diskBytes > mergeBudget.getAvailable(freeDiskBytes).diskBytes()
+            || !listReclaimable().isEmpty())
         && diskMeasurement.isDone()) {
       diskMeasurement =
           CompletableFuture.runAsync(this::measureFreeDisk, context.backgroundExecutor());
@@ -186,6 +191,15 @@ public final class MergeScheduler {
 
   public WorkloadDetector getWorkloadDetector() {
     return workloadDetector;
+  }
+
+  /** Returns the free disk space as of the last flush or merge, or later. */
+  public long getMeasuredDiskBytes() {
+    return measuredDiskBytes;
+  }
+
+  public SpaceReclaimer getSpaceReclaimer() {
+    return reclaimer;
   }
 
   public WriterActivity getWriterActivity() {
@@ -224,12 +238,19 @@ public final class MergeScheduler {
     return unfinishedFlushes.size() == MAX_FLUSH_COUNT ? List.of() : chunks;
   }
 
+  private List<Candidate<OpenLeaf>> listCandidates() {
+    return leaves.getLeaves().stream()
+        .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
+        .map(this::createCandidate)
+        .toList();
+  }
+
+  private List<Candidate<OpenLeaf>> listReclaimable() {
+    return listCandidates().stream().filter(SpaceReclaimer::isReclaimable).toList();
+  }
+
   private List<Candidate<OpenLeaf>> findMerge(Workload workload) {
-    List<Candidate<OpenLeaf>> candidates =
-        leaves.getLeaves().stream()
-            .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
-            .map(MergeScheduler::createCandidate)
-            .toList();
+    List<Candidate<OpenLeaf>> candidates = listCandidates();
     Cost limit = mergeBudget.getAvailable(freeDiskBytes);
     List<Candidate<OpenLeaf>> merge = policy.findMerge(candidates, workload, limit);
     if (!merge.isEmpty() || !mergeBudget.permitsLargeRewrite()) {
@@ -292,10 +313,11 @@ public final class MergeScheduler {
         : candidate.withDiskBytes(maxDiskBytes);
   }
 
-  private static long computeMaxCopiedBytes(List<OpenLeaf> inputs, Cost reservedCost) {
+  private long computeMaxCopiedBytes(List<OpenLeaf> inputs, Cost reservedCost) {
     int currentCount = inputs.getFirst().getCurrentCount();
     return inputs.getFirst().getContent() instanceof Segment segment
-            && reservedCost.diskBytes() < segment.estimateMergeBytes(currentCount)
+            && reservedCost.diskBytes()
+                < segment.estimateMergeBytes(currentCount, context.settings().getSourceFileLimits())
         ? reservedCost.diskBytes() - segment.estimateLinkingMergeBytes(currentCount)
         : SourceFileLimits.UNLIMITED_BYTES;
   }
@@ -307,11 +329,13 @@ public final class MergeScheduler {
       return false;
     }
     List<Candidate<OpenLeaf>> merge = findMerge(workloadDetector.getWorkload());
+    if (merge.isEmpty()) {
+      return tryStartReclaimingStep();
+    }
     Cost cost = merge.stream().map(Candidate::mergeCost).reduce(Cost.NONE, Cost::add);
     boolean isRewrite = merge.size() == 1;
-    if (merge.isEmpty()
-        || !mergeBudget.tryReserve(
-            cost, isRewrite, isRewrite ? computeRewriteDiskBytes() : freeDiskBytes)) {
+    if (!mergeBudget.tryReserve(
+        cost, isRewrite, isRewrite ? computeRewriteDiskBytes() : freeDiskBytes)) {
       return false;
     }
     start(
@@ -321,7 +345,28 @@ public final class MergeScheduler {
     return true;
   }
 
-  private static Candidate<OpenLeaf> createCandidate(OpenLeaf leaf) {
+  private boolean tryStartReclaimingStep() {
+    List<Candidate<OpenLeaf>> candidates = listReclaimable();
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    long freeBytes = computeRewriteDiskBytes();
+    SpaceReclaimer.Step step =
+        reclaimer.findStep(candidates, freeBytes, context.memory().getMaxRewriteBytes());
+    if (step == null || !mergeBudget.tryReserve(step.cost(), /* isRewrite= */ true, freeBytes)) {
+      return false;
+    }
+    Segment segment = (Segment) step.leaf().getContent();
+    reclaimer.startStep(step);
+    startTask(
+        List.of(step.leaf()),
+        step.cost(),
+        segment.isClustered(),
+        step.applyLimits(context.settings().getSourceFileLimits()));
+    return true;
+  }
+
+  private Candidate<OpenLeaf> createCandidate(OpenLeaf leaf) {
     Segment segment = (Segment) leaf.getContent();
     int currentCount = leaf.getCurrentCount();
     long documentBytes =
@@ -335,12 +380,26 @@ public final class MergeScheduler {
         1 - segment.estimateUsedShare(currentCount),
         1 - (double) currentCount / segment.getDocumentCount(),
         segment.isClustered(),
-        new Cost(segment.estimateMergeBytes(currentCount), heapBytes));
+        new Cost(
+            segment.estimateMergeBytes(currentCount, context.settings().getSourceFileLimits()),
+            heapBytes));
   }
 
   private void start(List<OpenLeaf> inputs, Cost reservedCost, boolean isClustered) {
-    Mapping mapping = mappingSupplier.get();
     long maxCopiedBytes = computeMaxCopiedBytes(inputs, reservedCost);
+    startTask(
+        inputs,
+        reservedCost,
+        isClustered,
+        context.settings().getSourceFileLimits().withMaxCopiedBytes(maxCopiedBytes));
+  }
+
+  private void startTask(
+      List<OpenLeaf> inputs,
+      Cost reservedCost,
+      boolean isClustered,
+      SourceFileLimits sourceLimits) {
+    Mapping mapping = mappingSupplier.get();
     MergeTask task =
         new MergeTask(
             context,
@@ -349,10 +408,10 @@ public final class MergeScheduler {
                 isClustered
                     ? clusterer.createOrder(contents, mapping, cancellationCheck)
                     : DocumentOrder.CONCATENATED,
-            maxCopiedBytes == SourceFileLimits.UNLIMITED_BYTES
+            sourceLimits.maxCopiedBytes() == SourceFileLimits.UNLIMITED_BYTES
                 ? findSharedDictionary()
                 : ((Segment) inputs.getFirst().getContent()).getDictionary(),
-            maxCopiedBytes);
+            sourceLimits);
 
     StartedTask started =
         new StartedTask(
@@ -460,6 +519,7 @@ public final class MergeScheduler {
       failureNanos = System.nanoTime();
     }
     task.release();
+    reclaimer.recordTaskEnd();
     installListener.run();
   }
 

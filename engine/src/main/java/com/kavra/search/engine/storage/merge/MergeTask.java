@@ -12,6 +12,7 @@ import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.segment.SegmentWriter;
 import com.kavra.search.engine.segment.SelectedSegment;
+import com.kavra.search.engine.segment.SourceFileLimits;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.state.ChangedDocuments;
 import com.kavra.search.engine.storage.state.EngineContext;
@@ -47,7 +48,7 @@ final class MergeTask {
   private final List<OpenLeaf> inputLeaves;
   private final OrderFactory orderFactory;
   private final @Nullable SourceDictionary dictionary;
-  private final long maxCopiedBytes;
+  private final SourceFileLimits sourceLimits;
   private final List<ChangedDocuments> changedDocuments;
   private @Nullable Output output;
   private int stepCount;
@@ -57,8 +58,8 @@ final class MergeTask {
       List<OpenLeaf> inputLeaves,
       OrderFactory orderFactory,
       @Nullable SourceDictionary dictionary,
-      long maxCopiedBytes) {
-    this.maxCopiedBytes = maxCopiedBytes;
+      SourceFileLimits sourceLimits) {
+    this.sourceLimits = sourceLimits;
     this.context = context;
     this.inputLeaves = inputLeaves;
     this.orderFactory = orderFactory;
@@ -116,7 +117,7 @@ final class MergeTask {
                 context.workingDirectory().getDirectory(),
                 selection,
                 dictionary,
-                context.settings().getSourceFileLimits().withMaxCopiedBytes(maxCopiedBytes),
+                sourceLimits,
                 cancellationCheck)
             .getFirst();
     if (order instanceof ClusteredOrder clustered) {
@@ -139,6 +140,9 @@ final class MergeTask {
     if (output != null) {
       copyChanges(output);
       OpenLeaf leaf = output.leaf;
+      leaf.setMayHoldDroppedPartition(
+          inputLeaves.stream().anyMatch(OpenLeaf::mayHoldDroppedPartition)
+              && SpaceReclaimer.hasUnreferencedSources((Segment) leaf.getContent()));
       for (PartitionId partition : leaf.getPartitions()) {
         int ordinal = partition.toOrdinal();
         if (inputLeaves.stream().noneMatch(input -> input.hasPartition(ordinal))) {

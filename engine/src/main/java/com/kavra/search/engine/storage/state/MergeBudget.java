@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** The disk space and heap that the running merges of a node's engines reserve. Thread-safe. */
@@ -22,6 +23,8 @@ public final class MergeBudget {
   private static final int SMALL_MERGE_DIVISOR = 16;
 
   private final LongSupplier heapLimitSupplier;
+  private final AtomicLong reclaimingBytes = new AtomicLong();
+  private final AtomicLong diskSpaceRequestCount = new AtomicLong();
 
   /** Changed only under the lock of this object. */
   private volatile Cost reserved = Cost.NONE;
@@ -36,6 +39,29 @@ public final class MergeBudget {
   /** Returns the merges that run or wait for a thread. */
   public synchronized int getMergeCount() {
     return mergeCount;
+  }
+
+  /** Returns the free disk space that incoming moves must leave to rewrites that free more. */
+  public long getReclaimingBytes() {
+    return reclaimingBytes.get();
+  }
+
+  public void addReclaimingBytes(long byteCount) {
+    reclaimingBytes.addAndGet(byteCount);
+  }
+
+  /**
+   * Records that a move's export or download did not fit the disk. Ignored while {@link
+   * #getReclaimingBytes} may be the cause.
+   */
+  public void requestDiskSpace() {
+    if (reclaimingBytes.get() == 0) {
+      diskSpaceRequestCount.incrementAndGet();
+    }
+  }
+
+  public long getDiskSpaceRequestCount() {
+    return diskSpaceRequestCount.get();
   }
 
   long getReservedHeapBytes() {

@@ -54,6 +54,9 @@ public final class OpenLeaf {
   private long verifiedNanos = System.nanoTime();
   private boolean isVerificationRequested;
 
+  /** Initially true, because the files of a loaded segment do not show why a document is dead. */
+  private boolean mayHoldDroppedPartition = true;
+
   /** Not null while a flush or merge copies this leaf. */
   private @Nullable ChangedDocuments changedDocuments;
 
@@ -145,7 +148,17 @@ public final class OpenLeaf {
   /** Records that a partition has no document or tombstone here. */
   public void forgetPartition(int partitionOrdinal) {
     partitionOrdinals.remove(partitionOrdinal);
+    mayHoldDroppedPartition = true;
     cachedPartitions = null;
+  }
+
+  /** Returns whether the files may contain documents or sources of a partition that has left. */
+  public boolean mayHoldDroppedPartition() {
+    return mayHoldDroppedPartition;
+  }
+
+  public void setMayHoldDroppedPartition(boolean mayHoldDroppedPartition) {
+    this.mayHoldDroppedPartition = mayHoldDroppedPartition;
   }
 
   public long getFrozenNanos() {
