@@ -117,7 +117,7 @@ public final class MoveScheduler {
   private boolean canStart(PlannedMove move, Batch batch, ReplicaStates states) {
     ShardInfo target = map.getShard(move.target());
     return target.state() == ShardState.ACTIVE
-        && isReady(map.getShard(move.source()), states)
+        && isReadyAsSource(map.getShard(move.source()), states)
         && isReady(target, states)
         && getNodes(move.source(), move.target()).allMatch(node -> hasCapacity(node, batch))
         && fitsBatch(move.partitions(), batch)
@@ -236,6 +236,13 @@ public final class MoveScheduler {
   private boolean isReady(ShardInfo shard, ReplicaStates states) {
     return VoterPlanner.hasPlannedVotersOrSubstitutes(map, shard, states)
         && VoterPlanner.canMakeProgress(map, shard);
+  }
+
+  /** A shard that no node can copy whole may fit once its surplus partitions have left. */
+  private boolean isReadyAsSource(ShardInfo shard, ReplicaStates states) {
+    return isReady(shard, states)
+        || (VoterPlanner.hasFailedRepair(shard, states)
+            && VoterPlanner.canMakeProgress(map, shard));
   }
 
   private Stream<NodeId> getNodes(ShardId source, ShardId target) {

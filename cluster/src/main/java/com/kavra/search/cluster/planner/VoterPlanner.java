@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Plans voter changes for shards and for the metadata group, one voter at a time. */
@@ -131,13 +132,21 @@ public final class VoterPlanner {
       ClusterMap map, ShardInfo shard, ReplicaStates states) {
     List<NodeId> voters = shard.getVoters();
     List<NodeId> plannedVoters = shard.plannedVoters();
-    GroupId groupId = ShardService.toGroupId(shard.id());
     return !shard.membership().isChanging()
         && voters.size() == plannedVoters.size()
-        && plannedVoters.stream()
-            .allMatch(nodeId -> voters.contains(nodeId) || states.hasFailedToJoin(nodeId, groupId))
+        && (voters.equals(plannedVoters) || hasFailedRepair(shard, states))
         && voters.stream()
             .allMatch(nodeId -> plannedVoters.contains(nodeId) || isActive(map, nodeId));
+  }
+
+  /** Returns whether planned voters are missing, and each of them has failed to join. */
+  static boolean hasFailedRepair(ShardInfo shard, ReplicaStates states) {
+    GroupId groupId = ShardService.toGroupId(shard.id());
+    return !shard.getVoters().containsAll(shard.plannedVoters())
+        && shard.plannedVoters().stream()
+            .allMatch(
+                nodeId ->
+                    shard.getVoters().contains(nodeId) || states.hasFailedToJoin(nodeId, groupId));
   }
 
   /** Shards that a planned node has failed to join take turns, after the others. */
@@ -236,7 +245,12 @@ public final class VoterPlanner {
                 && !needsReplacement.test(nodeId)
                 && canReceiveCopy.test(nodeId);
     Predicate<NodeId> hasFailedToJoin = nodeId -> states.hasFailedToJoin(nodeId, groupId);
-    selectJoiner(map, membership, plannedVoters, canJoin, hasFailedToJoin)
+    Predicate<NodeId> canRetry =
+        nodeId ->
+            plannedVoters.contains(nodeId) || !states.hasRecentlyFailedToJoin(nodeId, groupId);
+    Supplier<Optional<NodeId>> findSubstitute =
+        () -> findSubstitute(map, membership, canJoin, hasFailedToJoin, canRetry);
+    selectJoiner(map, membership, plannedVoters, canJoin, hasFailedToJoin, findSubstitute)
         .ifPresent(nextVoters::add);
     long spareVoterCount = nextVoters.stream().filter(canVote).count() - plannedVoters.size();
     long missingSearchReplicaCount =
@@ -261,8 +275,8 @@ public final class VoterPlanner {
         .filter(isSpare)
         .ifPresent(nextVoters::remove);
     if (nextVoters.equals(voters) && fullVoter.isPresent()) {
-      listSubstitutes(map, membership, canJoin, hasFailedToJoin)
-          .findFirst()
+      findSubstitute
+          .get()
           .ifPresent(substitute -> Collections.replaceAll(nextVoters, fullVoter.get(), substitute));
     }
     return nextVoters.equals(voters)
@@ -279,7 +293,8 @@ public final class VoterPlanner {
       GroupMembership membership,
       List<NodeId> plannedVoters,
       Predicate<NodeId> canJoin,
-      Predicate<NodeId> hasFailedToJoin) {
+      Predicate<NodeId> hasFailedToJoin,
+      Supplier<Optional<NodeId>> findSubstitute) {
     List<NodeId> voters = membership.voters();
     boolean needsSubstitute =
         voters.stream()
@@ -287,25 +302,33 @@ public final class VoterPlanner {
                     .count()
                 < plannedVoters.size()
             && plannedVoters.stream().allMatch(hasFailedToJoin.or(voters::contains));
-    Stream<NodeId> substitutes =
-        needsSubstitute
-            ? listSubstitutes(map, membership, canJoin, hasFailedToJoin)
-            : Stream.empty();
-    return Stream.concat(
-            substitutes, rotateJoiners(plannedVoters.stream().filter(canJoin), membership))
-        .findFirst();
+    return needsSubstitute
+        ? findSubstitute.get()
+        : rotateJoiners(plannedVoters.stream().filter(canJoin), membership).findFirst();
   }
 
-  /** Lists search replicas last, because their promotion adds no copy. */
-  private static Stream<NodeId> listSubstitutes(
+  /**
+   * Prefers a node that has not failed to join, and takes search replicas last, because their
+   * promotion adds no copy. If all have failed, they take turns with the planned nodes.
+   */
+  private static Optional<NodeId> findSubstitute(
       ClusterMap map,
       GroupMembership membership,
       Predicate<NodeId> canJoin,
-      Predicate<NodeId> hasFailedToJoin) {
-    return rotateJoiners(
-            map.getNodes().stream().map(NodeInfo::id).filter(canJoin.and(hasFailedToJoin.negate())),
-            membership)
-        .sorted(Comparator.comparing(membership::isHostedBy));
+      Predicate<NodeId> hasFailedToJoin,
+      Predicate<NodeId> canRetry) {
+    List<NodeId> nodes =
+        map.getNodes().stream()
+            .map(NodeInfo::id)
+            .filter(nodeId -> !membership.voters().contains(nodeId))
+            .toList();
+    return rotateJoiners(nodes.stream().filter(canJoin.and(hasFailedToJoin.negate())), membership)
+        .min(Comparator.comparing(membership::isHostedBy))
+        .or(
+            () ->
+                rotateJoiners(nodes.stream(), membership)
+                    .filter(canJoin.and(canRetry))
+                    .findFirst());
   }
 
   private static boolean isActive(ClusterMap map, NodeId nodeId) {
