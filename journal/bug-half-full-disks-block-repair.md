@@ -12,4 +12,7 @@ failed once was never tried again, although it later had the space.
 **Cost.** Those moves take disk space until their source has merged. With this fix alone, the tester's cluster was green after two minutes,
 but refused items in 79 of 119 bulks; without it, writes were refused for 9 to 19 s and the copy stayed missing.
 
+**Open.** With [paced moves](bug-moves-consume-disk-reserve.md) too, one run refused items in 41 of 104 bulks, with as little as 29 MiB free.
+What took that space was not traced, and no test shows it.
+
 **Test.** `FailedRepairScenarioTest`.
