@@ -63,7 +63,10 @@ final class SynonymFilters {
   /** Returns what a build needs beyond the text of the rules. Stops soon after {@code maxBytes}. */
   static long measureGrowthBytes(
       ComponentParameters parameters, Supplier<Analyzer> precedingChain, long maxBytes) {
-    try (Analyzer ruleAnalyzer = precedingChain.get()) {
+    long maxLength =
+        UNCOUNTED_PHRASE_LENGTH + Math.max(0, maxBytes) / BYTES_PER_LONGEST_PHRASE_CHAR;
+    try (Analyzer chain = precedingChain.get();
+        Analyzer ruleAnalyzer = new LengthLimitingAnalyzer(chain, maxLength)) {
       RuleParser parser =
           new RuleParser(parameters, ruleAnalyzer) {
             @Override

@@ -27,10 +27,11 @@ public final class SynonymSizes {
   /**
    * Returns {@link AnalyzerSizes#estimateExpansionBytes} plus the growth of the rules, or throws a
    * 4xx for an invalid rule. The first call analyzes every rule of {@code settings}, but retains
-   * none.
+   * none. A result above the heap is a lower bound.
    */
   public static long measureExpansionBytes(AnalysisSettings settings) {
-    return AnalyzerSizes.estimateExpansionBytes(settings) + GROWTH_BYTES.get(settings);
+    long textBytes = AnalyzerSizes.estimateExpansionBytes(settings);
+    return textBytes > MAX_MEASURED_BYTES ? textBytes : textBytes + GROWTH_BYTES.get(settings);
   }
 
   /** Returns 0 unless this process has measured {@code settings}, which every build does. */

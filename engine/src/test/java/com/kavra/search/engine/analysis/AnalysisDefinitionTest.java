@@ -216,6 +216,38 @@ final class AnalysisDefinitionTest {
   }
 
   @Test
+  void measurementStopsWithinAPhraseThatExceedsTheHeap() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    // A build needs 128 bytes for each character of the phrase, so this is 4 times the heap.
+    String phrase = "a ".repeat(Math.toIntExact(heapBytes / 32 / 8));
+    String analysis =
+        """
+    {"filter": {"r": {"type": "pattern_replace", "pattern": "a", "replacement": "xxxxxxx"},
+                "f": {"type": "synonym_graph", "synonyms": ["%s, b"]}},
+     "analyzer": {"s": {"tokenizer": "whitespace", "filter": ["r", "f"]}}}""";
+
+    assertThat(
+            SynonymSizes.measureExpansionBytes(
+                parseSettings(analysis.formatted(phrase)).getAnalysis()))
+        .isBetween(heapBytes, 2 * heapBytes);
+  }
+
+  @Test
+  void rulesWhoseTextExceedsTheHeapAreNotAnalyzed() {
+    String analysis =
+        """
+    {"tokenizer": {"t": {"type": "edge_ngram", "max_gram": 30000}},
+     "filter": {"f": {"type": "synonym_graph", "synonyms": ["a => b => c", "%s, b"]}},
+     "analyzer": {"s": {"tokenizer": "t", "filter": "f"}}}""";
+    AnalysisSettings settings =
+        parseSettings(analysis.formatted("a".repeat(2_000_000))).getAnalysis();
+
+    // An analysis would throw at the first rule.
+    assertThat(SynonymSizes.measureExpansionBytes(settings))
+        .isGreaterThan(Runtime.getRuntime().maxMemory());
+  }
+
+  @Test
   void synonymThatIsTooLongToStoreIsRefused() {
     AnalysisSettings settings =
         createFilterSettings(

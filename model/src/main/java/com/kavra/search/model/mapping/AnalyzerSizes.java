@@ -10,6 +10,7 @@ import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Estimates the heap of analyzers without building them. */
@@ -20,6 +21,9 @@ public final class AnalyzerSizes {
 
   /** Includes the arrays of the build. */
   private static final long BYTES_PER_GRAM_CHARACTER = 6;
+
+  private static final Set<String> REPEATING_TOKENIZER_TYPES =
+      Set.of("edge_ngram", "ngram", "path_hierarchy");
 
   private AnalyzerSizes() {}
 
@@ -76,6 +80,9 @@ public final class AnalyzerSizes {
     String tokenizerName = analyzer.getValue("tokenizer", "");
     Definition tokenizer =
         settings.tokenizers().getOrDefault(tokenizerName, Definition.ofType(tokenizerName));
+    if (!REPEATING_TOKENIZER_TYPES.contains(tokenizer.getValue("type", ""))) {
+      return 0;
+    }
     Map<String, Definition> filtersByName = settings.filters();
     return analyzer.getValues("filter").stream()
         .map(filtersByName::get)
