@@ -63,15 +63,11 @@ final class FullSourceScenarioTest {
         .isTrue();
   }
 
-  /** The replacement of a stopped replica may free enough space for the move. */
   @Test
   void moveReportsItsCauseThroughChangesOfLeader() {
     simulator.runFor(Duration.ofSeconds(30));
     for (int second = 0; second < 270; second++) {
       ClusterStatus status = fetchStatus();
-      if (second >= 120 && getMappedOwner().equals(target)) {
-        return;
-      }
       assertThat(status.moves().getFirst().status().failure()).contains("out of disk space");
       simulator.runFor(Duration.ofSeconds(1));
     }
