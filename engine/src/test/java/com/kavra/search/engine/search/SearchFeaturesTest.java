@@ -56,6 +56,21 @@ class SearchFeaturesTest {
     fixture.close();
   }
 
+  @Test
+  void reverseNestedAcceptsAnUnmappedPath() {
+    fixture.addDocuments("{\"brand\": \"a\"}");
+    String request =
+        """
+        {"aggs": {"offers": {"nested": {"path": "variants.offers"},
+                             "aggs": {"variants": {"reverse_nested": {"path": "variants"}}}}}}""";
+
+    assertThat(fixture.search(request).aggregations())
+        .isEqualTo(
+            fixture.search(request.replace("{\"path\": \"variants\"}", "{}")).aggregations());
+    assertThatThrownBy(() -> fixture.search(request.replace("variants", "box")))
+        .hasMessageContaining("must be a nested object");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -83,7 +83,10 @@ record AggregationCompiler(
               "Reverse nested aggregation [%s] can only be used inside a [nested] aggregation",
               name);
         }
-        boolean isLevel = path.equals(NestedLevels.ROOT) || mapping.getLevels().isNested(path);
+        boolean isLevel =
+            path.equals(NestedLevels.ROOT)
+                || mapping.getLevels().isNested(path)
+                || mapping.findObject(path) == null;
         if (!path.equals(level) && !(isLevel && NestedLevels.isBelow(level, path))) {
           throw ErrorType.ILLEGAL_ARGUMENT.createException(
               "[path] of aggregation [%s] must be a nested object that encloses [%s], got [%s]",
