@@ -211,6 +211,27 @@ final class ShapeMixTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "up to 8 searches of distinct shapes share the CPU until their timeout",
+      withExceptions = AssertionError.class)
+  void searchesOverManyShardsThatCannotAllFinishAreRefusedBeforeTheirTimeout() {
+    List<Traffic> searches =
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(
+                shape ->
+                    new Traffic(
+                        shape, /* meanMillis= */ 240, /* logDeviation= */ 0, /* cpuShare= */ 0))
+            .toList();
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      searches.forEach(
+          search -> workers.submitShardTasks(search, /* shardCount= */ 100, Duration.ZERO));
+      workers.runFor(Duration.ofSeconds(30));
+
+      assertThat(workers.countRefusals(searches)).isPositive();
+    }
+  }
+
+  @Test
   void floodOfSearchesOverManyShardsIsRefusedWhileLightSearchesAreNot() {
     try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
       workers.runTraffic(List.of(LIGHT), PHASE_DURATION);
