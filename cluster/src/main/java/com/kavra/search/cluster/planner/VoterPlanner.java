@@ -235,21 +235,31 @@ public final class VoterPlanner {
     // With a substitute in place, a retry can wait until the node has deleted its failed copy.
     boolean lacksVoters =
         voters.stream().filter(nodeId -> isActive(map, nodeId)).count() < plannedVoters.size();
-    Predicate<NodeId> canJoin =
+    Predicate<NodeId> isEligible =
         nodeId ->
             !voters.contains(nodeId)
                 && (lacksVoters || !states.hasRecentlyFailedToJoin(nodeId, groupId))
                 && map.isReachable(nodeId)
                 && isActive(map, nodeId)
                 && !states.hasFailingDisk(nodeId)
-                && !needsReplacement.test(nodeId)
-                && canReceiveCopy.test(nodeId);
+                && !needsReplacement.test(nodeId);
+    Predicate<NodeId> canJoin = isEligible.and(canReceiveCopy);
     Predicate<NodeId> hasFailedToJoin = nodeId -> states.hasFailedToJoin(nodeId, groupId);
     Predicate<NodeId> canRetry =
         nodeId ->
             plannedVoters.contains(nodeId) || !states.hasRecentlyFailedToJoin(nodeId, groupId);
     Supplier<Optional<NodeId>> findSubstitute =
-        () -> findSubstitute(map, membership, canJoin, hasFailedToJoin, canRetry);
+        () -> {
+          List<NodeId> remainingVoters =
+              voters.stream()
+                  .filter(nodeId -> isActive(map, nodeId) && !fullVoter.equals(Optional.of(nodeId)))
+                  .toList();
+          Predicate<NodeId> zoneFilter =
+              ZoneSpread.createSubstituteFilter(
+                  map, remainingVoters, isEligible.and(hasFailedToJoin.negate()));
+          return findSubstitute(
+              map, membership, canJoin.and(zoneFilter), hasFailedToJoin, canRetry);
+        };
     selectJoiner(map, membership, plannedVoters, canJoin, hasFailedToJoin, findSubstitute)
         .ifPresent(nextVoters::add);
     long spareVoterCount = nextVoters.stream().filter(canVote).count() - plannedVoters.size();

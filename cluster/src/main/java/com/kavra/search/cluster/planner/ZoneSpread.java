@@ -4,13 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Chooses nodes so that a group has as few voters in one zone as the zones allow. */
 final class ZoneSpread {
@@ -37,6 +40,19 @@ final class ZoneSpread {
     }
     maxVotersPerZone = limit;
     maxRepeatedZoneCount = Math.max(0, voterCount - zoneSizes.size());
+  }
+
+  /** Accepts a node unless a candidate's zone has fewer of {@code voters} than its own. */
+  static Predicate<NodeId> createSubstituteFilter(
+      ClusterMap map, List<NodeId> voters, Predicate<NodeId> isCandidate) {
+    List<String> voterZones = voters.stream().map(voter -> map.getNode(voter).zone()).toList();
+    int minVoterCount =
+        map.getNodes().stream()
+            .filter(node -> isCandidate.test(node.id()))
+            .mapToInt(node -> Collections.frequency(voterZones, node.zone()))
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    return nodeId -> Collections.frequency(voterZones, map.getNode(nodeId).zone()) <= minVoterCount;
   }
 
   boolean isCandidate(NodeId nodeId) {

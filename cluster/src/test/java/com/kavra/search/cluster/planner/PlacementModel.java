@@ -46,6 +46,8 @@ final class PlacementModel implements ReplicaStates {
   /** The nodes on which no replica becomes usable. */
   final Set<NodeId> failingNodes = new HashSet<>();
 
+  final Set<NodeId> fullNodes = new HashSet<>();
+
   static final GenerationSizes EQUAL_SIZES = _ -> 1 << 20;
 
   private static final IndexId INDEX_ID = new IndexId(1);
@@ -73,7 +75,7 @@ final class PlacementModel implements ReplicaStates {
 
   @Override
   public boolean hasLastingFullDisk(NodeId nodeId) {
-    return false;
+    return fullNodes.contains(nodeId);
   }
 
   @Override

@@ -30,6 +30,30 @@ final class VoterPlannerTest {
     assertThat(model.getMap().getShard(intact.id()).membership().nextVoters()).contains(joiner);
   }
 
+  @Test
+  void substitutesForAFullNodeStayInItsZone() {
+    PlacementModel model = new PlacementModel(1);
+    model.addNodes(6, 3);
+    model.createIndex("{\"number_of_shards\": 12}", 1);
+    model.converge();
+    NodeId fullNode = model.getActiveNodes().getLast().id();
+    model.failingNodes.add(fullNode);
+    model.fullNodes.add(fullNode);
+
+    model.apply(VoterPlanner.startVoterChanges(model.getMap(), model));
+
+    assertThat(model.getMap().getShards())
+        .map(ShardInfo::membership)
+        .filteredOn(GroupMembership::isChanging)
+        .isNotEmpty()
+        .allSatisfy(
+            membership ->
+                assertThat(membership.nextVoters())
+                    .doesNotContain(fullNode)
+                    .map(voter -> model.getMap().getNode(voter).zone())
+                    .doesNotHaveDuplicates());
+  }
+
   private static List<NodeId> appendVoter(ShardInfo shard, NodeId joiner) {
     return Stream.concat(shard.getVoters().stream(), Stream.of(joiner)).toList();
   }
