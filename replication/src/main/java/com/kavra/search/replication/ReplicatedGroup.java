@@ -3,6 +3,7 @@ package com.kavra.search.replication;
 import com.kavra.search.model.NodeId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /**
  * One node's replica of a replicated {@link StateMachine}.
@@ -77,6 +78,12 @@ public interface ReplicatedGroup<R> {
   LogPosition getLastLogPosition();
 
   /**
+   * Passes the log's unapplied commands, committed or not, to {@code consumer}. Called on the
+   * group's executor only. Needs the built-in log.
+   */
+  void readUnappliedCommands(BiConsumer<LogPosition, byte[]> consumer);
+
+  /**
    * Makes this replica the only voter, without consensus, and applies {@code commands} before any
    * later one. Entries that it lacks are lost. It must have the greatest {@link
    * #getLastLogPosition} of all members that may ever contact it. Completes when the change is
@@ -84,9 +91,11 @@ public interface ReplicatedGroup<R> {
    *
    * @param changeNumber as in {@link #changeVoters}
    * @param checkpointPeers the members from which a checkpoint can be copied meanwhile
+   * @param peerCommitIndex the entry up to which such a member is told to apply its own log, if
+   *     that has the same entry
    */
   CompletableFuture<Void> forceSoleVoter(
-      long changeNumber, List<byte[]> commands, List<NodeId> checkpointPeers);
+      long changeNumber, List<byte[]> commands, List<NodeId> checkpointPeers, long peerCommitIndex);
 
   /** On the leader, makes the voter {@code target} the leader. */
   CompletableFuture<Void> transferLeadership(NodeId target);

@@ -43,9 +43,25 @@ record GroupRecovery(
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** The replica from which {@code group} continues, and the others that remain. */
-  record Survivor(LostGroup group, NodeId nodeId, List<ReplicaPosition> peers) {
+  record Survivor(LostGroup group, ReplicaPosition position, List<ReplicaPosition> peers) {
+    NodeId nodeId() {
+      return position.nodeId();
+    }
+
+    long computeLastIndexOfPeers() {
+      return peers.stream().mapToLong(peer -> peer.computeSuppliedIndex(position)).max().orElse(0);
+    }
+
+    /** Returns whether the log has an import whose files neither this replica nor a peer has. */
+    boolean lacksFiles() {
+      long lastIndexOfPeers = computeLastIndexOfPeers();
+      return position.pendingImports().stream()
+          .anyMatch(
+              pending -> !pending.hasFiles() && pending.position().index() > lastIndexOfPeers);
+    }
+
     GroupMembership createMembership() {
-      return group.membership().withSoleVoter(nodeId);
+      return group.membership().withSoleVoter(nodeId());
     }
   }
 
@@ -57,7 +73,7 @@ record GroupRecovery(
   CompletableFuture<Optional<Survivor>> selectSurvivor(LostGroup group) {
     return Futures.collectAll(
             group.candidates().stream().map(nodeId -> awaitPosition(nodeId, group)).toList())
-        .thenApply(
+        .thenCompose(
             answers -> {
               List<ReplicaPosition> positions =
                   answers.stream()
@@ -69,17 +85,43 @@ record GroupRecovery(
                               .reversed())
                       .toList();
               if (positions.isEmpty()) {
+                return completedFuture(Optional.empty());
+              }
+              return confirmSurvivor(
+                  new Survivor(
+                      group, positions.getFirst(), positions.subList(1, positions.size())));
+            });
+  }
+
+  /** Returns nothing if {@code survivor} lacks files that an unreadable replica may have. */
+  private CompletableFuture<Optional<Survivor>> confirmSurvivor(Survivor survivor) {
+    GroupId groupId = survivor.group().getId();
+    String nodeName = mapSource.getMap().getNodeName(survivor.nodeId());
+    Stream<NodeId> hosts =
+        survivor.lacksFiles() ? findOmittedHosts(survivor.group()) : Stream.empty();
+    return Futures.collectAll(
+            hosts.map(host -> sendRequest(host, RecoveryMessages.SURVEY, true)).toList())
+        .thenApply(
+            surveys -> {
+              if (surveys.stream().anyMatch(survey -> mayReopenReplica(survey, groupId))) {
+                LOGGER.warn(
+                    "Not continuing {} from node [{}], which lacks files that an unreadable replica may have",
+                    groupId,
+                    nodeName);
                 return Optional.empty();
               }
-              ReplicaPosition best = positions.getFirst();
               LOGGER.warn(
                   "Continuing {} from entry {} of node [{}]",
-                  group.getId(),
-                  best.lastEntry().index(),
-                  mapSource.getMap().getNodeName(best.nodeId()));
-              return Optional.of(
-                  new Survivor(group, best.nodeId(), positions.subList(1, positions.size())));
+                  groupId,
+                  survivor.position().lastEntry().index(),
+                  nodeName);
+              return Optional.of(survivor);
             });
+  }
+
+  private static boolean mayReopenReplica(RecoveryMessages.Survey survey, GroupId groupId) {
+    return !survey.damagedCheckpoints().contains(groupId)
+        && survey.closedCopies().stream().noneMatch(copy -> copy.groupId().equals(groupId));
   }
 
   /** If the peers could elect a second leader, closes all but the best source of a checkpoint. */
@@ -94,13 +136,15 @@ record GroupRecovery(
     }
 
     ReplicaPosition source =
-        Collections.max(survivor.peers(), Comparator.comparingLong(ReplicaPosition::appliedIndex));
+        Collections.max(
+            survivor.peers(),
+            Comparator.comparingLong(peer -> peer.computeSuppliedIndex(survivor.position())));
     return closeReplicas(
             survivor,
             survivor.peers().stream()
                 .filter(peer -> !peer.equals(source))
                 .map(ReplicaPosition::nodeId))
-        .thenApply(_ -> new Survivor(survivor.group(), survivor.nodeId(), List.of(source)));
+        .thenApply(_ -> new Survivor(survivor.group(), survivor.position(), List.of(source)));
   }
 
   /**
@@ -114,7 +158,8 @@ record GroupRecovery(
             survivor.group().getId(),
             survivor.createMembership().changeNumber(),
             commands.stream().map(command -> new ShardEntry.Command(command).encode()).toList(),
-            survivor.peers()));
+            survivor.peers().stream().map(ReplicaPosition::nodeId).toList(),
+            survivor.computeLastIndexOfPeers()));
   }
 
   /** Calls {@link #forceCommands} for the last time, and records the new voter in the map. */
@@ -158,13 +203,12 @@ record GroupRecovery(
    * could elect a second leader, or rejoin with their old logs.
    */
   CompletableFuture<List<Boolean>> closeOmittedReplicas(Survivor survivor) {
-    LostGroup group = survivor.group();
-    return closeReplicas(
-        survivor,
-        group.membership().getHosts().stream()
-            .filter(
-                host ->
-                    !group.candidates().contains(host) && !plan.expelledNodes().contains(host)));
+    return closeReplicas(survivor, findOmittedHosts(survivor.group()));
+  }
+
+  private Stream<NodeId> findOmittedHosts(LostGroup group) {
+    return group.membership().getHosts().stream()
+        .filter(host -> !group.candidates().contains(host) && !plan.expelledNodes().contains(host));
   }
 
   private CompletableFuture<List<Boolean>> closeReplicas(Survivor survivor, Stream<NodeId> hosts) {

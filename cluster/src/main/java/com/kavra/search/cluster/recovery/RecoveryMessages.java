@@ -77,11 +77,35 @@ final class RecoveryMessages {
       LogPosition lastEntry,
       int preparedImportCount,
       long appliedIndex,
-      boolean hasCaughtUp) {}
+      boolean hasCaughtUp,
+      boolean needsCheckpoint,
+      List<PendingImport> pendingImports) {
+    /**
+     * Returns the index up to which this replica can supply a checkpoint to {@code survivor}. After
+     * a restart without a leader, it has yet to apply the imports whose files it holds.
+     */
+    long computeSuppliedIndex(ReplicaPosition survivor) {
+      List<LogPosition> survivorImports =
+          survivor.pendingImports.stream().map(PendingImport::position).toList();
+      return pendingImports.stream()
+          .takeWhile(pending -> pending.hasFiles() && !needsCheckpoint)
+          .map(PendingImport::position)
+          .filter(survivorImports::contains)
+          .mapToLong(LogPosition::index)
+          .reduce(appliedIndex, Math::max);
+    }
+  }
 
-  /** {@code peers} are the other replicas that remain. */
+  /**
+   * {@code peers} are the other replicas that remain. They can supply a checkpoint up to {@code
+   * lastIndexOfPeers}.
+   */
   record ForceRequest(
-      GroupId groupId, long changeNumber, List<byte[]> commands, List<ReplicaPosition> peers) {}
+      GroupId groupId,
+      long changeNumber,
+      List<byte[]> commands,
+      List<NodeId> peers,
+      long lastIndexOfPeers) {}
 
   record CloseRequest(GroupId groupId, long changeNumber, NodeId survivor) {}
 

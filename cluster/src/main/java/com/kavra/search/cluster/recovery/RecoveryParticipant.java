@@ -177,22 +177,29 @@ public record RecoveryParticipant(
 
   private CompletableFuture<ReplicaPosition> readPosition(GroupId groupId) {
     ReplicatedGroup<?> group = getGroup(groupId);
-    CompletableFuture<Integer> importCount = completedFuture(0);
-    if (!groupId.equals(MetadataReplica.GROUP_ID)) {
-      ShardReplica replica = getReplica(ShardService.toShardId(groupId));
-      importCount =
-          CompletableFuture.supplyAsync(
-              replica.getStateMachine().getImports()::countPreparedImports,
-              replica.getWriterExecutor());
+    if (groupId.equals(MetadataReplica.GROUP_ID)) {
+      return completedFuture(createPosition(group, /* preparedImportCount= */ 0, List.of()));
     }
-    return importCount.thenApply(
-        count ->
-            new ReplicaPosition(
-                environment.getLocalNodeId(),
-                group.getLastLogPosition(),
-                count,
-                group.getAppliedIndex(),
-                group.hasCaughtUp()));
+    ShardReplica replica = getReplica(ShardService.toShardId(groupId));
+    return CompletableFuture.supplyAsync(
+        () ->
+            createPosition(
+                group,
+                replica.getStateMachine().getImports().countPreparedImports(),
+                PendingImport.listImports(replica)),
+        replica.getWriterExecutor());
+  }
+
+  private ReplicaPosition createPosition(
+      ReplicatedGroup<?> group, int preparedImportCount, List<PendingImport> pendingImports) {
+    return new ReplicaPosition(
+        environment.getLocalNodeId(),
+        group.getLastLogPosition(),
+        preparedImportCount,
+        group.getAppliedIndex(),
+        group.hasCaughtUp(),
+        group.needsCheckpoint(),
+        pendingImports);
   }
 
   /** Answers when the removal ends, or with false after {@link #REMOVAL_POLL_TIMEOUT}. */
@@ -243,9 +250,7 @@ public record RecoveryParticipant(
   private static CompletableFuture<Void> forceGroup(
       ReplicatedGroup<?> group, ForceRequest request) {
     return group.forceSoleVoter(
-        request.changeNumber(),
-        request.commands(),
-        request.peers().stream().map(ReplicaPosition::nodeId).toList());
+        request.changeNumber(), request.commands(), request.peers(), request.lastIndexOfPeers());
   }
 
   /** An entry that was applied without its files cannot be replayed, so a checkpoint follows. */
@@ -255,11 +260,7 @@ public record RecoveryParticipant(
         .getWriterExecutor()
         .submit(
             () -> {
-              machine.setLastIndexOfPeers(
-                  request.peers().stream()
-                      .mapToLong(ReplicaPosition::appliedIndex)
-                      .max()
-                      .orElse(0));
+              machine.setLastIndexOfPeers(request.lastIndexOfPeers());
               return forceGroup(replica.getGroup(), request);
             })
         .thenComposeAsync(

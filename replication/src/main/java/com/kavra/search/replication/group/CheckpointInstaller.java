@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptCheckpointException;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.files.InsufficientSpaceException;
 import com.kavra.search.replication.group.CheckpointDownloader.DownloadedCheckpoint;
 import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.ReplicatedLog;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -76,6 +78,9 @@ final class CheckpointInstaller {
   /** During a forced change of voters, the only peers that remain. */
   private @Nullable List<NodeId> survivors;
 
+  /** The entry that the {@link #survivors} are told is committed. No leader tells them. */
+  private long peerCommitIndex;
+
   CheckpointInstaller(
       GroupContext context, ReplicatedLog log, CheckpointWriter writer, Target target) {
     this.context = context;
@@ -130,8 +135,9 @@ final class CheckpointInstaller {
    * Prepares a forced change of voters. The state machine gets its blocked entry again, and a
    * checkpoint from beyond the end of the log is discarded, since other entries take those indexes.
    */
-  void restartWithSurvivors(List<NodeId> peers) {
+  void restartWithSurvivors(List<NodeId> peers, long peerCommitIndex) {
     survivors = peers;
+    this.peerCommitIndex = peerCommitIndex;
     source = null;
     remainingSourceAttempts = 0;
     if (phase == Phase.DOWNLOADED
@@ -194,7 +200,7 @@ final class CheckpointInstaller {
     LOGGER.info("Copying a checkpoint of {} from node {}", context.groupId(), source);
     phase = Phase.DOWNLOADING;
     downloader
-        .downloadCheckpoint(source, minimumIndex, /* committedPosition= */ null)
+        .downloadCheckpoint(source, minimumIndex, findPeerCommitPosition())
         .whenComplete(
             (checkpoint, failure) -> {
               if (failure == null) {
@@ -209,6 +215,11 @@ final class CheckpointInstaller {
                 finishAttempt(KavraException.unwrap(failure));
               }
             });
+  }
+
+  private @Nullable LogPosition findPeerCommitPosition() {
+    List<LogEntry> entries = survivors == null ? List.of() : log.readCommitted(peerCommitIndex, 1);
+    return entries.isEmpty() ? null : new LogPosition(entries.getFirst().term(), peerCommitIndex);
   }
 
   /** Returns the peers in turn, since any of them may be down or blocked at the same entry. */

@@ -20,6 +20,7 @@ import com.kavra.search.replication.log.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -167,12 +168,32 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public void readUnappliedCommands(BiConsumer<LogPosition, byte[]> consumer) {
+    if (!isRunning()) {
+      return;
+    }
+    for (List<LogEntry> entries = log.readStored(appliedLog.getIndex() + 1, MAX_APPLY_RUN_BYTES);
+        !entries.isEmpty();
+        entries = log.readStored(entries.getLast().index() + 1, MAX_APPLY_RUN_BYTES)) {
+      for (LogEntry entry : entries) {
+        if (entry instanceof LogEntry.Data data
+            && GroupRecord.decode(data.payload()) instanceof GroupRecord.Command(byte[] command)) {
+          consumer.accept(new LogPosition(entry.term(), entry.index()), command);
+        }
+      }
+    }
+  }
+
+  @Override
   public CompletableFuture<Void> forceSoleVoter(
-      long changeNumber, List<byte[]> commands, List<NodeId> checkpointPeers) {
+      long changeNumber,
+      List<byte[]> commands,
+      List<NodeId> checkpointPeers,
+      long peerCommitIndex) {
     return callRunning(
         () -> {
           recoveryCheck.discardReadIndexAfter(log.getLastPosition().index());
-          checkpointInstaller.restartWithSurvivors(checkpointPeers);
+          checkpointInstaller.restartWithSurvivors(checkpointPeers, peerCommitIndex);
           return new ForcedVoterChange(context, log, appliedLog, this::isRunning)
               .start(changeNumber, commands)
               .thenRun(checkpointInstaller::clearSurvivors);

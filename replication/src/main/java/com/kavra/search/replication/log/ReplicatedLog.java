@@ -32,6 +32,11 @@ public interface ReplicatedLog {
    */
   List<LogEntry> readCommitted(long firstIndex, int maxBytes);
 
+  /** Like {@link #readCommitted}, but includes the entries that are not known to be committed. */
+  default List<LogEntry> readStored(long firstIndex, int maxBytes) {
+    throw new UnsupportedOperationException("only the built-in log reads uncommitted entries");
+  }
+
   /** Returns about the size of the result of {@link #readCommitted}. */
   default long measureCommitted(long firstIndex, int maxBytes) {
     long sizeBytes = 0;

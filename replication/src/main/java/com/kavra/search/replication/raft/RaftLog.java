@@ -60,16 +60,26 @@ final class RaftLog implements ReplicatedLog {
 
   @Override
   public List<LogEntry> readCommitted(long firstIndex, int maxBytes) {
+    return readEntries(firstIndex, maxBytes, /* includesUncommitted= */ false);
+  }
+
+  @Override
+  public List<LogEntry> readStored(long firstIndex, int maxBytes) {
+    return readEntries(firstIndex, maxBytes, /* includesUncommitted= */ true);
+  }
+
+  private List<LogEntry> readEntries(long firstIndex, int maxBytes, boolean includesUncommitted) {
     long lastIndexOnDisk;
     synchronized (store) {
-      long commitIndex = member.getCommitIndex();
-      if (firstIndex > commitIndex || firstIndex <= store.getOutline().getBaseIndex()) {
+      long lastIndex =
+          includesUncommitted ? store.getOutline().getLastIndex() : member.getCommitIndex();
+      if (firstIndex > lastIndex || firstIndex <= store.getOutline().getBaseIndex()) {
         return List.of();
       }
       if (firstIndex >= store.getFirstCachedIndex()) {
-        return store.readFromCache(firstIndex, commitIndex, maxBytes);
+        return store.readFromCache(firstIndex, lastIndex, maxBytes);
       }
-      lastIndexOnDisk = Math.min(commitIndex, store.getFirstCachedIndex() - 1);
+      lastIndexOnDisk = Math.min(lastIndex, store.getFirstCachedIndex() - 1);
     }
     return store.readFromDisk(firstIndex, lastIndexOnDisk, maxBytes);
   }

@@ -43,7 +43,9 @@ final class ForcedVoterChangeTest {
     SimulatedGroup.Node omitted = group.nodes.getFirst();
     group.nodes.subList(1, 3).forEach(node -> node.process.crash());
     group.simulator.waitFor(
-        omitted.getGroup().forceSoleVoter(/* changeNumber= */ 1, List.of(), List.of()));
+        omitted
+            .getGroup()
+            .forceSoleVoter(/* changeNumber= */ 1, List.of(), List.of(), /* peerCommitIndex= */ 0));
     group.waitUntilSettled();
 
     assertOmittedVoterRejoins(group, /* survivor= */ group.nodes.getLast(), omitted);
@@ -59,7 +61,9 @@ final class ForcedVoterChangeTest {
 
     survivor.start();
     simulator.waitFor(
-        survivor.getGroup().forceSoleVoter(/* changeNumber= */ 1, List.of(), List.of()));
+        survivor
+            .getGroup()
+            .forceSoleVoter(/* changeNumber= */ 1, List.of(), List.of(), /* peerCommitIndex= */ 0));
     group.waitUntilSettled();
     LongStream.range(0, 5).forEach(value -> simulator.waitFor(survivor.append(value)));
     simulator.waitFor(survivor.getGroup().writeCheckpoint());

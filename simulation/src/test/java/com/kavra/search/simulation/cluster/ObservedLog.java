@@ -25,6 +25,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public List<LogEntry> readStored(long firstIndex, int maxBytes) {
+    return log.readStored(firstIndex, maxBytes);
+  }
+
+  @Override
   public boolean isCheckpointSpaceScarce() {
     return log.isCheckpointSpaceScarce();
   }

@@ -197,6 +197,60 @@ final class RecoveryFixture {
     startNodes(otherNodes);
   }
 
+  /** Two of the target's voters are lost. The third has missed the last 20 of 40 documents. */
+  void restartVoterBehindCopyWithoutFiles(int maxVoterCount) {
+    Hold leases = addCopyWithoutFiles(maxVoterCount);
+    List<SimulatedNode> voters = listTargetHostsWithFiles();
+    SimulatedNode survivor =
+        voters.stream().filter(node -> !node.equals(client.node())).findFirst().orElseThrow();
+    survivor.crash();
+    simulator.runFor(Duration.ofSeconds(2));
+    writeDocuments(20, 40, id -> NodeClient.createIndexRequest(INDEX, id, "{'value':0}"));
+    simulator.runFor(Duration.ofSeconds(1));
+    voters.forEach(SimulatedNode::crash);
+    leases.stopHolding();
+    startNodes(List.of(survivor));
+  }
+
+  /** Returns the intact images of the damaged files. */
+  List<DiskImage> damageVotersBesideCopyWithoutFiles(int maxVoterCount) {
+    Hold leases = addCopyWithoutFiles(maxVoterCount);
+    List<SimulatedNode> voters = listTargetHostsWithFiles();
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    leases.stopHolding();
+    List<DiskImage> intactVotes = damageLogs(voters, ShardService.toGroupId(target));
+    startNodes(cluster.getNodes());
+    return intactVotes;
+  }
+
+  /** Returns the hold that keeps the target's fourth copy from copying a checkpoint. */
+  private Hold addCopyWithoutFiles(int maxVoterCount) {
+    startWithTwoShards(/* nodeCount= */ 4, /* slotCount= */ 2);
+    completeMove();
+    Hold leases =
+        cluster
+            .getNetwork()
+            .holdMessages(message -> message.typeName().equals("group.lease_checkpoint"));
+    client
+        .getAdmin()
+        .updateSettings(
+            INDEX,
+            parseJson("{'number_of_replicas': 3, 'max_voters': %d}".formatted(maxVoterCount)));
+    simulator.waitUntil(
+        () ->
+            listHosts(target).stream()
+                .map(node -> node.findReplica(target))
+                .anyMatch(replica -> replica != null && replica.getGroup().needsCheckpoint()));
+    simulator.runFor(Duration.ofSeconds(1));
+    return leases;
+  }
+
+  private List<SimulatedNode> listTargetHostsWithFiles() {
+    return listHosts(target).stream()
+        .filter(node -> !node.findReplica(target).getGroup().needsCheckpoint())
+        .toList();
+  }
+
   /** The source has dropped the partition. The target's survivor lacks {@code lostCommand}. */
   void abandonSourceAfterMove(Class<? extends ShardCommand> lostCommand) {
     startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);

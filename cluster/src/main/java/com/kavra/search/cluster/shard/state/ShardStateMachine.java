@@ -392,7 +392,8 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return findExport(command).map(imports::getPath).filter(Files::isDirectory).isPresent();
   }
 
-  private static Optional<ExportId> findExport(byte[] command) {
+  /** Returns the export whose files {@code command} attaches. */
+  public static Optional<ExportId> findExport(byte[] command) {
     if (!(ShardEntry.decode(command) instanceof ShardEntry.Command entry)) {
       return Optional.empty();
     }
