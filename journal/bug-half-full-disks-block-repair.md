@@ -12,7 +12,13 @@ failed once was never tried again, although it later had the space.
 **Cost.** Those moves take disk space until their source has merged. With this fix alone, the tester's cluster was green after two minutes,
 but refused items in 79 of 119 bulks; without it, writes were refused for 9 to 19 s and the copy stayed missing.
 
-**Open.** With [paced moves](bug-moves-consume-disk-reserve.md) too, one run refused items in 41 of 104 bulks, with as little as 29 MiB free.
-What took that space was not traced, and no test shows it.
+**Refused writes.** With [paced moves](bug-moves-consume-disk-reserve.md) too, two runs refused items in 41 of 104 and 21 of 97 bulks.
+Every 5 s a joiner leased a checkpoint that did not fit its disk, and the source kept the hard links for 20 s. Rewrites of the shard then
+took space and freed none: a replica grew from 305 to 376 MiB, and shrank to 292 MiB when its last lease expired. With one voter lost,
+one disk without the reserve stops the shard's writes. Such a joiner now ends its lease. If that message is lost, the lease expires;
+if it is late, it can end a newer lease, and that copy is repeated.
 
-**Test.** `FailedRepairScenarioTest`.
+**Open.** One run then refused items in 2 of 72 bulks, when one node had about 40 MiB free. A rewrite step
+that takes the reserve is the likely cause. That was not traced, and no test shows it.
+
+**Test.** `FailedRepairScenarioTest`, `StateMachineDiskFaultTest.copyThatDoesNotFitUnpinsTheCheckpointOfItsSource`.

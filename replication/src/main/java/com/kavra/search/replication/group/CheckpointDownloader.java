@@ -1,10 +1,12 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.files.FileDownload;
+import com.kavra.search.replication.files.InsufficientSpaceException;
 import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
 import com.kavra.search.replication.group.GroupMessages.CheckpointRequest;
 import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
@@ -51,7 +53,17 @@ final class CheckpointDownloader {
         .send(peer, GroupMessages.LEASE_CHECKPOINT, request, LEASE_REQUEST_TIMEOUT)
         .thenCombine(lastFileWork.handle((_, _) -> null), (offer, _) -> offer)
         .thenComposeAsync(offer -> copyFiles(peer, offer), context.executor())
-        .whenCompleteAsync((_, _) -> download = null, context.executor());
+        .whenCompleteAsync((_, failure) -> finishDownload(peer, failure), context.executor());
+  }
+
+  /**
+   * Ends the lease of a copy that does not fit: it retains files that the peer's merges replace.
+   */
+  private void finishDownload(NodeId peer, @Nullable Throwable failure) {
+    download = null;
+    if (failure != null && KavraException.unwrap(failure) instanceof InsufficientSpaceException) {
+      context.transport().sendOneWay(peer, GroupMessages.END_CHECKPOINT_LEASE, context.groupId());
+    }
   }
 
   /** Deletes what is left of the last copy, and stops renewing its lease. */

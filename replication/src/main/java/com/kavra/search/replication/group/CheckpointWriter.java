@@ -120,8 +120,7 @@ final class CheckpointWriter {
     for (NodeId peer : leases.keySet().stream().toList()) {
       Lease lease = leases.get(peer);
       if (lease != null && nowNanos - lease.expiryNanos > 0) {
-        releaseLease(peer);
-        truncateLog();
+        endLease(peer);
       }
     }
     boolean isIdle = nowNanos - lastApplyNanos > IDLE_DELAY_NANOS;
@@ -185,6 +184,14 @@ final class CheckpointWriter {
                 stateMachine
                     .verifyCheckpoint(files)
                     .whenComplete((_, _) -> files.releaseAction().run()));
+  }
+
+  /** Frees the files and log entries that only the lease of {@code peer} retains. */
+  void endLease(NodeId peer) {
+    if (leases.containsKey(peer)) {
+      releaseLease(peer);
+      truncateLog();
+    }
   }
 
   void renewLease(NodeId peer) {

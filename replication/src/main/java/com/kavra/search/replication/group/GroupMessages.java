@@ -94,6 +94,10 @@ final class GroupMessages {
   static final OneWayMessageType<GroupId> RENEW_CHECKPOINT_LEASE =
       new OneWayMessageType<>("group.renew_checkpoint_lease", GroupId.CODEC);
 
+  /** Tells a source that its leased checkpoint does not fit the sender's disk. */
+  static final OneWayMessageType<GroupId> END_CHECKPOINT_LEASE =
+      new OneWayMessageType<>("group.end_checkpoint_lease", GroupId.CODEC);
+
   /** Tells a source that its leased checkpoint could not be read, or arrived damaged. */
   static final OneWayMessageType<GroupId> VERIFY_CHECKPOINT =
       new OneWayMessageType<>("group.verify_checkpoint", GroupId.CODEC);

@@ -318,6 +318,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     context.executor().execute(() -> checkpointWriter.renewLease(peer));
   }
 
+  /** Called on any thread. */
+  void endCheckpointLease(NodeId peer) {
+    context.executor().execute(() -> checkpointWriter.endLease(peer));
+  }
+
   /**
    * Stops this replica if {@code peer} is right that its files are damaged. Called on any thread.
    */

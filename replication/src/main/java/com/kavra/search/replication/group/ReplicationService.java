@@ -345,6 +345,9 @@ public final class ReplicationService {
         GroupMessages.RENEW_CHECKPOINT_LEASE,
         (sender, groupId) -> runIfOpen(groupId, replica -> replica.renewCheckpointLease(sender)));
     transport.registerOneWay(
+        GroupMessages.END_CHECKPOINT_LEASE,
+        (sender, groupId) -> runIfOpen(groupId, replica -> replica.endCheckpointLease(sender)));
+    transport.registerOneWay(
         GroupMessages.VERIFY_CHECKPOINT,
         (sender, groupId) -> runIfOpen(groupId, replica -> replica.verifyCheckpoint(sender)));
   }

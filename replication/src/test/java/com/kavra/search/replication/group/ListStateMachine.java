@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** A list of numbers. A command appends one, and returns its position. */
 public final class ListStateMachine implements StateMachine<Integer> {
@@ -143,6 +144,11 @@ public final class ListStateMachine implements StateMachine<Integer> {
         pinDirectory,
         List.of(FILE_NAME),
         () -> runFileOperation(() -> DurableFiles.deleteRecursively(pinDirectory)));
+  }
+
+  boolean hasPinnedCheckpoint() {
+    return IntStream.range(0, pinCount)
+        .anyMatch(number -> Files.exists(directory.resolve("pin-" + number)));
   }
 
   @Override

@@ -22,6 +22,18 @@ final class StateMachineDiskFaultTest {
 
   @Test
   void restoreOfADamagedCheckpointReportsLackOfSpace() {
+    assertThat(restoreOnFullDisk()).isInstanceOf(InsufficientSpaceException.class);
+  }
+
+  @Test
+  void copyThatDoesNotFitUnpinsTheCheckpointOfItsSource() {
+    assertThat(restoreOnFullDisk()).isInstanceOf(InsufficientSpaceException.class);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(leader.stateMachine.hasPinnedCheckpoint()).isFalse();
+  }
+
+  private Throwable restoreOnFullDisk() {
     for (int value = 0; value < 500; value++) {
       simulator.waitFor(leader.append(value));
     }
@@ -36,8 +48,7 @@ final class StateMachineDiskFaultTest {
             follower.stateMachine,
             follower.process.createSerialExecutor());
     simulator.waitUntil(restore::isDone);
-
-    assertThat(restore.exceptionNow()).isInstanceOf(InsufficientSpaceException.class);
+    return restore.exceptionNow();
   }
 
   @Test
