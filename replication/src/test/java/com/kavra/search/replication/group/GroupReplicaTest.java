@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted scenarios on three founders and a spare node. Node 0 leads at first. */
 final class GroupReplicaTest {
@@ -291,6 +292,30 @@ final class GroupReplicaTest {
 
     simulator.waitFor(group.waitForLeader().append(2));
     simulator.waitUntil(() -> leader.stateMachine.getPublishedValues().equals(List.of(1L, 2L)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the leader asks only the voters of its applied configuration",
+      withExceptions = AssertionError.class)
+  void blockedLeaderCopiesFromAVoterThatWasAddedAfterItsBlockedEntry() {
+    var leases =
+        group.network.holdMessages(
+            message ->
+                message.typeName().equals("group.lease_checkpoint")
+                    && message.fromHost().equals(follower.getHost()));
+    follower.stateMachine.requireCheckpointFor(1);
+    simulator.waitFor(leader.append(1));
+    simulator.waitFor(leader.getGroup().changeVoters(1, List.of(leader.id, follower.id, spare.id)));
+    otherFollower.process.crash();
+    leader.log.transferLeadership(follower.id);
+    simulator.waitUntil(() -> follower.id.equals(follower.getGroup().getStatus().leader()));
+    leader.process.crash();
+    leases.stopHolding();
+
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(follower.stateMachine.getPublishedValues()).containsExactly(1L);
   }
 
   @Test
