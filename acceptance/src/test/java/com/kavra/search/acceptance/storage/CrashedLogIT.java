@@ -27,7 +27,7 @@ final class CrashedLogIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void replayGivesTheOutcomesOfTheEarlierRelease(int formatVersion) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 1, Map.of(), HTTP_PORT)) {
       getFixture(formatVersion).assertSameAnswers(cluster);
