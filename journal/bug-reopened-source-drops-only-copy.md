@@ -16,7 +16,19 @@ again, a second recovery reopened it. The index then had 13 of 20 documents. A s
 3. The same command recovers the target again, which removes the ids that a later generation holds and activates the partition.
 
 **Still open.** The survivor replays its writes without the imported documents. A partial update of such a document is lost, and a `create` or an upsert
-replaces it. A fix must keep those operations until the merge, and was not tried. `updatesOfATargetWithoutFilesSurviveTheMerge` is expected to fail.
+replaces it. `updatesOfATargetWithoutFilesSurviveTheMerge` is expected to fail.
+
+**Failed attempt.** The survivor kept the partition's operations and tombstone expiries in its checkpointed metadata, undid them at `HidePartition`, and
+applied them again at the activation, with `_seq_no`s and `if_seq_no` conditions shifted by one offset. That passed the test above, and a test of refused
+creates and conditional updates across restarts. It was not merged:
+
+- A sealed partition passes writes for ids that it lacks to a later generation on the same shard, so a refused `create` still replaced a document. Removing
+  those ids there after the second replay did not help. The probable cause is that the duplicate check has already removed them from the reopened source.
+- The operations are on the heap, so they were limited to 16 MiB, past which the loss remains. In a test of that limit, the recovery exhausted the
+  simulation's 64 MiB file system. Whether the larger checkpoints caused that was not determined.
+- By reading: write budgets count other work without the documents, and the second replay has the newest mapping, so a write can be skipped or applied twice.
+
+An exact fix must keep the shard's checkpoint and log until the source is readable, with the whole shard unavailable. That was not tried.
 
 **Cost.** The partition is unavailable until the source is reopened or its nodes are expelled. One new command in format 3.
 
