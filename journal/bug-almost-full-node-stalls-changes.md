@@ -24,5 +24,11 @@ So the plan keeps the node, and `rebalancing` stays true until it has space or i
 **Cost.** One more flag in each replica's and each node's report, and one read of the free space per second. A node that has the reserve, but
 no space for the copy, is still retried every 10 s. It refuses before it downloads.
 
-**Test.** `LastingFaultTest.writesSucceedWhileALeaderLosesItsDiskReserve` and `drainEndsIfTheTargetOfItsMoveHasASubstituteForAFullNode`,
+**Open.** A developer (a model) found in the simulator that a drain's layout can make the full node a founding voter of a new shard. It gets no
+substitute there, probably because its empty copy counts as current. The move into that shard still waited for its download after seven minutes.
+Draining the full node ends the wait. No fix was tried, and it was not run on real nodes.
+`FullTargetScenarioTest.moveOfADrainEndsWhileAJoinerIsFull` is expected to fail.
+
+**Test.** `FullTargetScenarioTest.requestedMoveEndsWhileAJoinerOfItsTargetIsFull` and `moveOfADrainStartsWhileAJoinerIsFull`,
+`LastingFaultTest.writesSucceedWhileALeaderLosesItsDiskReserve` and `drainEndsIfTheTargetOfItsMoveHasASubstituteForAFullNode`,
 `AlmostFullJoinerScenarioTest` and `FullReplicaScenarioTest`.

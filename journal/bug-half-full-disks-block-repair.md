@@ -19,6 +19,8 @@ one disk without the reserve stops the shard's writes. Such a joiner now ends it
 if it is late, it can end a newer lease, and that copy is repeated.
 
 **Open.** One run then refused items in 2 of 72 bulks, when one node had about 40 MiB free. A rewrite step
-that takes the reserve is the likely cause. That was not traced, and no test shows it.
+that takes the reserve is the likely cause. `ScarceDiskMergeTest.rewriteOfADroppedPartitionLeavesTheDiskReserve`, which is expected
+to fail, shows that mechanism: with 64 KiB free beyond the reserve, a step writes about 1 MiB. Its link to the refusals in the tester's script
+is inferred, not traced.
 
 **Test.** `FailedRepairScenarioTest`, `StateMachineDiskFaultTest.copyThatDoesNotFitUnpinsTheCheckpointOfItsSource`.

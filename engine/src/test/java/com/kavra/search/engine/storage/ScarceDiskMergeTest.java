@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dead documents are removed from a segment whose copy does not fit the free disk space. */
 final class ScarceDiskMergeTest {
@@ -109,6 +115,30 @@ final class ScarceDiskMergeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a step for a segment that is 5% dead may take the disk reserve",
+      withExceptions = AssertionError.class)
+  void rewriteOfADroppedPartitionLeavesTheDiskReserve(@TempDir Path directory) throws IOException {
+    long diskReserveBytes = 64 << 20;
+    try (EngineHarness harness = openWithTenPartitions(directory)) {
+      harness.writeCheckpoint();
+      harness.getEngine().dropPartition(new PartitionId(0, 1));
+      freeDiskBytes = diskReserveBytes + (64 << 10);
+      long capacityBytes = measureUsedBytes(directory) + freeDiskBytes;
+
+      for (int round = 0; round < 40; round++) {
+        harness.getEngine().runPeriodicChecks(/* nowNanos= */ 0);
+        harness.runAllTasks();
+      }
+
+      // Until the next checkpoint, the previous one has hard links to the replaced files.
+      assertThat(capacityBytes - measureUsedBytes(directory))
+          .as("free bytes after one rewrite step")
+          .isGreaterThanOrEqualTo(diskReserveBytes);
+    }
+  }
+
+  @Test
   void mergeOfSmallSourceFilesWaitsUntilTheirCopiesFit(@TempDir Path directory) throws IOException {
     try (EngineHarness harness = openWithThreeImports(directory, /* remainingBytes= */ 6 << 20)) {
       assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(3);
@@ -175,6 +205,18 @@ final class ScarceDiskMergeTest {
       }
     }
     return harness.getEngine().getStatistics().diskBytes();
+  }
+
+  /** Returns the size of the files under {@code directory}. Hard links to one file count once. */
+  private static long measureUsedBytes(Path directory) throws IOException {
+    Map<Object, Long> sizesByFileKey = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        sizesByFileKey.put(attributes.fileKey(), attributes.size());
+      }
+    }
+    return sizesByFileKey.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private static String createSource(int seed) {

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A move to a shard with a replica whose disk is too small for the partition. */
 final class FullTargetScenarioTest {
@@ -98,6 +100,83 @@ final class FullTargetScenarioTest {
     scenario.simulator.runFor(Duration.ofSeconds(40));
 
     assertFailureUntilDisksAreFreed(scenario, voters);
+  }
+
+  @Test
+  void requestedMoveEndsWhileAJoinerOfItsTargetIsFull() {
+    Scenario scenario = new Scenario(/* seed= */ 1);
+    SimulatedNode joiner = addFullJoinerToTarget(scenario);
+
+    scenario.movePartition(scenario.target);
+
+    assertTargetHasASubstitute(scenario, joiner);
+  }
+
+  @Test
+  void moveOfADrainStartsWhileAJoinerIsFull() {
+    Scenario scenario = new Scenario(/* seed= */ 1);
+    SimulatedNode joiner = addFullJoinerToTarget(scenario);
+
+    drainSourceUntilAMoveStarts(scenario);
+
+    assertTargetHasASubstitute(scenario, joiner);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the full node founds a new shard, and the move waits for its download",
+      withExceptions = AssertionError.class)
+  void moveOfADrainEndsWhileAJoinerIsFull() {
+    Scenario scenario = new Scenario(/* seed= */ 1);
+    addFullJoinerToTarget(scenario);
+    drainSourceUntilAMoveStarts(scenario);
+
+    scenario.simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(scenario.cluster.getNewestMap().getMoves()).isEmpty();
+    assertThat(scenario.getMappedOwner()).isNotEqualTo(scenario.source);
+  }
+
+  /** Drains the voters of the source that are no voters of the target. */
+  private static void drainSourceUntilAMoveStarts(Scenario scenario) {
+    ClusterMap map = scenario.cluster.getNewestMap();
+    List<String> sourceNodeNames =
+        map.getShard(scenario.source).getVoters().stream()
+            .filter(nodeId -> !map.getShard(scenario.target).getVoters().contains(nodeId))
+            .map(map::getNodeName)
+            .toList();
+    scenario.simulator.waitFor(scenario.getAdmin().drainNodes(sourceNodeNames));
+    scenario.simulator.waitUntil(() -> !scenario.cluster.getNewestMap().getMoves().isEmpty());
+  }
+
+  /** Returns a new node that never has the disk reserve, and is planned to join the target. */
+  private static SimulatedNode addFullJoinerToTarget(Scenario scenario) {
+    SimulatedCluster cluster = scenario.cluster;
+    SimulatedNode follower = scenario.getFollower(scenario.target);
+    SimulatedNode joiner = cluster.addNode();
+    scenario.simulator.waitUntil(() -> joiner.getMap().getNodes().size() == 7);
+    // The node frees space when it deletes a checkpoint.
+    cluster
+        .getNetwork()
+        .addListener(
+            message -> {
+              if (message.fromHost().equals(joiner.getName())) {
+                joiner.getMachine().fillDisk(/* freeBytes= */ 12 << 10);
+              }
+            });
+    scenario.simulator.waitFor(scenario.getAdmin().drainNodes(List.of(follower.getName())));
+    scenario.simulator.waitUntil(() -> cluster.getNewestMap().isDrained(follower.getId()));
+    assertTargetHasASubstitute(scenario, joiner);
+    assertThat(scenario.getMappedOwner()).isEqualTo(scenario.source);
+    return joiner;
+  }
+
+  /** Requires that {@code joiner} is active and a planned voter of the target, but no voter. */
+  private static void assertTargetHasASubstitute(Scenario scenario, SimulatedNode joiner) {
+    ClusterMap map = scenario.cluster.getNewestMap();
+    assertThat(map.getNode(joiner.getId()).state()).isEqualTo(NodeState.ACTIVE);
+    assertThat(map.getShard(scenario.target).plannedVoters()).contains(joiner.getId());
+    assertThat(map.getShard(scenario.target).getVoters()).hasSize(3).doesNotContain(joiner.getId());
   }
 
   private static void assertFailureUntilDisksAreFreed(
