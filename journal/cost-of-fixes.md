@@ -26,3 +26,25 @@ The same command, after further fixes of memory limits, admission and I/O thread
 | Time that the virtual cores waited for the host, s | 143, 16, 27 | 47, 15, 49 |
 
 Median CPU is 3% higher. The median p99s are higher too, but follow the host's contention. Every run was sustained, with no wrong answer.
+
+After the fixes of replay and recovery, on a contended host:
+
+| Measure | 1bc35a2a | 75185c25 |
+|---|---|---|
+| CPU for a search and its updates, µs | 613, 568, 607 | 603, 627, 631 |
+| Search p99, ms | 11.1, 5.4, 6.7 | 7.0, 20.7, 6.8 |
+| Write p99, ms | 24.3, 12.9, 14.8 | 17.8, 41.0, 16.5 |
+| Bulk load, listings a second | 54,590; 72,392; 45,578 | 54,115; 50,170; 62,239 |
+| Time that the virtual cores waited for the host, s | 24, 0, 81 | 13, 232, 30 |
+
+## The released code
+
+| Measure | 1bc35a2a | 245335d0 |
+|---|---|---|
+| CPU for a search and its updates, µs | 621, 598, 599 | 601, 599, 616 |
+| Search p99, ms | 6.8, 6.2, 5.7 | 5.6, 5.5, 5.9 |
+| Write p99, ms | 15.0, 13.8, 13.4 | 13.2, 13.3, 14.7 |
+| Bulk load, listings a second | 55,815; 65,369; 68,136 | 63,435; 65,514; 67,398 |
+| Time that the virtual cores waited for the host, s | 5.1, 0.7, 0.4 | 0.6, 0.4, 1.0 |
+
+On this quiet host, the main job shows no cost beyond the variation between runs. Every run was sustained, with no wrong answer.

@@ -190,8 +190,8 @@ No run lost a write or gave a wrong answer.
 |---|---|---|
 | A token filter that threw on one text stopped the shard's replica at each replay. | 14,644 random analyzers | Fixed in ee91aa54 |
 | A search with aggregations that timed out before its last reply left a snapshot pinned for up to 2 minutes (I12). | `MultipliedLimitsIT`, seed 114, in two of three runs of 40 rounds | Fixed in dd6b6626, and absent from two runs since |
-| Another client's simple search got 429 during 12 concurrent nested `_msearch` requests (P4). | One of those two runs, on shared cores | **Open**, cause unknown |
-| After a bulk load of 3M listings, 181 to 550 simple searches got 429 in the first warm-up step, at 375 a second. | All three runs for P4 below | **Open**, cause unknown |
+| Another client's simple search got 429 during 12 concurrent nested `_msearch` requests (P4). | One of those two runs, on shared cores | Open in release 0.2.0 |
+| After a bulk load of 3M listings, 181 to 550 simple searches got 429 in the first warm-up step, at 375 a second. | All three runs for P4 below | Open in release 0.2.0 |
 
 | Commit | Seeds | Faults | Writes sent | Reads | Moves | Rollovers | Simulation seeds |
 |---|---|---|---|---|---|---|---|
@@ -207,3 +207,24 @@ without, and only scans failed, with 429. The scenario still missed limits: scan
 were too cheap at this size to overload anything.
 
 The changed checkers of I5, I6 and I11 are as strict as before. `writeInFlightFollowsTheReplacementOfItsIndex` had failed with an unknown outcome, which the promises allow.
+
+## Release 0.3.0
+
+These ran on 245335d0, the last change to the product, each on 4 to 6 cores of one busy machine. None showed a violation.
+
+| Test | Seed | Size |
+|---|---|---|
+| `FaultToleranceIT`, three voters | 4101 | 82 faults, 1,061,000 writes sent, 105,000 reads, 661 moves |
+| `FaultToleranceIT`, every copy votes | 4104 | 41 faults, 900,000 writes sent, 81,000 reads, 344 moves |
+| `RunningClusterIT`, five local processes with kills, pauses and restarts | 4103 | 300 s, 373,000 writes sent, 43,000 reads, 372 moves |
+| `SnapshotFaultIT` | 4102 | All three cases |
+| `LostMajorityIT`, `StoppedLogUpgradeIT`, and `UpgradeIT` from 0.1.0 and 0.2.0 | | All cases |
+| `LastingFaultTest`, each fault at each step | 19350, 20000, 61000 | 3,076 cases |
+| `bin/simulate` | From 4,100,000 | 600 seeds |
+
+The default of 500 faults was not run. An independent tester (a model) saw two further symptoms once each; the README lists them. Three suspicions
+about `kavra recover` are untested:
+
+- A copy that an interrupted recovery closed does not count as possibly having an import's files.
+- A peer's downloaded files are not used if its log lacks the `Import` entry.
+- Overlapping recoveries share the temporary file of `writeExpelledNodes`, which may explain one `NoSuchFileException`.
