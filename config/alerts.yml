@@ -1,4 +1,4 @@
-# Prometheus alerting rules for a scrape job named "kavra". docs/metrics.md describes the metrics.
+# Prometheus alerting rules for a scrape job named "kavra". docs/reference/metrics.md describes the metrics.
 groups:
   - name: kavra
     rules:

@@ -7,10 +7,10 @@ written from memory of OpenSearch only confirm that memory, so each check has an
 |---|---|---|
 | Official Java and JavaScript clients | Run against OpenSearch 3.5 first | One wrong expectation: OpenSearch refuses `weight` beside `field_value_factor` outside `functions`. Kavra Search accepts it. |
 | YAML REST tests | OpenSearch's own assertions | Missing aggregation `meta`, `op_type` in a bulk action, `index` in a not-found error, `_term` order; an `include` list that failed on an index without the field; `exists` on `_source` that matched nothing instead of failing. |
-| Differential run on real products | A running OpenSearch | One-word `match_phrase_prefix` had a constant score, so type-ahead was unranked. Smaller score differences, listed in docs/compatibility.md. |
+| Differential run on real products | A running OpenSearch | One-word `match_phrase_prefix` had a constant score, so type-ahead was unranked. Smaller score differences, listed in docs/reference/compatibility.md. |
 | Timing of every feature | A running OpenSearch | The slow cases that the main benchmark does not have: sorts on a keyword with a value for each document, aggregations on a multi-valued keyword, queries on numbers alone, and metadata reads. |
 | About 350 requests with odd values (empty strings, nested arrays, fractional bounds), sent to both | A running OpenSearch | A `scaled_float` query value was not rounded like the stored one, so a query for 19.991 missed the document written with 19.991. |
-| Seeded random definitions, writes and requests, minimized | A running OpenSearch | `min_score` in a `function_score` ignored `boost` when nothing was ranked, so a count differed from its search. `score_mode: avg` cancelled the weight of a lone function. Zone offsets in date keys lacked their colon. The differences in `upsert`, `exists` and float bounds that docs/compatibility.md lists. |
+| Seeded random definitions, writes and requests, minimized | A running OpenSearch | `min_score` in a `function_score` ignored `boost` when nothing was ranked, so a count differed from its search. `score_mode: avg` cancelled the weight of a lone function. Zone offsets in date keys lacked their colon. The differences in `upsert`, `exists` and float bounds that docs/reference/compatibility.md lists. |
 | Probing by hand | | `/_doc/caf%E9` and `/_doc/caf%E8` were the same document, because malformed UTF-8 was replaced instead of refused. |
 
 ## The YAML runner

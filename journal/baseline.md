@@ -9,7 +9,7 @@ check passing, and passed the test on real product data. It replicates with Rati
 The development machine could not rank versions: at a load average of 40 to 130, one build varied by
 40% between runs. So these figures come from a separate, otherwise idle 32-core AMD EPYC virtual
 machine: 3 nodes on 12 cores, the generator on 4, 8 GB heaps, three runs with new seeds. Every answer
-check that ran passed. [docs/performance.md](../docs/performance.md) has the current figures.
+check that ran passed. [docs/reference/performance.md](../docs/reference/performance.md) has the current figures.
 
 ## Results
 
@@ -77,7 +77,7 @@ The development machine would have misled too: OpenSearch passed only 800 search
 
 ## Compromises in the method
 
-[docs/benchmark.md](../docs/benchmark.md#method) asks for 10 s steps, a 120 s confirmation and
+[docs/reference/benchmark.md](../docs/reference/benchmark.md#method) asks for 10 s steps, a 120 s confirmation and
 alternating runs. These runs took less time than that, in these ways:
 
 | Compromise | Favours |

@@ -8,7 +8,7 @@
 
 **Fix.** `RegexpBuilder` tracks groups, and decides for each outermost alternative.
 
-**Not changed.** Two cases of the report, in which OpenSearch is inconsistent itself, are [listed](../docs/compatibility.md#differences): bounds
+**Not changed.** Two cases of the report, in which OpenSearch is inconsistent itself, are [listed](../docs/reference/compatibility.md#differences): bounds
 in a bucket that only an index without the field has, and two filter names in `_analyze` without an index.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 
 **Fix.** A date without a day needs a year from 1900 to 2099.
 
-**Cost.** That is a [listed difference](../docs/compatibility.md#differences). A code such as `2011-12` gives `date`, as in
+**Cost.** That is a [listed difference](../docs/reference/compatibility.md#differences). A code such as `2011-12` gives `date`, as in
 OpenSearch, so its field needs a mapping.
 
 **Test.** `ReferenceResponsesIT.partNumberIsNoDateAndUnindexedFieldExists`.

@@ -1,6 +1,6 @@
 # An archive that was unpacked over an earlier one ran the earlier release
 
-**Found by** a developer (a model) who followed `docs/operations.md` from the archive.
+**Found by** a developer (a model) who followed `docs/operations/deployment.md` from the archive.
 
 **How it showed.** After the manual's `tar` command had unpacked 0.3.0 over 0.2.0, `kavra --version` printed 0.2.0. The page's backup and
 recovery commands also lacked HTTPS and the API key, so they failed on the cluster that it deploys.

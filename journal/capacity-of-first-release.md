@@ -17,7 +17,7 @@ searched had 7.8M.
 
 | Cost | Value | Source |
 |---|---|---|
-| A search on one shard of 7.8M listings, of which 17% is the fetch | 310 to 450 µs | `kavra bench partition` at 8,000 a second, [search.md](../docs/search.md) |
+| A search on one shard of 7.8M listings, of which 17% is the fetch | 310 to 450 µs | `kavra bench partition` at 8,000 a second, [search.md](../docs/internals/search.md) |
 | The query alone on 2M listings | 124 to 155 µs, and 65 to 73 on a quiet machine | `kavra bench engine`, the same page |
 | Transport, barrier, merge and scheduling for one sub-request, at 50,000 a second | 12 to 17 µs, against a target of 10 | `bin/test --long SubRequestCostIT`: three nodes and the sender on one 8-core machine |
 | Everything but query and fetch for one sub-request, with HTTP and the two updates of each search | 168 µs at 4,000 a second on each node | 48 machines at 12,000 searches a second, below. It falls as the rate rises. |

@@ -1,6 +1,6 @@
 # The first run with two billion listings
 
-[docs/capacity.md](../docs/capacity.md) has the results. The build was a7064eb2, which lacks later work: heap bitmaps of frequent terms,
+[docs/operations/capacity.md](../docs/operations/capacity.md) has the results. The build was a7064eb2, which lacks later work: heap bitmaps of frequent terms,
 and exports that do not sleep while searches queue.
 
 ## Rehearsals

@@ -51,7 +51,7 @@ so a shard that is slow on every replica is waited for. Its gain was not measure
 
 On six nodes with two shards, at 1,000 searches a second on contended cores, pausing four nodes in turn gave a p99 of
 50, 48, 30 and 28 ms over the next 5 s, against 28 ms before, and no failed search. On three nodes, where only the read
-barrier involves a peer, docs/distributed-search.md has the figures: five of six faults met 50 ms.
+barrier involves a peer, docs/internals/distributed-search.md has the figures: five of six faults met 50 ms.
 
 Killing the nodes in turn missed by far (162 and 885 ms). Each kill came seconds after the previous node's restart, so a JVM
 that had compiled nothing received half the traffic, and once also the leadership. With a warm-up before each kill the same

@@ -3,7 +3,7 @@
 The figures of release 0.1.0 (a4a4688), with an easier generator than today's. `baseline` is commit 7f0c9ce.
 
 Kavra Search against OpenSearch 3.5, on three nodes with 12 cores in all and 2M listings in three
-copies. [benchmark.md](../docs/benchmark.md) defines the workloads and what a sustained rate is.
+copies. [benchmark.md](../docs/reference/benchmark.md) defines the workloads and what a sustained rate is.
 
 ## Results
 
@@ -27,12 +27,12 @@ did the two systems alternate. OpenSearch shared its machine with a second bench
 | Price and stock updates alone, a second | 500,000 | 500,000, at a p99 of 24 to 49 ms (C) | Not run | | Met |
 | Single-document updates alone, a second | 5 times | 45,000 for 60 s, the only rate tried (C) | 9,600 for one step | 4.7 | **Not shown** |
 | Bulk load, listings/s | 2 times | 55,693 (A and E); 48,584 (C) | 27,579 | 2.0; 1.8 | Met on an idle machine, with no margin |
-| [Shard-side CPU a search](../docs/search.md), 7.8M listings | 200 µs, then 66 | 308 to 533 µs | | | **Missed** |
+| [Shard-side CPU a search](../docs/internals/search.md), 7.8M listings | 200 µs, then 66 | 308 to 533 µs | | | **Missed** |
 | Heap a listing replica | 100 B | 71 B at 7.8M listings; 85 to 162 B at 2M | | | Met at 7.8M, **missed** at 2M |
 | [Memory over 30 minutes](isolation-runs.md#memory-over-30-minutes) | Flat | The heap's floor rose 7%, and under 1% in the last 10 minutes | | | Met, on one node |
 | Disk when the load ends, GB | OpenSearch's | 8.2 (A); 71 to 74 at 20M (B) | 8.5 to 11.1, and 7.4 with document replication; 64 at 20M | | **Missed** against its smallest, and at 20M |
 | Disk after the main job, GB | OpenSearch's | 9.4 (A); 11.6 and 12.3 (E); 9 to 17 under updates alone (C) | 10.5 to 13.4, after far fewer updates | | About equal |
-| [Each feature's latency](../docs/compatibility.md) | None slower | | | | **Missed** for health and `terms` on numbers |
+| [Each feature's latency](../docs/reference/compatibility.md) | None slower | | | | **Missed** for health and `terms` on numbers |
 
 OpenSearch may return stale results in these runs, and its write latency is not limited: p99 was about
 0.9 s in the main job, and the median was seconds with updates alone. With `refresh=wait_for` it
@@ -110,7 +110,7 @@ Both paths are bound by cache misses and system calls, not arithmetic. The floor
 | [Fetch](source-store.md) | 10 | 52 | Copying 22 sources from memory |
 | Rendering | Not derived | 22 | |
 
-| One update, [measured alone](../docs/storage.md) | Floor, µs | Measured, µs | What sets the floor |
+| One update, [measured alone](../docs/internals/storage.md) | Floor, µs | Measured, µs | What sets the floor |
 |---|---|---|---|
 | [A bulk item's HTTP and JSON](http-layer.md) | 0.2 | 0.5 | 240 bytes and five objects |
 | The same as a request of its own | 8 | 13 | Three system calls |
@@ -120,7 +120,7 @@ Both paths are bound by cache misses and system calls, not arithmetic. The floor
 
 ## Caches
 
-A node has [one cache](../docs/search.md), of about 35 MB in the main job. No response is cached. Rankings hit
+A node has [one cache](../docs/internals/search.md), of about 35 MB in the main job. No response is cached. Rankings hit
 for 32% of texts and leaves in the main job, and for none with distinct texts. Phrases, patterns and field
 data hit for 43%. With `-Dkavra.search.cache_bytes=0` a search takes 256 to 292 µs on its shard, against about 200.
 
@@ -134,5 +134,5 @@ data hit for 43%. With `-Dkavra.search.cache_bytes=0` a search takes 256 to 292 
 | Heap at 2M listings | The write buffer and the cache do not shrink with the index. Without them it is 67 to 91 B. |
 | Disk | A load ends with a merge in flight, which needs space for its output. Postings are stored for speed, at 394 B a listing. |
 
-Other pages measure [expensive searches, a write backlog and overload](../docs/scheduling.md),
-[moves](../docs/partitions.md) and [many nodes](capacity-of-first-release.md).
+Other pages measure [expensive searches, a write backlog and overload](../docs/internals/scheduling.md),
+[moves](../docs/internals/partitions.md) and [many nodes](capacity-of-first-release.md).

@@ -3,7 +3,7 @@
 Unless a section says otherwise, the runs used AMD EPYC virtual machines whose traffic passes through a
 user-space tunnel. A round trip there takes 3 to 8 ms, and a search needs four in sequence (client,
 sub-request, barrier, fetch). Each figure is from one run, so it shows direction and size only.
-docs/capacity.md has the current results.
+docs/operations/capacity.md has the current results.
 
 ## 1. Hedging collapsed the cluster at 160 processes
 

@@ -216,7 +216,7 @@ The load generator also fell behind in the worst run, so the host was probably c
 The scenarios were first run on three virtual machines with three copies of 20M listings, and a fourth for the load generator.
 Their network's round trip was 3 ms when idle and 5 to 9 ms under load, and one host took 30% of its node's CPU. The main job
 alone then had a simple p99 of 52 ms and a write p99 of 101 ms at 1,500 searches a second, so no limit of 50 ms could be judged, and the
-figures in docs/scheduling.md come from one node on loopback. What those runs did show, before the fair queueing above:
+figures in docs/internals/scheduling.md come from one node on loopback. What those runs did show, before the fair queueing above:
 
 | Load | Result |
 |---|---|

@@ -68,7 +68,7 @@ Three allowances were added to make false alarms stop. Each was later compared w
 3,000 new seeds passed with these, and 3,000 more with a rollback forced into every run, which is nine times
 the usual rate. The shipping code is still wider than the I11 checker: it accepts the confirmation of a voter that
 is being added. No seed has reached that case, which needs every older peer to be unreachable at that moment, and
-docs/cluster.md lists it among the rollbacks that are detected late.
+docs/operations/cluster.md lists it among the rollbacks that are detected late.
 
 ## Not covered
 

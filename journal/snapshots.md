@@ -38,7 +38,7 @@ A job is in the cluster map, so a new controller repeats it, and finds the blobs
 
 ## Speed
 
-[docs/snapshots.md](../docs/snapshots.md#measured) has the figures. The machine's load average was 80 to 125 on 24 cores.
+[docs/operations/snapshots.md](../docs/operations/snapshots.md#measured) has the figures. The machine's load average was 80 to 125 on 24 cores.
 The first two runs with a snapshot missed the write limit, at 64 and 52 ms, after a run without one at 24 ms; the load rose
 from about 70 to 117 between them. Six alternating runs then showed no difference in latency, and about 0.2 more cores.
 Not measured: a quiet machine, a network file system, and a shard that does not fit in the page cache.

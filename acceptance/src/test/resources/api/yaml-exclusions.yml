@@ -8,7 +8,7 @@ adapted:
   - "search.aggregation/20_terms: *"
   - "search.aggregation/40_range: *"
 
-# A case belongs to the first group that matches it. docs/compatibility.md repeats the reasons.
+# A case belongs to the first group that matches it. docs/reference/compatibility.md repeats the reasons.
 excluded:
   - reason: Other field types
     cases:

@@ -1,4 +1,4 @@
-/** The {@code kavra bench} command. See docs/benchmark.md. */
+/** The {@code kavra bench} command. See docs/reference/benchmark.md. */
 @NullMarked
 package com.kavra.search.benchmark;
 

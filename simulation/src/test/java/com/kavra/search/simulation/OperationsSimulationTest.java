@@ -5,7 +5,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs the simulations of an operator's larger tasks for a few seeds. See docs/simulation.md. */
+/**
+ * Runs the simulations of an operator's larger tasks for a few seeds. See
+ * docs/internals/simulation.md.
+ */
 final class OperationsSimulationTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("getSeeds")

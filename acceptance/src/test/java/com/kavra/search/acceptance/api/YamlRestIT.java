@@ -100,7 +100,8 @@ class YamlRestIT {
 
     assertThat(rows)
         .isSubsetOf(
-            Files.readAllLines(ApiTarget.getProjectDirectory().resolve("docs/compatibility.md")));
+            Files.readAllLines(
+                ApiTarget.getProjectDirectory().resolve("docs/reference/compatibility.md")));
   }
 
   private static String formatCounts(String label, List<Case> cases) {

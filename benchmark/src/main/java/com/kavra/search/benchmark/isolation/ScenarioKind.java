@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 
-/** The isolation scenarios. docs/scheduling.md describes their phases and limits. */
+/** The isolation scenarios. docs/internals/scheduling.md describes their phases and limits. */
 public enum ScenarioKind {
   EXPENSIVE_SEARCHES(Variant.MAIN),
   BACKLOG_DRAIN(Variant.MAIN),

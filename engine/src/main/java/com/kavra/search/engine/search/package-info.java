@@ -1,6 +1,6 @@
 /**
- * Compiles search requests and executes them over a shard's snapshot. {@code docs/search.md}
- * describes the stages.
+ * Compiles search requests and executes them over a shard's snapshot. {@code
+ * docs/internals/search.md} describes the stages.
  */
 @NullMarked
 package com.kavra.search.engine.search;

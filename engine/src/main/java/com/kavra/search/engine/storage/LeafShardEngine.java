@@ -53,8 +53,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link ShardEngine} of a running node. docs/storage.md describes its parts. Confined to the
- * shard's writer thread, except where the interface says otherwise.
+ * The {@link ShardEngine} of a running node. docs/internals/storage.md describes its parts.
+ * Confined to the shard's writer thread, except where the interface says otherwise.
  */
 final class LeafShardEngine implements ShardEngine {
   /** Enough to know when a snapshot is closed, without keeping its leaves reachable. */

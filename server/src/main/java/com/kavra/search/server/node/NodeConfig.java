@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
- * The validated configuration of one node process. See docs/cluster.md for the keys.
+ * The validated configuration of one node process. See docs/operations/cluster.md for the keys.
  *
  * @param bootstrap whether to found a new cluster if the data directory is empty
  */

@@ -17,7 +17,7 @@ import com.kavra.search.server.rest.index.IndexEndpoints;
 import com.kavra.search.server.rest.search.DeleteByQueryEndpoint;
 import com.kavra.search.server.rest.search.SearchEndpoints;
 
-/** The supported subset of the OpenSearch API, which docs/api.md describes. */
+/** The supported subset of the OpenSearch API, which docs/reference/api.md describes. */
 public final class RestApi {
   private RestApi() {}
 

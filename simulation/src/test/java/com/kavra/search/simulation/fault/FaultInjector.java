@@ -25,7 +25,9 @@ public final class FaultInjector {
   /** Peers learn of a disk's newer epoch, and store it, within this time. */
   private static final Duration EPOCH_PROPAGATION_TIME = Duration.ofMillis(3500);
 
-  /** A leader checks its free space every 800 ms. docs/guarantees.md states this bound. */
+  /**
+   * A leader checks its free space every 800 ms. docs/reference/guarantees.md states this bound.
+   */
   private static final Duration FREE_SPACE_DETECTION_TIME = Duration.ofMillis(1500);
 
   private final SimulatedCluster cluster;

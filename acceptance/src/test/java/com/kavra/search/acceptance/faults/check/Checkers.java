@@ -4,7 +4,7 @@ import com.kavra.search.acceptance.faults.history.History;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs every checker. docs/guarantees.md maps them to the promises. */
+/** Runs every checker. docs/reference/guarantees.md maps them to the promises. */
 public final class Checkers {
   private static final List<Checker> CHECKERS =
       List.of(
