@@ -3,7 +3,6 @@ package com.kavra.search.acceptance;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
 
 /** Maven keeps the modules free of cycles. This does the same for the packages within them. */
@@ -25,7 +24,7 @@ final class PackageDependencyTest {
         .beFreeOfCycles()
         .check(
             new ClassFileImporter()
-                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                .withImportOption(location -> !location.contains("/test-classes/"))
                 .importPackages("com.kavra.search"));
   }
 }

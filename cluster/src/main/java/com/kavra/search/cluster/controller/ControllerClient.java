@@ -113,7 +113,8 @@ public final class ControllerClient implements ClusterAdmin {
     return sendChange(
         () ->
             new ControllerRequest.CreateIndex(
-                defineIndex(name, IndexSettings.parse(settings), MappingParser.parse(mappings)),
+                defineIndex(
+                    name, IndexSettings.parseForNewIndex(settings), MappingParser.parse(mappings)),
                 aliases));
   }
 

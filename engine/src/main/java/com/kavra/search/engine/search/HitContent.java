@@ -3,9 +3,12 @@ package com.kavra.search.engine.search;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.highlight.Highlighter;
 import com.kavra.search.engine.search.nested.ElementLeaf;
+import com.kavra.search.engine.search.plan.FieldPatterns;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.NestedContent;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.mapping.SourceFilter;
@@ -33,6 +36,7 @@ record HitContent(
     @Nullable DocValueFields docValues) {
   static HitContent compile(
       SearchRequest options, String level, IndexSchema schema, QueryPlan query) {
+    checkStoredFields(options.fields().storedFieldPatterns(), schema);
     return new HitContent(
         options,
         level,
@@ -77,6 +81,19 @@ record HitContent(
         ? fetched.withNestedContent(
             new NestedContent(elements.identifyElement(document), List.of()))
         : fetched;
+  }
+
+  /** Fields without {@code store} are ignored, as in OpenSearch. No hit can show the others. */
+  private static void checkStoredFields(List<String> patterns, IndexSchema schema) {
+    for (String pattern : patterns) {
+      for (FieldMapping field : FieldPatterns.listFields(schema.mapping(), pattern)) {
+        if (field.isStored()) {
+          throw ErrorType.ILLEGAL_ARGUMENT.createException(
+              "[stored_fields] cannot return the field [%s]; use [_source] or [docvalue_fields]",
+              field.name());
+        }
+      }
+    }
   }
 
   private static void visitTopHits(

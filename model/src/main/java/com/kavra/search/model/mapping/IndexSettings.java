@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
@@ -36,6 +37,16 @@ public record IndexSettings(
               + "|mapping\\.nested_fields\\.limit"
               + "|(translog|merge|search\\.(slowlog|idle)|indexing\\.slowlog|(requests|queries)\\.cache)\\..+)");
 
+  /**
+   * What OpenSearch or Kavra Search adds to the settings of an index by itself. These describe that
+   * index and its cluster, so a new index that is created from a copy of its settings drops them.
+   */
+  private static final Pattern GENERATED_KEY =
+      Pattern.compile(
+          "index\\.(uuid|history\\.uuid|provided_name|creation_date(_string)?|replication\\.type"
+              + "|routing_partition_size|verified_before_close|blocks\\.read_only_allow_delete"
+              + "|(version|resize|remote_store|routing\\.allocation\\.initial_recovery)\\..+)");
+
   public static final String WRITE_BLOCK_KEY = "index.blocks.write";
 
   private static final String SLOW_LOG_KEY = "index.search.slowlog.threshold.query.warn";
@@ -50,11 +61,24 @@ public record IndexSettings(
 
   /** Parses settings that are flat or nested, with or without the {@code index.} prefix. */
   public static IndexSettings parse(JsonNode settings) {
+    return parseExcept(settings, _ -> false);
+  }
+
+  /**
+   * Like {@link #parse}, and also accepts all that {@code GET _settings} returns for another index.
+   */
+  public static IndexSettings parseForNewIndex(JsonNode settings) {
+    return parseExcept(settings, GENERATED_KEY.asMatchPredicate());
+  }
+
+  private static IndexSettings parseExcept(JsonNode settings, Predicate<String> isIgnoredKey) {
     if (!settings.isObject()) {
       throw ErrorType.PARSING.createException("[settings] must be an object, got [%s]", settings);
     }
     IndexSettings parsed = new IndexSettings(new TreeMap<>(), new ArrayList<>());
     parsed.flatten("", settings);
+    parsed.values.keySet().removeIf(isIgnoredKey);
+    parsed.resetKeys.removeIf(isIgnoredKey);
     parsed.values.forEach(IndexSettings::validateSetting);
     parsed.resetKeys.forEach(key -> validateSetting(key, List.of()));
     parsed.getAnalysis();

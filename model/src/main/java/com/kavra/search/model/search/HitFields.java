@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  * The {@code stored_fields} and {@code docvalue_fields} of a search.
  *
  * @param showsId false for {@code "stored_fields": "_none_"}
+ * @param storedFieldPatterns valid only if they match no field that is mapped with {@code store}
  */
-public record HitFields(boolean showsId, List<DocValueField> docValueFields) {
-  public static final HitFields DEFAULT = new HitFields(true, List.of());
+public record HitFields(
+    boolean showsId, List<String> storedFieldPatterns, List<DocValueField> docValueFields) {
+  public static final HitFields DEFAULT = new HitFields(true, List.of(), List.of());
 
   public static final int MAX_FIELD_COUNT = 100;
 
@@ -25,25 +27,31 @@ public record HitFields(boolean showsId, List<DocValueField> docValueFields) {
    */
   public record DocValueField(String pattern, @Nullable String format) {}
 
-  /** Returns this with the value of {@code stored_fields}, which may name no field. */
+  /** Returns this with the value of {@code stored_fields}. */
   HitFields readStoredFields(JsonCursor cursor) {
     List<String> names = cursor.readList(cursor::readString);
-    if (!names.isEmpty() && !names.equals(List.of("_none_"))) {
-      throw createError(
-          "[stored_fields] supports only _none_ or an empty list, got [%.200s]; use [_source] or [docvalue_fields]",
-          names.getLast());
+    if (names.equals(List.of("_none_"))) {
+      return new HitFields(false, List.of(), docValueFields);
     }
-    return new HitFields(names.isEmpty(), docValueFields);
+    if (names.contains("_none_")) {
+      throw createError("[stored_fields] cannot combine _none_ with other fields");
+    }
+    checkFieldCount("stored_fields", names.size());
+    return new HitFields(true, names, docValueFields);
   }
 
   /** Returns this with the value of {@code docvalue_fields}. */
   HitFields readDocValueFields(JsonCursor cursor) {
     List<DocValueField> fields = cursor.readList(() -> readField(cursor));
-    if (fields.size() > MAX_FIELD_COUNT) {
+    checkFieldCount("docvalue_fields", fields.size());
+    return new HitFields(showsId, storedFieldPatterns, fields);
+  }
+
+  private static void checkFieldCount(String option, int fieldCount) {
+    if (fieldCount > MAX_FIELD_COUNT) {
       throw createError(
-          "[docvalue_fields] may have at most %d entries, got %d", MAX_FIELD_COUNT, fields.size());
+          "[%s] may have at most %d entries, got %d", option, MAX_FIELD_COUNT, fieldCount);
     }
-    return new HitFields(showsId, fields);
   }
 
   private static DocValueField readField(JsonCursor cursor) {

@@ -192,7 +192,12 @@ public final class SearchRequestParser {
       case "docvalue_fields" -> fields = fields.readDocValueFields(cursor);
       case "stored_fields" -> {
         fields = fields.readStoredFields(cursor);
-        source = requireNonNullElse(source, SourceFilter.NONE);
+        source =
+            requireNonNullElse(
+                source,
+                fields.storedFieldPatterns().contains("_source")
+                    ? SourceFilter.ALL
+                    : SourceFilter.NONE);
       }
       case "suggest" -> suggestions = SuggestionParser.readSuggestions(cursor);
       case "version" -> version = cursor.readBoolean();

@@ -1,6 +1,7 @@
 package com.kavra.search.model.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.codec.Json;
 import java.util.List;
@@ -38,6 +39,20 @@ final class IndexSettingsTest {
         new IndexSettings(new TreeMap<>(Map.of("index.codec", List.<String>of())));
 
     assertThat(stored.merge(parseSettings(FILTER))).isEqualTo(parseSettings(FILTER));
+  }
+
+  @Test
+  void newIndexDropsTheGeneratedSettingsOfAClonedOpenSearchIndex() {
+    String copied =
+        """
+        {"index.creation_date": "1799482343704", "index.number_of_shards": "2", "index.provided_name": "d",
+         "index.replication.type": "DOCUMENT", "index.resize.source.name": "b", "index.uuid": "I0MNX7Ce",
+         "index.routing.allocation.initial_recovery._id": null, "index.routing_partition_size": "1",
+         "index.verified_before_close": "true", "index.version.created": "137267827"}""";
+
+    assertThat(IndexSettings.parseForNewIndex(Json.MAPPER.readTree(copied)))
+        .isEqualTo(parseSettings("{'number_of_shards': 2}"));
+    assertThatThrownBy(() -> parseSettings("{'uuid': 'a'}")).hasMessageContaining("index.uuid");
   }
 
   private static IndexSettings parseSettings(String json) {

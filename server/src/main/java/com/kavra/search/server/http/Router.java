@@ -74,7 +74,12 @@ public final class Router {
     Node node = findNode(root, target.segments(), 0);
     if (node == null) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "no handler found for uri [%s] and method [%s]", target.path(), method);
+          "no handler found for uri [%s] and method [%s]%s",
+          target.path(),
+          method,
+          target.path().startsWith("/_")
+              ? ": the endpoint is not supported, and no index name starts with _"
+              : "");
     }
     Endpoint endpoint = node.endpointsByMethod.get(method);
     if (endpoint == null) {
@@ -92,8 +97,21 @@ public final class Router {
     String segment = segments.get(segmentIndex);
     Node literal = node.literalChildren.get(segment);
     Node found = literal == null ? null : findNode(literal, segments, segmentIndex + 1);
-    return found != null || node.variableChild == null || segment.isEmpty()
+    return found != null
+            || node.variableChild == null
+            || segment.isEmpty()
+            || (segmentIndex == 0 && isEndpointName(segment))
         ? found
         : findNode(node.variableChild, segments, segmentIndex + 1);
+  }
+
+  /**
+   * No index or alias starts with an underscore, so such a first segment is no index expression.
+   */
+  private static boolean isEndpointName(String segment) {
+    return segment.startsWith("_")
+        && !segment.equals("_all")
+        && !segment.contains(",")
+        && !segment.contains("*");
   }
 }

@@ -21,26 +21,45 @@ import java.util.stream.Stream;
  *
  * @param expression names, aliases and patterns, separated by commas
  * @param ignoreUnavailable whether an unknown name is left out instead of failing with 404
+ * @param allowNoIndices whether a pattern or the whole expression may match nothing
+ * @param expandWildcards false if patterns match no index
  */
-public record IndexSelector(String expression, boolean ignoreUnavailable) implements IndexTarget {
+public record IndexSelector(
+    String expression, boolean ignoreUnavailable, boolean allowNoIndices, boolean expandWildcards)
+    implements IndexTarget {
+  /** No index is throttled, so {@code ignore_throttled} changes nothing. */
   public static final List<String> PARAMETERS =
-      List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
+      List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
 
   /** Matches nothing, because no index or alias starts with an underscore. */
   public static final String NO_INDICES = "_*";
 
+  private static final List<String> INDEX_STATES =
+      List.of("open", "closed", "hidden", "all", "none");
   private static final int MAX_RETRY_COUNT = 8;
+
+  public IndexSelector(String expression, boolean ignoreUnavailable) {
+    this(expression, ignoreUnavailable, /* allowNoIndices= */ true, /* expandWildcards= */ true);
+  }
 
   /** Reads the path variable {@code index}, all indices by default, and {@link #PARAMETERS}. */
   public static IndexSelector of(RestRequest request) {
-    if (request.hasParameters()) {
-      Parameters.checkChoice(request, "allow_no_indices", "true");
-      Parameters.checkChoice(
-          request, "expand_wildcards", "open", "all", "open,closed", "open,hidden");
-    }
+    String indexStates = request.findParameter("expand_wildcards");
     return new IndexSelector(
         Objects.requireNonNullElse(request.findPathVariable("index"), "_all"),
-        request.getBoolean("ignore_unavailable", false));
+        request.getBoolean("ignore_unavailable", false),
+        request.getBoolean("allow_no_indices", true),
+        indexStates == null || includesOpenIndices(indexStates));
+  }
+
+  /** Parses the value of {@code expand_wildcards}. No index is closed or hidden. */
+  public static boolean includesOpenIndices(String indexStates) {
+    List<String> states = Splitter.on(',').splitToList(indexStates);
+    if (!INDEX_STATES.containsAll(states)) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "[expand_wildcards] must list some of %s, got [%.200s]", INDEX_STATES, indexStates);
+    }
+    return states.contains("open") || states.contains("all");
   }
 
   @Override
@@ -70,12 +89,12 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) implem
    */
   public CompletableFuture<Void> applyChange(
       ClusterMapSource mapSource, Function<String, CompletableFuture<Void>> change) {
-    if (!ignoreUnavailable) {
+    if (hasDefaultOptions()) {
       return change.apply(expression);
     }
     CompletableFuture<Void> result =
         fetchMapWithNames(mapSource).thenApply(this::narrowExpression).thenCompose(change);
-    for (int i = 0; i < MAX_RETRY_COUNT; i++) {
+    for (int i = 0; ignoreUnavailable && i < MAX_RETRY_COUNT; i++) {
       result =
           result.exceptionallyCompose(
               failure ->
@@ -92,7 +111,7 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) implem
   /** Returns this node's map if it has every name, and otherwise the latest map. */
   public CompletableFuture<ClusterMap> fetchMapWithNames(ClusterMapSource mapSource) {
     ClusterMap map = mapSource.getMap();
-    return hasUnknownName(map)
+    return hasUnknownName(map) || (!allowNoIndices && IndexNameResolver.isPattern(expression))
         ? mapSource.confirmLatestMap()
         : CompletableFuture.completedFuture(map);
   }
@@ -111,11 +130,37 @@ public record IndexSelector(String expression, boolean ignoreUnavailable) implem
     return Splitter.on(',').splitToStream(expression);
   }
 
+  private boolean hasDefaultOptions() {
+    return !ignoreUnavailable && allowNoIndices && expandWildcards;
+  }
+
+  /**
+   * Returns an expression that selects the same indices with the default options, or throws a 404.
+   */
   private String narrowExpression(ClusterMap map) {
-    if (!ignoreUnavailable) {
+    if (hasDefaultOptions()) {
       return expression;
     }
-    List<String> terms = splitTerms().filter(term -> isKnown(term, map)).toList();
-    return terms.isEmpty() ? NO_INDICES : String.join(",", terms);
+    List<String> terms =
+        splitTerms()
+            .filter(term -> !ignoreUnavailable || isKnown(term, map))
+            .map(term -> expandWildcards || !IndexNameResolver.isPattern(term) ? term : NO_INDICES)
+            .toList();
+    String narrowed = terms.isEmpty() ? NO_INDICES : String.join(",", terms);
+    if (!allowNoIndices) {
+      for (String term : terms) {
+        if (expandWildcards && IndexNameResolver.isPattern(term)) {
+          checkMatchExists(map, term.startsWith("-") ? term.substring(1) : term, term);
+        }
+      }
+      checkMatchExists(map, narrowed, expression);
+    }
+    return narrowed;
+  }
+
+  private static void checkMatchExists(ClusterMap map, String expression, String reportedName) {
+    if (map.getNameResolver().resolveExpression(expression).isEmpty()) {
+      throw IndexNameResolver.createNotFoundException(reportedName);
+    }
   }
 }

@@ -3,6 +3,7 @@ package com.kavra.search.server.rest.common;
 import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.server.http.RestRequest;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** URL parameters that several endpoints share. */
@@ -14,13 +15,22 @@ public final class Parameters {
   public static final List<String> CONTROLLER_TIMEOUTS =
       List.of("timeout", "cluster_manager_timeout", "master_timeout");
 
+  /**
+   * Accepted without effect. An index behaves like an OpenSearch index of one shard, where every
+   * routing value selects all documents.
+   */
+  public static final String ROUTING = "routing";
+
   private Parameters() {}
 
   /** Fails unless the parameter {@code name} is absent or has one of {@code supportedValues}. */
   public static void checkChoice(RestRequest request, String name, String... supportedValues) {
     String value = request.findParameter(name);
     if (value != null && !List.of(supportedValues).contains(value)) {
-      throw request.rejectParameter(name, "one of " + List.of(supportedValues));
+      // An empty value, as in ?refresh, is short for true.
+      throw request.rejectParameter(
+          name,
+          "one of " + Stream.of(supportedValues).filter(choice -> !choice.isEmpty()).toList());
     }
   }
 

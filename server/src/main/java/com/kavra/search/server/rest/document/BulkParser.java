@@ -7,6 +7,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.server.rest.common.LineReader;
+import com.kavra.search.server.rest.common.Parameters;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +140,7 @@ final class BulkParser {
       }
       // An update is one log entry, so it has no conflict to retry.
       case "retry_on_conflict" -> cursor.readInt(0, Integer.MAX_VALUE);
+      case Parameters.ROUTING -> cursor.readUncheckedString();
       case "require_alias", "_source" -> cursor.readConstant("false");
       default -> throw JsonCursor.rejectField(write.kind.getActionName(), key);
     }

@@ -40,7 +40,8 @@ public final class GetEndpoints {
 
   public void register(Router router) {
     router.register(
-        createRoute("GET HEAD", "/{index}/_doc/{id}").withParameters("version", "version_type"),
+        createRoute("GET HEAD", "/{index}/_doc/{id}")
+            .withParameters("version", "version_type", "stored_fields"),
         this::getDocument);
     router.register(createRoute("GET HEAD", "/{index}/_source/{id}"), this::getSource);
     router.register(
@@ -51,7 +52,7 @@ public final class GetEndpoints {
   private static Route createRoute(String methods, String... paths) {
     return Route.of(Role.SEARCH, methods, paths)
         .withParameters(Parameters.SOURCE_FILTER)
-        .withParameters("realtime", "refresh", "preference");
+        .withParameters("realtime", "refresh", "preference", Parameters.ROUTING);
   }
 
   private static SourceFilter readSourceFilter(RestRequest request) {
@@ -59,8 +60,20 @@ public final class GetEndpoints {
     return Objects.requireNonNullElse(Parameters.findSourceFilter(request), SourceFilter.ALL);
   }
 
+  /** With {@code stored_fields}, a response has the source only if the request asks for it. */
+  private static SourceFilter applyStoredFields(RestRequest request, SourceFilter filter) {
+    String storedFields = request.findParameter("stored_fields");
+    if (storedFields == null || request.getMethod().equals("HEAD")) {
+      return filter;
+    }
+    Parameters.checkChoice(request, "stored_fields", "_none_", "_source");
+    return storedFields.equals("_none_") && Parameters.findSourceFilter(request) == null
+        ? SourceFilter.NONE
+        : filter;
+  }
+
   private CompletableFuture<RestResponse> getDocument(RestRequest request) {
-    SourceFilter filter = readSourceFilter(request);
+    SourceFilter filter = applyStoredFields(request, readSourceFilter(request));
     Parameters.checkChoice(request, "version_type", "internal", "external", "external_gte");
     Long expectedVersion = request.findLong("version");
     return fetchOne(
@@ -162,6 +175,7 @@ public final class GetEndpoints {
         case "_index" -> index = cursor.readString();
         case "_id" -> id = cursor.readString();
         case "_source" -> filter = SourceFilter.read(cursor);
+        case Parameters.ROUTING -> cursor.skipValue();
         default -> throw rejectField("docs", key);
       }
     }

@@ -105,7 +105,8 @@ public final class WriteEndpoints {
 
   private static Route createRoute(String methods, String... paths) {
     return Route.of(Role.WRITE, methods, paths)
-        .withParameters("refresh", "timeout", "wait_for_active_shards", "require_alias");
+        .withParameters(
+            "refresh", "timeout", "wait_for_active_shards", "require_alias", Parameters.ROUTING);
   }
 
   private static Route createSingleRoute(String methods, String path) {

@@ -20,6 +20,7 @@ import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.common.IndexSelector;
+import com.kavra.search.server.rest.common.Parameters;
 import com.kavra.search.server.rest.common.Responses;
 import com.kavra.search.server.rest.common.TimeoutEnforcer;
 import java.util.ArrayList;
@@ -65,7 +66,8 @@ public final class AliasEndpoints {
                 "/_alias/{name}",
                 "/{index}/_alias",
                 "/{index}/_alias/{name}")
-            .withParameters(IndexSelector.PARAMETERS),
+            .withParameters(IndexSelector.PARAMETERS)
+            .withParameters("local"),
         this::getAliases);
   }
 
@@ -79,11 +81,18 @@ public final class AliasEndpoints {
   }
 
   private static String readEmptyDefinition(JsonCursor cursor, String name) {
-    String option = cursor.firstField();
-    if (option != null) {
-      throw rejectField("alias", option);
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      skipRoutingOption(cursor, "alias", key);
     }
     return name;
+  }
+
+  /** Fails for any other option of an alias. */
+  private static void skipRoutingOption(JsonCursor cursor, String context, String key) {
+    switch (key) {
+      case Parameters.ROUTING, "index_routing", "search_routing" -> cursor.skipValue();
+      default -> throw rejectField(context, key);
+    }
   }
 
   private static List<AliasAction> readActions(JsonCursor cursor) {
@@ -113,7 +122,7 @@ public final class AliasEndpoints {
       switch (key) {
         case "index", "indices" -> indices.addAll(cursor.readList(cursor::readString));
         case "alias", "aliases" -> aliases.addAll(cursor.readList(cursor::readString));
-        default -> throw rejectField(typeName, key);
+        default -> skipRoutingOption(cursor, typeName, key);
       }
     }
     String otherTypeName = cursor.nextField();

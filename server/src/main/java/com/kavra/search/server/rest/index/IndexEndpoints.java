@@ -32,6 +32,10 @@ public final class IndexEndpoints {
   /** The largest mapping or settings. They are parsed into a tree and sent to every node. */
   private static final int MAX_DEFINITION_BYTES = 4 << 20;
 
+  /** Every description comes from the latest cluster map, so {@code local} changes nothing. */
+  private static final List<String> DESCRIPTION_PARAMETERS =
+      List.of("flat_settings", "include_defaults", "local");
+
   private record Definition(JsonNode settings, JsonNode mappings, List<String> aliases) {}
 
   private final ClusterMapSource mapSource;
@@ -52,9 +56,10 @@ public final class IndexEndpoints {
     router.register(
         createRoute(Role.ADMIN, "DELETE", "/{index}"), timeouts.limitHandler(this::deleteIndices));
     router.register(
-        createRoute(Role.SEARCH, "HEAD", "/{index}"), timeouts.limitHandler(this::checkExistence));
+        createRoute(Role.SEARCH, "HEAD", "/{index}").withParameters(DESCRIPTION_PARAMETERS),
+        timeouts.limitHandler(this::checkExistence));
     router.register(
-        createRoute(Role.SEARCH, "GET", "/{index}").withParameters("flat_settings"),
+        createRoute(Role.SEARCH, "GET", "/{index}").withParameters(DESCRIPTION_PARAMETERS),
         timeouts.limitHandler(this::getIndices));
     router.register(
         createRoute(Role.SEARCH, "GET", "/_mapping", "/{index}/_mapping"),
@@ -64,7 +69,7 @@ public final class IndexEndpoints {
         timeouts.limitHandler(this::putMapping));
     router.register(
         createRoute(Role.SEARCH, "GET", "/_settings", "/{index}/_settings")
-            .withParameters("flat_settings"),
+            .withParameters(DESCRIPTION_PARAMETERS),
         timeouts.limitHandler(this::getSettings));
     router.register(
         createRoute(Role.ADMIN, "PUT", "/_settings", "/{index}/_settings").withBody(),
@@ -75,6 +80,16 @@ public final class IndexEndpoints {
     router.register(
         createRoute(Role.SEARCH, "GET POST", "/_refresh", "/{index}/_refresh"),
         timeouts.limitHandler(this::refresh));
+    router.register(
+        Route.of(
+                Role.SEARCH,
+                "HEAD",
+                "/_template/{name}",
+                "/_index_template/{name}",
+                "/_component_template/{name}")
+            .withParameters(CONTROLLER_TIMEOUTS)
+            .withParameters(DESCRIPTION_PARAMETERS),
+        _ -> Responses.ofExistence(false).toFuture());
   }
 
   private static Route createRoute(Role role, String methods, String... paths) {
@@ -199,18 +214,13 @@ public final class IndexEndpoints {
   }
 
   private CompletableFuture<RestResponse> getIndices(RestRequest request) {
-    String expression = request.getPathVariable("index");
-    if (expression.startsWith("_") && !expression.equals("_all")) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "no handler found for uri [/%s] and method [GET]", expression);
-    }
-    boolean isFlat = request.getBoolean("flat_settings", false);
+    BiConsumer<IndexMetadata, ObjectNode> settingsDescriber = createSettingsDescriber(request);
     return describeIndices(
         request,
         (index, description) -> {
           index.aliases().forEach(description.putObject("aliases")::putObject);
           description.set("mappings", MappingRenderer.render(index.schema().mapping()));
-          description.set("settings", SettingsRenderer.render(index, isFlat));
+          settingsDescriber.accept(index, description);
         });
   }
 
@@ -222,11 +232,19 @@ public final class IndexEndpoints {
   }
 
   private CompletableFuture<RestResponse> getSettings(RestRequest request) {
+    return describeIndices(request, createSettingsDescriber(request));
+  }
+
+  private static BiConsumer<IndexMetadata, ObjectNode> createSettingsDescriber(
+      RestRequest request) {
     boolean isFlat = request.getBoolean("flat_settings", false);
-    return describeIndices(
-        request,
-        (index, description) ->
-            description.set("settings", SettingsRenderer.render(index, isFlat)));
+    boolean includesDefaults = request.getBoolean("include_defaults", false);
+    return (index, description) -> {
+      description.set("settings", SettingsRenderer.render(index, isFlat));
+      if (includesDefaults) {
+        description.set("defaults", SettingsRenderer.renderDefaults(index.settings(), isFlat));
+      }
+    };
   }
 
   private CompletableFuture<RestResponse> describeIndices(

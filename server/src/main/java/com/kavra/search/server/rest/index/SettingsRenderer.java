@@ -15,12 +15,12 @@ import tools.jackson.databind.node.ObjectNode;
  * Renders the settings of an index as OpenSearch does: every value is a string or a list of them.
  */
 final class SettingsRenderer {
-  /** Shown even when they have their default. */
+  /**
+   * Shown even when they have their default. OpenSearch must accept each, so that tools can copy an
+   * index.
+   */
   private static final List<IndexSetting> ALWAYS_SHOWN =
-      List.of(
-          IndexSetting.NUMBER_OF_SHARDS,
-          IndexSetting.NUMBER_OF_REPLICAS,
-          IndexSetting.PARTITIONS_PER_GENERATION);
+      List.of(IndexSetting.NUMBER_OF_SHARDS, IndexSetting.NUMBER_OF_REPLICAS);
 
   /** The name of a predefined word list, such as {@code _english_}. */
   private static final Pattern LIST_NAME = Pattern.compile("_[a-z]+_");
@@ -37,6 +37,21 @@ final class SettingsRenderer {
     values.put("index.provided_name", List.of(index.name()));
     values.put("index.uuid", List.of(index.id().toString()));
     values.put("index.creation_date", List.of(Long.toString(index.creationEpochMillis())));
+    return renderValues(values, isFlat);
+  }
+
+  /** Renders the numeric settings that {@link #render} omits. */
+  static ObjectNode renderDefaults(IndexSettings settings, boolean isFlat) {
+    SortedMap<String, List<String>> values = new TreeMap<>();
+    for (IndexSetting setting : IndexSetting.values()) {
+      if (!settings.hasValue(setting) && !ALWAYS_SHOWN.contains(setting)) {
+        values.put(setting.getKey(), List.of(Long.toString(settings.getValue(setting))));
+      }
+    }
+    return renderValues(values, isFlat);
+  }
+
+  private static ObjectNode renderValues(SortedMap<String, List<String>> values, boolean isFlat) {
     ObjectNode root = Json.MAPPER.createObjectNode();
     values.forEach((key, value) -> putSetting(root, key, value, isFlat));
     return root;

@@ -45,7 +45,7 @@ public final class DeleteByQueryEndpoint {
                 "timeout",
                 "wait_for_completion",
                 "requests_per_second")
-            .withParameters("refresh", "scroll", "slices")
+            .withParameters("refresh", "scroll", "slices", Parameters.ROUTING)
             .withBody(),
         this::deleteMatches);
   }

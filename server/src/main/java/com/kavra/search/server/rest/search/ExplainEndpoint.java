@@ -11,6 +11,7 @@ import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.common.Parameters;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,7 +20,10 @@ import tools.jackson.databind.node.ObjectNode;
 record ExplainEndpoint(SearchCoordinator coordinator) {
   void register(Router router) {
     router.register(
-        Route.of(Role.SEARCH, "GET POST", "/{index}/_explain/{id}").withBody().asSearch(),
+        Route.of(Role.SEARCH, "GET POST", "/{index}/_explain/{id}")
+            .withParameters(Parameters.ROUTING)
+            .withBody()
+            .asSearch(),
         this::explainDocument);
   }
 

@@ -196,6 +196,8 @@ final class MultiSearch {
   private static IndexSelector readHeader(JsonCursor cursor, IndexSelector defaults) {
     String expression = defaults.expression();
     boolean ignoreUnavailable = defaults.ignoreUnavailable();
+    boolean allowNoIndices = defaults.allowNoIndices();
+    boolean expandWildcards = defaults.expandWildcards();
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "index", "indices" -> {
@@ -203,7 +205,12 @@ final class MultiSearch {
           expression = names.isEmpty() ? expression : String.join(",", names);
         }
         case "ignore_unavailable" -> ignoreUnavailable = cursor.readBoolean();
-        case "allow_no_indices" -> cursor.readConstant("true");
+        case "allow_no_indices" -> allowNoIndices = cursor.readBoolean();
+        case "expand_wildcards" ->
+            expandWildcards =
+                IndexSelector.includesOpenIndices(
+                    String.join(",", cursor.readList(cursor::readString)));
+        case "ignore_throttled", Parameters.ROUTING -> cursor.skipValue();
         case "preference" -> {
           if (Parameters.isShardSubset(cursor.readString())) {
             throw cursor.rejectValue("a value that selects all shards");
@@ -217,6 +224,6 @@ final class MultiSearch {
         }
       }
     }
-    return new IndexSelector(expression, ignoreUnavailable);
+    return new IndexSelector(expression, ignoreUnavailable, allowNoIndices, expandWildcards);
   }
 }

@@ -68,7 +68,7 @@ public final class SearchEndpoints {
   private Route createRoute(String name) {
     return Route.of(Role.SEARCH, "GET POST", "/" + name, "/{index}/" + name)
         .withParameters(IndexSelector.PARAMETERS)
-        .withParameters("preference")
+        .withParameters("preference", Parameters.ROUTING)
         .withBody()
         .asSearch()
         .withAdmissionCheck(coordinator::checkAdmission);

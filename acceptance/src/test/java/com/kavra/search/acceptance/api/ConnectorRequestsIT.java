@@ -1,0 +1,171 @@
+package com.kavra.search.acceptance.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.client.RestResponse;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Requests that frameworks and copy tools send by themselves. Each test also passes on OpenSearch.
+ */
+class ConnectorRequestsIT {
+  private static final String DEFINITION =
+      """
+      {'settings': {'analysis.analyzer.plain.tokenizer': 'whitespace'},
+       'aliases': {'current': {'routing': 'a'}}}""";
+
+  private static ApiTarget target;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    target = ApiTarget.open(directory, 1);
+    sendRequest("PUT /shop", "{'aliases': {'live': {}}}").requireSuccess();
+    sendRequest("PUT /shop/_doc/7?refresh", "{'stock': 1}").requireSuccess();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    target.close();
+  }
+
+  /** Clients read any status but 200 as absent, so a 400 is a wrong answer. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /shop/_doc/%s?routing=null | 7
+          /shop/_doc/%s?stored_fields=_none_&_source=false | 7
+          /shop/_doc/%s?stored_fields=stock&realtime=false&refresh=true&preference=_local | 7
+          /shop/_source/%s?routing=a | 7
+          /%s?local=true&flat_settings=true&include_defaults=false | shop
+          /%s?ignore_throttled=false&expand_wildcards=open,closed&allow_no_indices=false | shop
+          /%s?ignore_unavailable=true&allow_no_indices=false | shop
+          /shop,%s*?allow_no_indices=false&expand_wildcards=hidden,open | sho
+          /_alias/%s?local=true&ignore_throttled=false | live
+          """)
+  void headReportsExistence(String pathTemplate, String existingName) {
+    assertThat(sendRequest("HEAD " + pathTemplate.formatted(existingName), "").status())
+        .isEqualTo(200);
+    assertThat(sendRequest("HEAD " + pathTemplate.formatted("absent"), "").status()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HEAD /_template/a",
+        "HEAD /_index_template/a",
+        "HEAD /_component_template/a",
+        "GET /sho*,-shop/_count?allow_no_indices=false",
+        "POST /absent*/_refresh?allow_no_indices=false"
+      })
+  void absentResourceGets404(String request) {
+    assertThat(sendRequest(request, "").status()).isEqualTo(404);
+  }
+
+  @ParameterizedTest(name = "{0} {1}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          GET /shop/_doc/7?routing=a | `` | /_source/stock | 1
+          GET /shop/_doc/7?stored_fields=_none_ | `` | /_source | ``
+          GET /shop/_source/7?routing=a | `` | /stock | 1
+          POST /shop/_mget?routing=a | {'docs': [{'_id': '7', 'routing': 'b'}]} | /docs/0/found | true
+          POST /shop/_search?routing=a,b | {} | /hits/total/value | 1
+          POST /shop/_count?routing=a | {} | /count | 1
+          POST /shop/_msearch | {'routing': 'a', 'expand_wildcards': ['open']}¶{}¶ | /responses/0/hits/total/value | 1
+          POST /shop/_explain/7?routing=a | {'query': {'match_all': {}}} | /matched | true
+          POST /sho*/_count?expand_wildcards=closed | {} | /count | 0
+          POST /shop/_search | {'stored_fields': ['*'], '_source': true} | /hits/hits/0/_source/stock | 1
+          POST /shop/_search | {'stored_fields': ['stock', '_source']} | /hits/hits/0/_source/stock | 1
+          POST /shop/_search | {'stored_fields': ['*']} | /hits/hits/0/_source | ``
+          """)
+  void readHasTheResultOfOneShard(String request, String body, String pointer, String expected) {
+    assertThat(sendRequest(request, body).requireSuccess().at(pointer)).hasToString(expected);
+  }
+
+  @Test
+  void writesWithDifferentRoutingValuesAddressOneDocument() {
+    sendRequest("PUT /routed/_doc/1?routing=a", "{'stock': 1}").requireSuccess();
+    sendRequest("POST /routed/_update/1?routing=b", "{'doc': {'stock': 2}}").requireSuccess();
+    assertThat(sendRequest("PUT /routed/_create/1?routing=c", "{}").status()).isEqualTo(409);
+    String bulk =
+        "{'update': {'_id': '1', 'routing': 5}}¶{'doc': {'stock': 3}}¶{'index': {'_id': '2', 'routing': 'e'}}¶{}¶";
+    assertThat(
+            sendRequest("POST /routed/_bulk?routing=d", bulk)
+                .requireSuccess()
+                .findValuesAsString("result"))
+        .containsExactly("updated", "created");
+
+    assertThat(
+            sendRequest("DELETE /routed/_doc/1?routing=f&refresh", "")
+                .requireSuccess()
+                .get("_version"))
+        .hasToString("4");
+    assertThat(
+            sendRequest("POST /routed/_delete_by_query?routing=g", "{'query': {'match_all': {}}}")
+                .requireSuccess()
+                .get("deleted"))
+        .hasToString("1");
+  }
+
+  @Test
+  void settingsContainOnlyWhatOpenSearchAccepts() {
+    sendRequest("PUT /original", DEFINITION).requireSuccess();
+
+    JsonNode description =
+        sendRequest("GET /original/_settings?include_defaults", "")
+            .requireSuccess()
+            .get("original");
+
+    assertThat(description.at("/settings/index").propertyNames())
+        .contains("analysis")
+        .isSubsetOf(
+            "analysis",
+            "creation_date",
+            "number_of_replicas",
+            "number_of_shards",
+            "provided_name",
+            "replication",
+            "uuid",
+            "version");
+    assertThat(description.at("/defaults/index/max_result_window").asString()).isEqualTo("10000");
+  }
+
+  @Test
+  void indexIsCreatedFromTheSettingsThatElasticdumpReadsFromOpenSearch() {
+    String definition =
+        """
+        {'settings': {'index': {'replication': {'type': 'DOCUMENT'}, 'routing_partition_size': '1',
+          'number_of_shards': '1', 'analysis': {'analyzer': {'plain': {'tokenizer': 'whitespace'}}}}}}""";
+    sendRequest("PUT /copy", definition).requireSuccess();
+
+    assertThat(
+            sendRequest("POST /copy/_analyze", "{'analyzer': 'plain', 'text': 'A-b c'}")
+                .requireSuccess()
+                .findValuesAsString("token"))
+        .containsExactly("A-b", "c");
+  }
+
+  private static RestResponse sendRequest(String request, String body) {
+    String[] methodAndPath = request.split(" ", 2);
+    return target
+        .client()
+        .send(
+            methodAndPath[0],
+            methodAndPath[1],
+            BodyPublishers.ofString(body.replace('\'', '"').replace('¶', '\n')));
+  }
+}
