@@ -12,7 +12,7 @@ documents do not wait. The wait for updates ends after 16 mapping changes or a q
 
 **Failed attempt.** Ordering the fields of stored documents too made 3,000 updates with 900 such fields take 29 to 31 s instead of 3 s.
 
-**Open.** Past that bound the old effect remains (`DynamicUpdateIT.laterFieldDoesNotRefuseAnUpdateAfterManyMappingChanges`).
+Past that bound the old effect remained, until [the bound was replaced](bug-many-mapping-changes-lose-order.md).
 
 **Cost.** On a loaded machine, bulks of 3,000 updates with 900 new fields took 6 to 13 s instead of 1.4 to 4.5 s. One of index actions took 2.3 s before and after.
 An item with a new field gets 503 if an earlier update does not end within the timeout.

@@ -31,3 +31,5 @@ chunk for fractions, and extended a copy of the mapping with all of it. Those pa
 
 **Open.** Such a bulk still takes 17 mapping changes, and each validates its remaining items again.
 `BulkFieldOrderScenarioTest.independentUpdatesTakeOneMappingChange` is expected to fail.
+
+The bound was [replaced later](bug-many-mapping-changes-lose-order.md), and both tests that were expected to fail now pass.

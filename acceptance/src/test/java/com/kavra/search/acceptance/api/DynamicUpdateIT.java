@@ -10,7 +10,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Updates that add fields, which need both the write coordinator and the real engine. */
@@ -124,7 +123,6 @@ final class DynamicUpdateIT {
   }
 
   @Test
-  @ExpectedToFail("after 16 mapping changes, the remaining fields of a bulk are added together")
   void laterFieldDoesNotRefuseAnUpdateAfterManyMappingChanges() {
     assertThat(updateBeforeAConflictingField("hats", 20)).isEqualTo(200);
   }

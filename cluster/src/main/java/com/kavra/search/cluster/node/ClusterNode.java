@@ -108,16 +108,6 @@ public final class ClusterNode {
     shardService.addOpenListener(
         replica -> MetadataMemoryLimiter.startChecks(replica, shardClient));
     LearnerUpdater.start(shardService, mapSource, environment.executor());
-    writeCoordinator =
-        new WriteCoordinator(
-            shardClient,
-            mapSource,
-            admin,
-            resources.executors().createExecutor("write-coordinator"),
-            resources.executors().createExecutor("slow-write-coordinator"),
-            createRandom.get(),
-            settings.write(),
-            settings.shard().sessionIdleTimeout());
     searchService =
         new SearchService(
             new SearchEnvironment(
@@ -131,6 +121,17 @@ public final class ClusterNode {
                 settings.shard().tombstoneRetention(),
                 createRandom.get()),
             shardService::findReplica);
+    writeCoordinator =
+        new WriteCoordinator(
+            shardClient,
+            mapSource,
+            admin,
+            searchService,
+            resources.executors().createExecutor("write-coordinator"),
+            resources.executors().createExecutor("slow-write-coordinator"),
+            createRandom.get(),
+            settings.write(),
+            settings.shard().sessionIdleTimeout());
     warmUpState = new WarmUpState(environment, mapSource, shardService, searchService);
     MoveService.start(
         shardService,

@@ -10,6 +10,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.ParsedDocument;
+import com.kavra.search.model.document.UnmappedPaths;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
@@ -18,8 +19,10 @@ import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -42,18 +45,18 @@ record MappingExtension(
   /**
    * Infers the fields of the unvalidated {@code writes} in request order, and records the refusal
    * of those that are invalid under {@code base}. Stops after {@code maxWriteCount} extending
-   * writes, or before an update that may yet get 404 or 409.
+   * writes, before an update that may yet get 404 or 409, and before a write in whose new fields
+   * the stored document of an unfinished update may have a value.
    *
-   * @param ordersAfterUpdates whether to stop also before a write that follows an unfinished
-   *     update, whose stored document may have a value in the write's new fields. If false, a
-   *     document is assumed to exist after an unconditional write.
+   * @param assumesWritesSucceed whether an update after an unconditional write to its id needs no
+   *     probe
    */
   static MappingExtension infer(
       Mapping base,
       InferenceContext inference,
       List<PendingWrite> writes,
       int maxWriteCount,
-      boolean ordersAfterUpdates) {
+      boolean assumesWritesSucceed) {
 
     writes.stream()
         .filter(PendingWrite::needsSchemaChange)
@@ -62,7 +65,7 @@ record MappingExtension(
     List<PendingWrite> extendingWrites = new ArrayList<>();
     Set<@Nullable String> existingIds = new HashSet<>();
     boolean skipsPostponedWrites = false;
-    PendingWrite firstUpdate = null;
+    EarlierUpdates earlierUpdates = new EarlierUpdates();
     for (PendingWrite write : writes) {
       // The field of a later write could remove the cause of a refusal that is not final yet.
       skipsPostponedWrites |= write.isPostponed && hasStrictRefusal(write);
@@ -79,25 +82,28 @@ record MappingExtension(
         // An error that depends on fields which are not yet final is left to the next change.
         if (extendingWrites.isEmpty()) {
           write.setRefusal(KavraException.from(e));
-        } else if (ordersAfterUpdates && isInvalid(base, write, inference)) {
+        } else if (isInvalid(base, write, inference)) {
           // The field of a later write could remove the error's cause.
           return new MappingExtension(mapping, extendingWrites, null, write);
         }
         continue;
       }
+      if (write.probeFailure != null && write.refusal == null && !write.awaitsEarlierField) {
+        write.setFailure(write.probeFailure);
+        continue;
+      }
       String id = write.request.id();
       boolean isUnconditional = write.request.condition().equals(WriteCondition.NONE);
-      boolean mayFail =
-          write.isUnprobedUpdate()
-              && (ordersAfterUpdates || !isUnconditional || !existingIds.contains(id));
+      boolean mayFail = write.isUnprobedUpdate() && (!isUnconditional || !existingIds.contains(id));
       if (!extended.equals(mapping)) {
         if (mayFail && write.isPostponed) {
           // A later chunk probes it, and infers the fields of the writes that wait behind it.
           skipsPostponedWrites = true;
           continue;
         }
-        if (firstUpdate != null && write.requiredMapping == null) {
-          return new MappingExtension(mapping, extendingWrites, null, firstUpdate);
+        PendingWrite affectedUpdate = earlierUpdates.findAffectedUpdate(mapping, extended);
+        if (affectedUpdate != null && write.requiredMapping == null) {
+          return new MappingExtension(mapping, extendingWrites, null, affectedUpdate);
         }
         if (mayFail) {
           return new MappingExtension(mapping, extendingWrites, write, null);
@@ -109,15 +115,12 @@ record MappingExtension(
         mapping = extended;
       }
       // Waiting for a postponed update would deadlock, since it starts when this chunk has ended.
-      if (ordersAfterUpdates
-          && firstUpdate == null
-          && write.isUnfinishedUpdate()
-          && !(write.isPostponed && extendingWrites.isEmpty())) {
-        firstUpdate = write;
+      if (write.isUnfinishedUpdate() && !(write.isPostponed && extendingWrites.isEmpty())) {
+        earlierUpdates.addUpdate(write);
       }
       if (write.request.action() instanceof WriteAction.Delete) {
         existingIds.remove(id);
-      } else if (!mayFail && isUnconditional) {
+      } else if (write.isProbed || (assumesWritesSucceed && !mayFail && isUnconditional)) {
         existingIds.add(id);
       }
     }
@@ -172,8 +175,7 @@ record MappingExtension(
    */
   static void markDependentWrites(IndexMetadata index, List<PendingWrite> writes) {
     Mapping base = index.schema().mapping();
-    InferenceContext inference =
-        new InferenceContext(index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+    InferenceContext inference = createInference(index);
     Mapping extended = base;
     boolean isExtended = false;
     boolean followsPostponedWrite = false;
@@ -189,7 +191,7 @@ record MappingExtension(
       if (isExtended && hasOutdatedRefusal(write, extended, inference)) {
         write.refusal = null;
       }
-      if (write.needsSchemaChange()) {
+      if (write.needsSchemaChange() && write.probeFailure == null) {
         followsPostponedWrite |= write.isPostponed;
         try {
           extended = extendMapping(extended, write, inference);
@@ -199,6 +201,40 @@ record MappingExtension(
         }
       }
     }
+  }
+
+  /**
+   * Returns by id the values that {@code writes} may store unmapped, although a template can map
+   * their paths.
+   */
+  static Map<@Nullable String, Set<String>> collectIgnoredPaths(
+      IndexMetadata index, List<PendingWrite> writes) {
+    Mapping base = index.schema().mapping();
+    Map<@Nullable String, Set<String>> pathsById = new HashMap<>();
+    if (!requiresTemplates(base)) {
+      return pathsById;
+    }
+    InferenceContext inference = createInference(index);
+    // In reverse, because only a write before an update of its id matters.
+    for (PendingWrite write : writes.reversed()) {
+      Set<String> paths = pathsById.get(write.request.id());
+      if (paths != null) {
+        try {
+          Mapping extended = extendMapping(base, write, inference);
+          listDocuments(write.request)
+              .forEach(json -> paths.addAll(UnmappedPaths.collectPaths(extended, json)));
+        } catch (RuntimeException _) {
+          // infer reports the error.
+        }
+      } else if (write.isUnfinishedUpdate()) {
+        pathsById.put(write.request.id(), new HashSet<>());
+      }
+    }
+    return pathsById;
+  }
+
+  private static InferenceContext createInference(IndexMetadata index) {
+    return new InferenceContext(index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
   }
 
   static boolean hasStrictRefusal(PendingWrite write) {

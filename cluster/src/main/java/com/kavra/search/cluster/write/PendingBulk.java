@@ -40,8 +40,8 @@ final class PendingBulk {
   record Context(
       ChunkSelector chunkSelector, Consumer<WriteGroup> groupConsumer, SerialExecutor executor) {}
 
-  /** Bounds the mapping changes that a request takes for the order of its updates and fields. */
-  private static final int MAX_PARTIAL_CHANGE_COUNT = 16;
+  /** The number of mapping changes that a request takes before it does work to avoid more. */
+  static final int PARTIAL_CHANGE_THRESHOLD = 16;
 
   private final List<PendingWrite> writes;
   private final long deadlineNanos;
@@ -94,21 +94,23 @@ final class PendingBulk {
   }
 
   /**
-   * Records a mapping change that left the fields of later writes to another. Such changes may take
-   * a quarter of the time that remained at the first.
+   * Records a mapping change that leaves the fields of later writes to another, or throws a 429.
+   * Such changes may take half of the time that remained at the first.
    */
-  void recordPartialChange() {
+  void admitPartialChange() {
     long nowNanos = context.executor().getMonotonicNanos();
-    if (partialChangeCount++ == 0) {
-      orderingDeadlineNanos = nowNanos + computeRemainingTime(nowNanos).toNanos() / 4;
+    if (partialChangeCount == 0) {
+      orderingDeadlineNanos = nowNanos + computeRemainingTime(nowNanos).toNanos() / 2;
     } else if (nowNanos - orderingDeadlineNanos >= 0) {
-      partialChangeCount = MAX_PARTIAL_CHANGE_COUNT;
+      throw ErrorType.BUSY.createException(
+          "not attempted, because the earlier items of this request took %d mapping changes and half of its timeout; send the item again",
+          partialChangeCount);
     }
+    partialChangeCount++;
   }
 
-  /** Returns whether new fields still wait for the outcomes of all earlier updates. */
-  boolean ordersFieldsAfterUpdates() {
-    return partialChangeCount < MAX_PARTIAL_CHANGE_COUNT;
+  boolean hasManyPartialChanges() {
+    return partialChangeCount >= PARTIAL_CHANGE_THRESHOLD;
   }
 
   /** Completes when {@link #markFinished} next reports a write. */

@@ -11,6 +11,7 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one write. Confined like its {@link PendingBulk}. */
@@ -45,6 +46,18 @@ final class PendingWrite {
 
   /** Whether {@link UpdateProbes} has found the document and checked the condition. */
   boolean isProbed;
+
+  /**
+   * The 404 or 409 of the probe. The update is never sent. It gets this failure unless it is
+   * invalid under the fields of the earlier writes.
+   */
+  @Nullable KavraException probeFailure;
+
+  /** Whether {@link StoredDataReader} has started to read the document of this update. */
+  boolean isStoredDocumentRead;
+
+  /** The unmapped paths that the document may have when this update applies; null if unknown. */
+  @Nullable Set<String> storedPaths;
 
   /** The next write to the same id in a round of {@link UpdateProbes}. */
   @Nullable PendingWrite nextWrite;
@@ -134,7 +147,7 @@ final class PendingWrite {
   }
 
   boolean isReadyToSend() {
-    return validated != null && !awaitsEarlierField;
+    return validated != null && !awaitsEarlierField && probeFailure == null;
   }
 
   void setFailure(KavraException error) {
@@ -172,7 +185,14 @@ final class PendingWrite {
   }
 
   boolean isUnfinishedUpdate() {
-    return outcome == null && refusal == null && request.action() instanceof WriteAction.Update;
+    return outcome == null
+        && refusal == null
+        && probeFailure == null
+        && request.action() instanceof WriteAction.Update;
+  }
+
+  boolean isUnreadUpdate() {
+    return isUnfinishedUpdate() && !isStoredDocumentRead;
   }
 
   /** Forgets the route, because the name may now denote another index. */

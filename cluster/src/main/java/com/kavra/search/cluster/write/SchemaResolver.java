@@ -42,16 +42,19 @@ final class SchemaResolver {
   private final WriteValidator validator;
   private final ClusterMapSource mapSource;
   private final ClusterAdmin admin;
+  private final StoredDataReader storedData;
   private final SerialExecutor executor;
 
   SchemaResolver(
       WriteValidator validator,
       ClusterMapSource mapSource,
       ClusterAdmin admin,
+      StoredDataReader storedData,
       SerialExecutor executor) {
     this.validator = validator;
     this.mapSource = mapSource;
     this.admin = admin;
+    this.storedData = storedData;
     this.executor = executor;
   }
 
@@ -124,14 +127,10 @@ final class SchemaResolver {
       boolean requiresTemplates =
           indices.size() == 1
               && MappingExtension.requiresTemplates(indices.getFirst().schema().mapping());
-      // Past the ordering bound, this pass over the chunk could only withdraw a strict refusal.
-      if (requiresTemplates
-          && (bulk.ordersFieldsAfterUpdates()
-              || waiting.stream().anyMatch(MappingExtension::hasStrictRefusal))) {
+      if (requiresTemplates) {
         MappingExtension.markDependentWrites(
             indices.getFirst(), validateIndexWrites(map, indices.getFirst()));
-      }
-      if (!requiresTemplates || !bulk.ordersFieldsAfterUpdates()) {
+      } else {
         waiting.forEach(write -> write.awaitsEarlierField = false);
       }
       if (isMapConfirmed) {
@@ -151,6 +150,9 @@ final class SchemaResolver {
     private void passOnValidWrites() {
       Set<String> blockedIds = new HashSet<>();
       for (PendingWrite write : waiting) {
+        if (write.probeFailure != null && write.validated != null && !write.awaitsEarlierField) {
+          write.setFailure(write.probeFailure);
+        }
         if (write.outcome == null && !write.isReadyToSend() && write.request.id() != null) {
           blockedIds.add(write.request.id());
         }
@@ -246,7 +248,7 @@ final class SchemaResolver {
       List<PendingWrite> indexWrites = validateIndexWrites(map, index);
       MappingExtension extension = inferFields(map, index, indexWrites, maxWritesPerChange);
       // A refusal becomes final first, or the field of a later write could remove its cause.
-      if (waiting.stream().anyMatch(write -> write.refusal != null)) {
+      if (waiting.stream().anyMatch(write -> write.refusal != null || write.outcome != null)) {
         return completedFuture(null);
       }
       for (PendingWrite write : indexWrites) {
@@ -254,8 +256,11 @@ final class SchemaResolver {
           return awaitEarlierWrite(write);
         }
       }
-      PendingWrite invalidated =
-          bulk.ordersFieldsAfterUpdates() ? extension.findInvalidatedWrite(indexWrites) : null;
+      if (shouldReadStoredDocuments(extension, indexWrites)) {
+        return awaitUntilDeadline(storedData.readStoredPaths(index, indexWrites))
+            .thenAccept(_ -> {});
+      }
+      PendingWrite invalidated = extension.findInvalidatedWrite(indexWrites);
       if (invalidated != null) {
         // The fields of later writes wait until that one has ended.
         int earlierCount =
@@ -282,7 +287,7 @@ final class SchemaResolver {
       if (invalidated != null
           || extension.awaitedUpdate() != null
           || extension.unprobedUpdate() != null) {
-        bulk.recordPartialChange();
+        bulk.admitPartialChange();
       }
       maxWritesPerChange = IntMath.saturatedMultiply(maxWritesPerChange, 2);
       return awaitChange(
@@ -293,6 +298,19 @@ final class SchemaResolver {
               extendingWrites.getFirst().setFailure(rejection);
             }
           });
+    }
+
+    /**
+     * Reading shows which updates a field need not wait for. For a few fields, waiting costs less.
+     */
+    private boolean shouldReadStoredDocuments(
+        MappingExtension extension, List<PendingWrite> writes) {
+      PendingWrite update = extension.awaitedUpdate();
+      return update != null
+          && update.isUnreadUpdate()
+          && (bulk.hasManyPartialChanges()
+              || writes.stream().filter(PendingWrite::needsSchemaChange).count()
+                  > PendingBulk.PARTIAL_CHANGE_THRESHOLD);
     }
 
     /** Executes {@code earlierWrite} if this group holds it back, or else waits for progress. */
@@ -309,7 +327,7 @@ final class SchemaResolver {
           bulk.createInference(map, index),
           writes,
           maxWriteCount,
-          bulk.ordersFieldsAfterUpdates());
+          bulk.hasManyPartialChanges());
     }
 
     /**

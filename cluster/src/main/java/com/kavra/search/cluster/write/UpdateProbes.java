@@ -33,7 +33,7 @@ final class UpdateProbes {
 
   /**
    * Executes the {@code writes} of each id in one round, up to the first that would add new fields.
-   * A probe's failure becomes the update's.
+   * See {@link PendingWrite#probeFailure} for a probe that fails.
    */
   static CompletableFuture<Void> probeUpdates(PendingBulk bulk, List<PendingWrite> writes) {
     List<PendingWrite> selectedWrites = selectWrites(writes);
@@ -47,8 +47,7 @@ final class UpdateProbes {
       WriteRequest request = write.request;
       Substitution previous = previousById.get(request.id());
       boolean isProbe = write.validated == null;
-      boolean returnsRequiredMapping =
-          !isProbe && write.isUnfinishedUpdate() && bulk.ordersFieldsAfterUpdates();
+      boolean returnsRequiredMapping = !isProbe && write.isUnfinishedUpdate();
       if (previous == null && !isProbe && !returnsRequiredMapping) {
         nestedWrites.add(write);
       } else if (previous != null
@@ -85,6 +84,9 @@ final class UpdateProbes {
     List<PendingWrite> selectedWrites = new ArrayList<>();
     Set<@Nullable String> blockedIds = new HashSet<>();
     for (PendingWrite write : writes) {
+      if (write.probeFailure != null) {
+        continue;
+      }
       if (write.validated == null ? !write.isUnprobedUpdate() : write.awaitsEarlierField) {
         blockedIds.add(write.request.id());
       } else if (!blockedIds.contains(write.request.id())) {
@@ -116,6 +118,9 @@ final class UpdateProbes {
       } else if (!(outcome instanceof WriteOutcome.Failure failure)) {
         write.isProbed = true;
         stoppedIds.add(write.request.id());
+      } else if (failure.error().getType() == ErrorType.DOCUMENT_MISSING
+          || failure.error().getType() == ErrorType.VERSION_CONFLICT) {
+        write.probeFailure = failure.error();
       } else if (failure.error().getType() != ErrorType.WRITE_OUTCOME_UNKNOWN) {
         write.setOutcome(failure);
       }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Suppliers;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -68,6 +69,7 @@ public final class WriteCoordinator {
       ShardClient shardClient,
       ClusterMapSource mapSource,
       ClusterAdmin admin,
+      SearchCoordinator searches,
       SerialExecutor executor,
       SerialExecutor slowWriteExecutor,
       RandomGenerator random,
@@ -85,7 +87,8 @@ public final class WriteCoordinator {
           WriteRouter router =
               new WriteRouter(
                   new ChannelContext(shardClient, mapSource, owner, sessionIdleTimeout),
-                  new SchemaResolver(validator, mapSource, admin, owner));
+                  new SchemaResolver(
+                      validator, mapSource, admin, new StoredDataReader(searches, owner), owner));
           PendingBulk.Context bulkContext =
               new PendingBulk.Context(
                   new ChunkSelector(settings.maxChunkBytes(), mapSource, validator),

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The items of a bulk request add their fields as if they were sent singly. */
 final class BulkFieldOrderScenarioTest {
@@ -149,7 +148,6 @@ final class BulkFieldOrderScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a field waits for earlier updates even if no stored value depends on it")
   void independentUpdatesTakeOneMappingChange() {
     mapOnlyIntegers();
     long epoch = client.getIndex(INDEX).schema().epoch();
@@ -268,8 +266,6 @@ final class BulkFieldOrderScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "an update is probed before the earlier update that would add its field has failed")
   void invalidUpdateOfAMissingDocumentGets400AfterAFailedUpdate() {
     allowOnlyStrings();
 
@@ -278,6 +274,18 @@ final class BulkFieldOrderScenarioTest {
                 createUpdate("a", "{'size':'M','value':1}"),
                 createUpdate("b", "{'size':42,'value':2}")))
         .containsExactly(404, 400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stored, 200, 400", "missing, 404, 404"})
+  void updateOfAMissingDocumentIsValidatedAgainstTheFieldOfAnEarlierUpdate(
+      String id, int firstStatus, int secondStatus) {
+    assertThat(
+            client.executeBulk(
+                createUpdate(id, "{'size':42,'value':1}"),
+                createUpdate("b", "{'size':'M','value':2}"),
+                createUpdate("c", "{'code':[1,'M'],'value':3}")))
+        .containsExactly(firstStatus, secondStatus, 400);
   }
 
   @Test
@@ -309,19 +317,42 @@ final class BulkFieldOrderScenarioTest {
   }
 
   @Test
-  void itemsWithIgnoredValuesTakeABoundedNumberOfChanges() {
+  void itemsGet429WhenMappingChangesHaveTakenHalfOfTheTimeout() {
     mapOnlyIntegers();
-    long epoch = client.getIndex(INDEX).schema().epoch();
+    List<WriteRequest> requests = List.of(createItemsWithIgnoredValues());
+    List<Integer> statuses =
+        getStatuses(
+            simulator.waitFor(
+                client
+                    .node()
+                    .getClusterNode()
+                    .getWriteCoordinator()
+                    .write(requests, Duration.ofMillis(500))));
 
-    List<Integer> statuses = client.executeBulk(createItemsWithIgnoredValues());
-
-    assertThat(statuses.subList(0, 16)).containsOnly(200);
-    assertThat(statuses).isSubsetOf(200, 400);
-    assertThat(client.getIndex(INDEX).schema().epoch() - epoch).isLessThanOrEqualTo(17);
+    int acceptedCount = statuses.indexOf(429);
+    assertThat(acceptedCount).isPositive();
+    assertThat(statuses.subList(0, acceptedCount)).containsOnly(200);
+    assertThat(statuses.subList(acceptedCount, statuses.size())).containsOnly(429);
+    assertThat(
+            client.executeBulk(requests.stream().skip(acceptedCount).toArray(WriteRequest[]::new)))
+        .containsOnly(200);
   }
 
   @Test
-  @ExpectedToFail("after 16 mapping changes, the remaining fields of a bulk are added together")
+  void fieldRefusesAnUnmappedValueOfALaterItemAfterManyMappingChanges() {
+    mapOnlyIntegers();
+    WriteRequest[] requests =
+        Stream.concat(
+                Stream.of(createItemsWithIgnoredValues()).limit(20),
+                Stream.of(
+                    createIndexRequest(INDEX, "a", "{'size':42,'value':1}"),
+                    createIndexRequest(INDEX, "b", "{'size':'M','value':2}")))
+            .toArray(WriteRequest[]::new);
+
+    assertThat(client.executeBulk(requests)).endsWith(200, 200, 400);
+  }
+
+  @Test
   void laterFieldDoesNotRefuseAnIgnoredValueAfterManyMappingChanges() {
     mapOnlyIntegers();
 

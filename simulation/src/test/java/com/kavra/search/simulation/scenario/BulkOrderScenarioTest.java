@@ -241,6 +241,7 @@ final class BulkOrderScenarioTest {
         new ShardClient(transport, mapSource, executor),
         mapSource,
         NodeClient.connectToController(cluster).getAdmin(),
+        NodeClient.connectToController(cluster).getSearchService(),
         executor,
         executor,
         random,

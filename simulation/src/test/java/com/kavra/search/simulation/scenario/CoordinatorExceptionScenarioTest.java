@@ -89,6 +89,7 @@ final class CoordinatorExceptionScenarioTest {
         new ShardClient(injectException(Transport.class, transport, executor), mapSource, executor),
         mapSource,
         injectException(ClusterAdmin.class, controller.getAdmin(), executor),
+        controller.getSearchService(),
         executor,
         executor,
         simulator.getRandom(),

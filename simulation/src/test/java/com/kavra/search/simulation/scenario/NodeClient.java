@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.cluster.ClusterAdmin;
+import com.kavra.search.cluster.node.SearchService;
 import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -76,6 +77,10 @@ record NodeClient(SimulatedCluster cluster, SimulatedNode node) {
     return node.getClusterNode().getAdmin();
   }
 
+  SearchService getSearchService() {
+    return node.getClusterNode().getSearchService();
+  }
+
   void createIndex(String name, String settings, String mappings, String... aliases) {
     cluster
         .getSimulator()
@@ -99,9 +104,7 @@ record NodeClient(SimulatedCluster cluster, SimulatedNode node) {
   }
 
   CompletableFuture<?> startSearch(String expression) {
-    return node.getClusterNode()
-        .getSearchService()
-        .search(expression, ParsedSearch.parse(encodeJson("{}")));
+    return getSearchService().search(expression, ParsedSearch.parse(encodeJson("{}")));
   }
 
   /** Runs the simulation until {@code request} has ended, and returns its HTTP status. */

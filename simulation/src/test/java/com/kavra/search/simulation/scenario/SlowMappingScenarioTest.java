@@ -87,6 +87,7 @@ final class SlowMappingScenarioTest {
         new ShardClient(transport, mapSource, executor),
         mapSource,
         client.getAdmin(),
+        client.getSearchService(),
         executor,
         slowWriteExecutor,
         simulator.getRandom(),
