@@ -135,7 +135,9 @@ public final class BacklogBenchCommand implements Callable<Integer> {
     EngineSnapshot snapshot = shard.createSnapshot();
     SearchTimings timings = new SearchTimings();
     for (int i = 0; i < count; i++) {
-      nanos.recordValue(searcher.timeSearch(searches.generateSimpleSearch(), snapshot, timings));
+      EmbeddedSearcher.Request request =
+          new EmbeddedSearcher.Request(searches.generateSimpleSearch(), i, /* hasNewText= */ false);
+      nanos.recordValue(searcher.timeSearch(request, snapshot, timings));
     }
     snapshot.release();
   }

@@ -26,9 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Runs and times searches on snapshots of an {@link EmbeddedShard}. Confined to one thread.
+ * Runs and times searches on snapshots of an {@link EmbeddedShard}. Thread-safe.
  *
  * <p>As one of several shards, it asks for what a coordinator would. Ids are hashed, so each rank
  * of the merged page is this shard's with equal probability; drawing those ranks decides whether
@@ -41,9 +42,17 @@ final class EmbeddedSearcher {
   private final SearchCache cache = SearchCache.createDefault();
   private final SnapshotSearcher searcher = new LeafSearcher(cache);
   private final Map<StatisticsKey, Long> statistics = new HashMap<>();
-  private final SplittableRandom random = new SplittableRandom(0);
+
   private final int shardCount;
-  private long answerHash;
+  private final LongAdder answerHash = new LongAdder();
+
+  /**
+   * One search of a run.
+   *
+   * @param sequenceNumber seeds its draws, so that they do not depend on the order of execution
+   * @param hasNewText whether no earlier search of the run had its query
+   */
+  record Request(Search search, long sequenceNumber, boolean hasNewText) {}
 
   /** Takes the term statistics of all later searches from {@code snapshot}. */
   EmbeddedSearcher(EngineSnapshot snapshot, int shardCount) {
@@ -58,12 +67,13 @@ final class EmbeddedSearcher {
 
   /** Returns a hash of all answers, which must be the same for every version of the engine. */
   long getAnswerHash() {
-    return answerHash;
+    return answerHash.sum();
   }
 
   /** Runs a search, records its stages in {@code timings}, and returns their total CPU time. */
-  long timeSearch(Search generated, EngineSnapshot snapshot, SearchTimings timings) {
-    byte[] json = generated.toJson().getBytes(UTF_8);
+  long timeSearch(Request generated, EngineSnapshot snapshot, SearchTimings timings) {
+    SplittableRandom random = new SplittableRandom(generated.sequenceNumber());
+    byte[] json = generated.search().toJson().getBytes(UTF_8);
     long startNanos = THREADS.getCurrentThreadCpuTime();
     SearchRequest request = SearchRequestParser.parse(json);
     CompiledSearch search = CompiledSearch.compile(request, INDEX_ID, EmbeddedShard.SCHEMA, 0);
@@ -79,7 +89,7 @@ final class EmbeddedSearcher {
         searcher
             .startSearch(search, values, snapshot, createScope(hitLimit, countLimit))
             .runToCompletion();
-    int ownRankCount = drawOwnRankCount(pageEnd - 1);
+    int ownRankCount = drawOwnRankCount(random, pageEnd - 1);
     if (hitLimit < pageEnd && Math.min(ownRankCount, result.hits().size()) >= hitLimit) {
       SearchScope scope = createScope(pageEnd, SearchRequest.TRACK_NO_HITS);
       result = searcher.startSearch(search, values, snapshot, scope).runToCompletion();
@@ -91,7 +101,7 @@ final class EmbeddedSearcher {
     List<RankedHit> page =
         shardCount == 1
             ? merger.getPage(result)
-            : result.hits().stream().limit(drawOwnRankCount(request.size())).toList();
+            : result.hits().stream().limit(drawOwnRankCount(random, request.size())).toList();
     List<FetchedDocument> documents = searcher.startFetch(search, snapshot, page).runToCompletion();
     long fetchedNanos = THREADS.getCurrentThreadCpuTime();
     timings.recordSearch(
@@ -101,18 +111,31 @@ final class EmbeddedSearcher {
         fetchedNanos - queriedNanos);
     // How far a count passes its limit depends on the leaves.
     long hitCount = Math.min(result.hitCount(), countLimit + 1L);
-    answerHash = answerHash * 31 + Objects.hash(hitCount, aggregations.toString());
-    for (FetchedDocument document : documents) {
-      answerHash = answerHash * 31 + document.id().hashCode();
-    }
+    answerHash.add(
+        random.nextLong() * hashAnswer(hitCount, result.hits(), aggregations, documents));
     return fetchedNanos - startNanos;
+  }
+
+  private static long hashAnswer(
+      long hitCount,
+      List<RankedHit> hits,
+      List<AggregationResult> aggregations,
+      List<FetchedDocument> documents) {
+    long hash = Objects.hash(hitCount, aggregations.toString());
+    for (RankedHit hit : hits) {
+      hash = hash * 31 + Objects.hash(hit.tieKey(), hit.score(), hit.sortValues());
+    }
+    for (FetchedDocument document : documents) {
+      hash = hash * 31 + document.id().hashCode();
+    }
+    return hash;
   }
 
   private SearchScope createScope(int hitLimit, int countLimit) {
     return new SearchScope(SearchScope.ALL_PARTITIONS, countLimit, shardCount == 1, hitLimit, null);
   }
 
-  private int drawOwnRankCount(int rankCount) {
+  private int drawOwnRankCount(SplittableRandom random, int rankCount) {
     int ownCount = 0;
     for (int rank = 0; rank < rankCount; rank++) {
       ownCount += random.nextInt(shardCount) == 0 ? 1 : 0;

@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark.engine;
 
+import com.google.common.hash.Hashing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Search;
 import com.kavra.search.benchmark.workload.SearchGenerator;
@@ -8,17 +9,25 @@ import com.kavra.search.benchmark.workload.UpdateMix;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.SearchCache;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code kavra bench engine}: the CPU time of a search in one shard, on one thread. */
+/** {@code kavra bench engine}: the CPU time of a search in one shard. */
 @Command(
     name = "engine",
     mixinStandardHelpOptions = true,
@@ -28,6 +37,7 @@ import picocli.CommandLine.Spec;
         "Times searches in one shard engine inside this process, with updates in between.")
 public sealed class EngineBenchCommand implements Callable<Integer> permits ShardBenchCommand {
   private static final int SEARCHES_PER_SNAPSHOT = 24;
+  private static final int MAX_PENDING_BATCHES_PER_THREAD = 4;
 
   /** The searches to send. */
   enum Mix {
@@ -56,32 +66,64 @@ public sealed class EngineBenchCommand implements Callable<Integer> permits Shar
   @Option(names = "--updates-per-search", description = "The updates applied before each search.")
   double updatesPerSearch = 2;
 
+  @Option(
+      names = "--threads",
+      description = "The threads that search. One more applies the updates.")
+  private int threadCount = 1;
+
+  /** The hashes of the queries that were sent. */
+  private final LongOpenHashSet sentQueries = new LongOpenHashSet();
+
+  private long sentCount;
+
   @Override
   public Integer call() throws IOException {
     ListingGenerator listings = corpus.createListings();
     SearchGenerator searches = corpus.createSearches();
     UpdateGenerator updates = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, corpus.seed);
     try (EmbeddedShard shard =
-        EmbeddedShard.openLoaded(corpus.directory, listings, EmbeddedShard.SETTINGS)) {
-      EngineSnapshot snapshot = shard.createSnapshot();
-      EmbeddedSearcher searcher = new EmbeddedSearcher(snapshot, corpus.shardCount);
+            EmbeddedShard.openLoaded(corpus.directory, listings, EmbeddedShard.SETTINGS);
+        ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
+      EngineSnapshot initial = shard.createSnapshot();
+      EmbeddedSearcher searcher = new EmbeddedSearcher(initial, corpus.shardCount);
+      initial.release();
       for (int round = 1; round <= roundCount; round++) {
         SearchTimings timings = new SearchTimings();
         SearchCache.Statistics cacheBefore = searcher.getCacheStatistics();
-        for (int i = 0; i < searchCount; i++) {
-          if (i % SEARCHES_PER_SNAPSHOT == 0) {
-            snapshot.release();
-            shard.applyUpdates(
-                (int) (SEARCHES_PER_SNAPSHOT * updatesPerSearch), updates::generateUpdate);
-            snapshot = shard.createSnapshot();
+        Queue<CompletableFuture<?>> batches = new ArrayDeque<>();
+        for (int start = 0; start < searchCount; start += SEARCHES_PER_SNAPSHOT) {
+          shard.applyUpdates(
+              (int) (SEARCHES_PER_SNAPSHOT * updatesPerSearch), updates::generateUpdate);
+          EngineSnapshot snapshot = shard.createSnapshot();
+          List<EmbeddedSearcher.Request> batch =
+              Stream.generate(() -> generateRequest(searches))
+                  .limit(Math.min(SEARCHES_PER_SNAPSHOT, searchCount - start))
+                  .toList();
+          batches.add(
+              CompletableFuture.runAsync(
+                      () ->
+                          batch.forEach(request -> searcher.timeSearch(request, snapshot, timings)),
+                      threads)
+                  .whenComplete((_, _) -> snapshot.release()));
+          if (batches.size() > MAX_PENDING_BATCHES_PER_THREAD * threadCount) {
+            batches.remove().join();
           }
-          searcher.timeSearch(generateSearch(searches), snapshot, timings);
         }
+        batches.forEach(CompletableFuture::join);
+        EngineSnapshot snapshot = shard.createSnapshot();
         printRound(round, searcher, snapshot, cacheBefore, timings);
+        snapshot.release();
       }
-      snapshot.release();
     }
     return 0;
+  }
+
+  private EmbeddedSearcher.Request generateRequest(SearchGenerator searches) {
+    Search search = generateSearch(searches);
+    StringBuilder query = new StringBuilder();
+    search.query().appendJson(query);
+    long queryHash = Hashing.farmHashFingerprint64().hashUnencodedChars(query).asLong();
+    return new EmbeddedSearcher.Request(search, sentCount++, sentQueries.add(queryHash));
   }
 
   private Search generateSearch(SearchGenerator searches) {

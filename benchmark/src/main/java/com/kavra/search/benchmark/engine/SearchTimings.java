@@ -7,17 +7,22 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
-/** The CPU time of searches, by stage and by kind of search. Not thread-safe. */
+/** The CPU time of searches, by stage and by kind of search. Thread-safe. */
 final class SearchTimings {
   private final Histogram compileNanos = new Histogram(3);
   private final Histogram queryNanos = new Histogram(3);
   private final Histogram fetchNanos = new Histogram(3);
+  private final Histogram newTextNanos = new Histogram(3);
+  private final Histogram repeatedTextNanos = new Histogram(3);
   private final SortedMap<String, Histogram> queryNanosByKind = new TreeMap<>();
 
-  void recordSearch(Search search, long compileTime, long queryTime, long fetchTime) {
+  synchronized void recordSearch(
+      EmbeddedSearcher.Request request, long compileTime, long queryTime, long fetchTime) {
+    Search search = request.search();
     compileNanos.recordValue(compileTime);
     queryNanos.recordValue(queryTime);
     fetchNanos.recordValue(fetchTime);
+    (request.hasNewText() ? newTextNanos : repeatedTextNanos).recordValue(queryTime);
     String text =
         search.query() instanceof TextQuery.Words words
             ? words.mode().name()
@@ -25,18 +30,23 @@ final class SearchTimings {
     String order = search.sort().isByScore() ? "relevance" : "column";
     queryNanosByKind
         .computeIfAbsent(
-            "%s, by %s, count %s".formatted(text, order, search.hitCount()), _ -> new Histogram(3))
+            "%s %s, by %s, count %s"
+                .formatted(
+                    request.hasNewText() ? "new" : "repeated", text, order, search.hitCount()),
+            _ -> new Histogram(3))
         .recordValue(queryTime);
   }
 
   /** Returns a table with a row for each stage and, if {@code showsKinds}, each kind of search. */
-  String formatTable(boolean showsKinds) {
+  synchronized String formatTable(boolean showsKinds) {
     StringBuilder table =
         new StringBuilder(
-            "%-46s %8s %8s %8s %8s %8s%n"
+            "%-56s %8s %8s %8s %8s %8s%n"
                 .formatted("CPU microseconds", "mean", "p50", "p99", "max", "of mean"));
     appendRow(table, "parse and compile", compileNanos);
     appendRow(table, "query", queryNanos);
+    appendRow(table, "query with a new text", newTextNanos);
+    appendRow(table, "query with a repeated text", repeatedTextNanos);
     appendRow(table, "fetch", fetchNanos);
     if (showsKinds) {
       queryNanosByKind.forEach((kind, nanos) -> appendRow(table, "  " + kind, nanos));
@@ -48,7 +58,7 @@ final class SearchTimings {
     table.append(
         String.format(
             Locale.ROOT,
-            "%-46s %8.1f %8.1f %8.0f %8.0f %8.1f%n",
+            "%-56s %8.1f %8.1f %8.0f %8.0f %8.1f%n",
             name,
             nanos.getMean() / 1000,
             (double) nanos.getValueAtPercentile(50) / 1000,
