@@ -8,7 +8,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>kavra-benchmark</artifactId>
-  <description>The load generator and its answer checks. Uses only the REST API.</description>
+  <description>The load generator and its answer checks.</description>
 
   <dependencies>
     <dependency>
@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>com.kavra.search</groupId>
-      <artifactId>kavra-engine</artifactId>
+      <artifactId>kavra-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

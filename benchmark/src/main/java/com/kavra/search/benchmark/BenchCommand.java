@@ -17,6 +17,7 @@ import com.kavra.search.benchmark.isolation.ScenarioResult;
 import com.kavra.search.benchmark.load.LoadGenerator;
 import com.kavra.search.benchmark.load.LoadSettings;
 import com.kavra.search.benchmark.load.Variant;
+import com.kavra.search.benchmark.node.NodeBenchCommand;
 import com.kavra.search.benchmark.report.BenchmarkReport;
 import com.kavra.search.benchmark.report.BenchmarkReport.BulkLoad;
 import com.kavra.search.benchmark.report.ReportWriter;
@@ -55,6 +56,7 @@ import picocli.CommandLine.TypeConversionException;
     subcommands = {
       EngineBenchCommand.class,
       ShardBenchCommand.class,
+      NodeBenchCommand.class,
       StorageBenchCommand.class,
       BacklogBenchCommand.class
     },

@@ -45,10 +45,9 @@ final class ChannelFactory implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final LargeFrameExecutor largeFrameExecutor;
 
-  ChannelFactory(@Nullable TlsFiles tlsFiles) throws IOException {
+  ChannelFactory(@Nullable TlsFiles tlsFiles, int coreCount) throws IOException {
     serverTls = tlsFiles == null ? null : tlsFiles.createServerContext();
     clientTls = tlsFiles == null ? null : tlsFiles.createClientContext();
-    int coreCount = Runtime.getRuntime().availableProcessors();
     int eventLoopCount = Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS);
     largeFrameExecutor =
         new LargeFrameExecutor(eventLoopCount + 1, Runtime.getRuntime().maxMemory() / 128);

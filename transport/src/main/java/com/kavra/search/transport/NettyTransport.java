@@ -56,8 +56,25 @@ public final class NettyTransport implements Transport, AutoCloseable {
       InetSocketAddress advertisedAddress,
       @Nullable TlsFiles tlsFiles)
       throws IOException {
+    return start(
+        localNode,
+        bindAddress,
+        advertisedAddress,
+        tlsFiles,
+        Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Starts listening, with the number of I/O threads that suits {@code coreCount} cores. */
+  public static NettyTransport start(
+      NodeId localNode,
+      InetSocketAddress bindAddress,
+      InetSocketAddress advertisedAddress,
+      @Nullable TlsFiles tlsFiles,
+      int coreCount)
+      throws IOException {
     Handshake handshake = new Handshake(localNode, advertisedAddress);
-    NettyTransport transport = new NettyTransport(new ChannelFactory(tlsFiles), handshake);
+    NettyTransport transport =
+        new NettyTransport(new ChannelFactory(tlsFiles, coreCount), handshake);
     try {
       transport.channelFactory.listen(
           bindAddress,

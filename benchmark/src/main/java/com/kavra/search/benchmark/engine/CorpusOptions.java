@@ -6,28 +6,28 @@ import com.kavra.search.benchmark.workload.SearchGenerator;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
-/** The options that choose the listings of an in-process benchmark, and where they are stored. */
-final class CorpusOptions {
+/** The options that choose the listings of a benchmark of one shard, and where they are stored. */
+public final class CorpusOptions {
   @Option(
       names = "--dir",
       required = true,
       description = "Holds the engine's files. Search benchmarks reuse the listings in it.")
-  Path directory = Path.of("");
+  public Path directory = Path.of("");
 
   @Option(names = "--listings", description = "The number of listings to load.")
-  int listingCount = 2_000_000;
+  public int listingCount = 2_000_000;
 
   @Option(names = "--seed", description = "The seed of the listings and of the traffic.")
-  long seed = 1;
+  public long seed = 1;
 
   @Option(names = "--description-percent", description = "The length of descriptions.")
-  int descriptionPercent = 100;
+  public int descriptionPercent = 100;
 
   @Option(names = "--shards", description = "The shards of the index, of which this is one.")
-  int shardCount = 1;
+  public int shardCount = 1;
 
   /** Returns a generator whose rows are the listings of this shard. */
-  ListingGenerator createListings() {
+  public ListingGenerator createListings() {
     return new ListingGenerator(
         new Corpus(seed, getIndexSize(), descriptionPercent, shardCount), 0);
   }

@@ -45,8 +45,8 @@ import org.jspecify.annotations.Nullable;
  * A shard engine of generated listings, confined to one thread. Flushes and merges run on that
  * thread too, between the timed calls, so every run from one checkpoint has the same leaves.
  */
-final class EmbeddedShard implements AutoCloseable {
-  static final IndexSchema SCHEMA =
+public final class EmbeddedShard implements AutoCloseable {
+  public static final IndexSchema SCHEMA =
       new IndexSchema(
           1,
           MappingParser.parse(Json.MAPPER.readTree(Listing.MAPPINGS_JSON)),
@@ -87,6 +87,17 @@ final class EmbeddedShard implements AutoCloseable {
   /** Opens the checkpoint of {@code listings} in {@code directory}, first creating it if needed. */
   static EmbeddedShard openLoaded(
       Path directory, ListingGenerator listings, EngineSettings settings) throws IOException {
+    EmbeddedShard shard =
+        new EmbeddedShard(directory, getOrCreateCheckpoint(directory, listings), settings);
+    shard.partitionCount = countPartitions(listings);
+    return shard;
+  }
+
+  /**
+   * Returns the checkpoint of {@code listings} in {@code directory}, and loads it if it is absent.
+   */
+  public static Path getOrCreateCheckpoint(Path directory, ListingGenerator listings)
+      throws IOException {
     Path checkpoint =
         directory.resolve(
             "listings-%d-of-%d-description-%d-seed-%d"
@@ -95,19 +106,26 @@ final class EmbeddedShard implements AutoCloseable {
                     listings.getListingCount(),
                     listings.getCorpus().descriptionPercent(),
                     listings.getSeed()));
-    int shardCount = listings.getCorpus().shareCount();
-    int partitionCount = shardCount == 1 ? 1 : Math.max(1, PARTITIONS_PER_GENERATION / shardCount);
     if (!Files.exists(checkpoint)) {
       try (EmbeddedShard shard = new EmbeddedShard(directory, null, SETTINGS)) {
-        shard.partitionCount = partitionCount;
+        shard.partitionCount = countPartitions(listings);
         shard.loadConcurrently(listings);
         shard.finishLoad();
         Files.move(shard.writeCheckpoint(), checkpoint);
       }
     }
-    EmbeddedShard shard = new EmbeddedShard(directory, checkpoint, settings);
-    shard.partitionCount = partitionCount;
-    return shard;
+    return checkpoint;
+  }
+
+  /** Returns the number of partitions in the shard of {@code listings}. */
+  public static int countPartitions(ListingGenerator listings) {
+    int shardCount = listings.getCorpus().shareCount();
+    return shardCount == 1 ? 1 : Math.max(1, PARTITIONS_PER_GENERATION / shardCount);
+  }
+
+  /** Returns the partition that holds {@code id} in a shard of {@code partitionCount}. */
+  public static PartitionId computePartition(String id, int partitionCount) {
+    return new PartitionId(0, Math.floorMod(id.hashCode(), partitionCount));
   }
 
   static long getThreadCpuNanos() {
@@ -218,9 +236,8 @@ final class EmbeddedShard implements AutoCloseable {
     WriteBudget budget = new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE);
     try (WriteSequence sequence = engine.startWrites(operations, 0, budget)) {
       for (int index = 0; index < operations.size(); index++) {
-        int slot = Math.floorMod(operations.get(index).id().hashCode(), partitionCount);
-        if (sequence.apply(index, new PartitionId(0, slot))
-            instanceof OperationOutcome.Failure failure) {
+        PartitionId partition = computePartition(operations.get(index).id(), partitionCount);
+        if (sequence.apply(index, partition) instanceof OperationOutcome.Failure failure) {
           throw failure.error();
         }
       }
@@ -238,7 +255,8 @@ final class EmbeddedShard implements AutoCloseable {
     return hasRunTask;
   }
 
-  private static WriteOperation createOperation(Update update) {
+  /** Returns {@code update} as a coordinator passes it to a shard. */
+  public static WriteOperation createOperation(Update update) {
     return switch (update) {
       case Update.Partial partial -> {
         byte[] patch = partial.toDocJson().getBytes(UTF_8);

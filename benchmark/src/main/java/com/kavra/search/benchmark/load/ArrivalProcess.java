@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 
 /** Poisson arrival times that never depend on responses. Confined to one thread. */
-final class ArrivalProcess {
+public final class ArrivalProcess {
   private static final double BURST_PERIOD_NANOS = 5e9;
   private static final double BURST_NANOS = 0.25e9;
   private static final double BURST_FACTOR = 1.5;
@@ -18,6 +18,10 @@ final class ArrivalProcess {
   private final TrafficPlan.Surge surge;
   private final SplittableRandom random;
   private double nextOffsetNanos;
+
+  public ArrivalProcess(double ratePerSecond, boolean hasBursts, long seed) {
+    this(ratePerSecond, hasBursts, TrafficPlan.Surge.NONE, Duration.ZERO, seed);
+  }
 
   ArrivalProcess(
       double ratePerSecond,
@@ -34,11 +38,11 @@ final class ArrivalProcess {
   }
 
   /** Returns the next arrival's offset from the run's start; {@code Long.MAX_VALUE} at rate 0. */
-  long getNextOffsetNanos() {
+  public long getNextOffsetNanos() {
     return ratePerNano == 0 ? Long.MAX_VALUE : (long) nextOffsetNanos;
   }
 
-  void advanceArrival() {
+  public void advanceArrival() {
     double factor = surge.getFactorAt(nextOffsetNanos);
     if (hasBursts) {
       boolean isInBurst = nextOffsetNanos % BURST_PERIOD_NANOS >= BURST_PERIOD_NANOS - BURST_NANOS;

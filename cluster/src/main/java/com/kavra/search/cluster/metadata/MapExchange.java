@@ -16,6 +16,8 @@ import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.Transport;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -147,6 +149,21 @@ public final class MapExchange implements ClusterMapSource {
   @Override
   public void addListener(Consumer<ClusterMap> listener) {
     localMap.addListener(listener);
+  }
+
+  /** Returns the map of the node at {@code address}, for a process that is no cluster member. */
+  public static CompletableFuture<ClusterMap> downloadMap(
+      Transport transport, InetSocketAddress address, Duration timeout) {
+    return transport
+        .sendToAddress(address, DOWNLOAD_MAP, 0L, timeout)
+        .thenApply(
+            download -> {
+              ClusterMap map = ClusterMap.EMPTY;
+              for (MapUpdate update : download.updates()) {
+                map = map.apply(update);
+              }
+              return map;
+            });
   }
 
   /** Applies whatever {@code peer} has beyond this node's map. Never fails. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutoff the result has every hit up to this one and none after it; null if it has all of
  *     the first {@code from + size} hits
  */
-record PartialResult(QueryResult result, @Nullable RankedHit cutoff) {
+public record PartialResult(QueryResult result, @Nullable RankedHit cutoff) {
   static final Codec<PartialResult> CODEC =
       Codec.of(
           (writer, partial) -> {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param fetchMode which documents come with the reply
  * @param fetchThreshold candidates that rank after it come without their documents
  */
-record QueryLimits(
+public record QueryLimits(
     long sharedDocumentCount,
     @Nullable RankedHit threshold,
     int bucketLimit,
@@ -44,7 +44,7 @@ record QueryLimits(
                   reader.readEnum(FETCH_MODES),
                   reader.readNullable(RankedHit.CODEC::read)));
 
-  enum FetchMode {
+  public enum FetchMode {
     NONE,
     /** No other result will be merged with this one, so the node knows the page. */
     PAGE,

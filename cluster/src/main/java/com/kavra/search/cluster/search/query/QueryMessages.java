@@ -14,18 +14,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of a search: the query, and its follow-ups on the same snapshots (I5). */
-final class QueryMessages {
-  static final MessageType<ReadRequest<QueryRequest>, ReadResponse<QueryReply>> QUERY =
+public final class QueryMessages {
+  public static final MessageType<ReadRequest<QueryRequest>, ReadResponse<QueryReply>> QUERY =
       ReadMessages.createReadType(
           "search.query", Lane.INTERACTIVE, QueryRequest.CODEC, QueryReply.CODEC);
 
   /** Only the requested parts of the response are valid. */
-  static final MessageType<FollowUp<Extension>, PartialResult> EXTEND =
+  public static final MessageType<FollowUp<Extension>, PartialResult> EXTEND =
       new MessageType<>(
           "search.extend", FollowUp.createCodec(Extension.CODEC), PartialResult.CODEC);
 
   /** The response has only the selected aggregation. */
-  static final MessageType<FollowUp<TermsSelection>, QueryResult> AGGREGATE =
+  public static final MessageType<FollowUp<TermsSelection>, QueryResult> AGGREGATE =
       new MessageType<>(
           "search.aggregate",
           Lane.BULK,
@@ -33,7 +33,7 @@ final class QueryMessages {
           QueryResult.CODEC);
 
   /** The response has one document for each hit, in order. */
-  static final MessageType<FollowUp<List<RankedHit>>, List<FetchedDocument>> FETCH =
+  public static final MessageType<FollowUp<List<RankedHit>>, List<FetchedDocument>> FETCH =
       new MessageType<>(
           "search.fetch",
           FollowUp.createCodec(
@@ -43,7 +43,7 @@ final class QueryMessages {
           QueryReply.DOCUMENTS_CODEC);
 
   /** Addresses {@code body} to the snapshots that one execution of a query has pinned. */
-  record FollowUp<B>(long queryRequestId, long executionId, B body) {
+  public record FollowUp<B>(long queryRequestId, long executionId, B body) {
     static <B> Codec<FollowUp<B>> createCodec(Codec<B> bodyCodec) {
       return Codec.of(
           (writer, request) ->
@@ -60,7 +60,7 @@ final class QueryMessages {
    * @param needsHits whether to return the first {@code from + size} hits, up to {@code threshold}
    * @param needsCount whether to count up to the request's whole limit
    */
-  record Extension(boolean needsHits, @Nullable RankedHit threshold, boolean needsCount) {
+  public record Extension(boolean needsHits, @Nullable RankedHit threshold, boolean needsCount) {
     static final Codec<Extension> CODEC =
         Codec.of(
             (writer, extension) ->

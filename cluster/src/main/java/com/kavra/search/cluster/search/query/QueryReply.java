@@ -12,7 +12,7 @@ import java.util.List;
  * @param executionId tells two executions of one request apart, whose snapshots may differ
  * @param documents those of consecutive hits, from the one at index {@code firstDocumentIndex}
  */
-record QueryReply(
+public record QueryReply(
     long executionId,
     PartialResult result,
     List<ShardProgress> shards,

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param compiled spares the coordinator's own node a second compilation; never serialized
  * @param compactSearch supplies the {@link CompactSearch} form for other nodes, if there is one
  */
-record QueryRequest(
+public record QueryRequest(
     byte[] json,
     long nowMillis,
     FallbackFields fallbackFields,

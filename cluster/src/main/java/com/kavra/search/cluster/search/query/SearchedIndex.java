@@ -16,7 +16,7 @@ import java.util.List;
  *
  * @param documentCount the size of the index when this node last searched it, or 0
  */
-record SearchedIndex(
+public record SearchedIndex(
     ReadPlan plan, CompiledSearch compiled, SearchStatistics statistics, long documentCount) {
   /** A search that is estimated to visit at most this many documents is not a scan. */
   private static final long MAX_CHEAP_COST = 1_000_000;
@@ -58,7 +58,7 @@ record SearchedIndex(
   }
 
   /** Returns a number that rises by one for each factor of four in the estimated cost. */
-  int computeCostClass() {
+  public int computeCostClass() {
     // A node that has not searched the index assumes that it is large.
     long cost =
         compiled.estimateCost(
@@ -66,7 +66,7 @@ record SearchedIndex(
     return (Long.SIZE + 1 - Long.numberOfLeadingZeros(cost / COST_CLASS_UNIT)) / 2;
   }
 
-  boolean isExpensive() {
+  public boolean isExpensive() {
     // A scan of most of the index takes the same CPU from the cluster however small its shards are.
     long limit = Math.min(documentCount / 2, EXPENSIVE_COST_PER_SHARD * getShardCount());
     SearchRequest request = compiled.getRequest();

@@ -36,7 +36,7 @@ public record ShardDirectory(Path root) {
     return root.resolve("exports");
   }
 
-  Path getCheckpointsDirectory() {
+  public Path getCheckpointsDirectory() {
     return root.resolve("checkpoints");
   }
 

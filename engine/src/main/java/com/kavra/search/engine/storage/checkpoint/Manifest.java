@@ -31,6 +31,10 @@ public record Manifest(
     return FORMAT.readVersioned(directory, FILE_NAME, Manifest::readFrom);
   }
 
+  public Manifest withState(byte[] newState) {
+    return new Manifest(leaves, partitions, textChangeCount, newState);
+  }
+
   public void write(Directory directory) throws IOException {
     FORMAT.write(directory, FILE_NAME, this::writeTo);
   }

@@ -57,6 +57,11 @@ public final class PartitionCounters {
         };
   }
 
+  /** Records that every document of the partition was analysed under {@code mapping}. */
+  public void clearLateFields(Mapping mapping) {
+    lateFields = LateFields.NONE.adoptVersion3Rules(mapping, 0, /* hasDocuments= */ false);
+  }
+
   public long getNextSequenceNumber() {
     return nextSequenceNumber;
   }

@@ -1,0 +1,113 @@
+package com.kavra.search.benchmark.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.kavra.search.benchmark.workload.Corpus;
+import com.kavra.search.benchmark.workload.Search;
+import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.WaveSettings;
+import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.fanout.ReadPlan;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.protocol.ShardTarget;
+import com.kavra.search.cluster.search.query.SearchedIndex;
+import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.cluster.search.statistics.StatisticsService;
+import com.kavra.search.cluster.shard.ShardSettings;
+import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.LeafSearcher;
+import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.search.SearchRequestParser;
+import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.transport.NettyTransport;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The measured node's shard, as the coordinators of an index of many such shards know it.
+ * Thread-safe.
+ */
+final class RemoteShard {
+  private final ReadDispatcher dispatcher;
+  private final StatisticsService statistics;
+  private final ReadPlan plan;
+  private final NodeInfo node;
+  private final Corpus corpus;
+
+  /** {@code map} must have one shard with one replica. */
+  RemoteShard(ClusterMap map, Corpus corpus, NettyTransport transport, Scheduler scheduler) {
+    this.corpus = corpus;
+    SearchEnvironment environment =
+        new SearchEnvironment(
+            transport,
+            transport.getTimerExecutor(),
+            scheduler,
+            scheduler.getBackgroundExecutor(),
+            new FixedMapSource(map),
+            new LeafSearcher(SearchCache.createDefault()),
+            WaveSettings.DEFAULT,
+            ShardSettings.DEFAULT.tombstoneRetention(),
+            new SplittableRandom(corpus.seed()));
+    dispatcher =
+        new ReadDispatcher(
+            transport,
+            environment.executor(),
+            scheduler,
+            environment.mapSource(),
+            environment.random());
+    statistics =
+        new StatisticsService(
+            environment,
+            dispatcher,
+            new ReadServer(transport, environment.executor(), scheduler, _ -> null));
+    plan = dispatcher.getPlan(map, map.getIndices().iterator().next());
+    node = map.getNode(plan.routes().getFirst().replicas().getFirst());
+  }
+
+  NodeInfo getNode() {
+    return node;
+  }
+
+  IndexMetadata getIndex() {
+    return plan.index();
+  }
+
+  ShardTarget getTarget() {
+    return plan.routes().getFirst().target();
+  }
+
+  /** Asks the node to build a version of the term statistics, and waits until it has arrived. */
+  void waitForStatistics(Search search) {
+    while (compileSearch(search.toJson().getBytes(UTF_8)).join().statistics().version() == null) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+    }
+  }
+
+  /** Compiles a search with the statistics of an index whose shards all have those of this one. */
+  CompletableFuture<SearchedIndex> compileSearch(byte[] json) {
+    CompiledSearch compiled =
+        CompiledSearch.compile(
+            SearchRequestParser.parse(json), getIndex().id(), getIndex().schema(), 0);
+    return dispatcher
+        .runRead(
+            ReadMessages.DEFAULT_TIMEOUT,
+            (scope, _) ->
+                statistics.resolveKeys(
+                    scope, plan, compiled.getStatisticsKeys(), /* mayUseVersion= */ true))
+        .thenApply(
+            counts -> {
+              Arrays.setAll(counts.values(), index -> counts.values()[index] * corpus.shareCount());
+              ReadPlan indexPlan =
+                  plan.selectRoutes(
+                      Collections.nCopies(corpus.shareCount(), plan.routes().getFirst()));
+              return new SearchedIndex(indexPlan, compiled, counts, corpus.listingCount());
+            });
+  }
+}
