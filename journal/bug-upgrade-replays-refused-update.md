@@ -7,7 +7,7 @@
 
 **Cause.** The log holds operations. `ShardEntry.decode` discarded the format version, so every entry was parsed by the newest rules.
 
-**Fix.** `EntryVersion` reaches the parser. For version 1, `Version1Values` has the numbers and dates of 0.1.0, names keep trailing dots, and
+**Fix.** `FeatureVersion` reaches the parser. For version 1, `Version1Values` has the numbers and dates of 0.1.0, names keep trailing dots, and
 `Version1MemberValidator` repeats its checks of unmapped members. Comparing the two releases showed two more differences: 0.1.0 validated every
 unmapped value of an updated document against its inferred type, and it had no limit on the length of a name. A document with over a million
 values is now parsed strictly; the former fallback to `parseStored` accepted values that 0.1.0 had refused.

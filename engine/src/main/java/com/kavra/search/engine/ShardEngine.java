@@ -1,6 +1,6 @@
 package com.kavra.search.engine;
 
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.nio.file.Path;
@@ -188,7 +188,7 @@ public interface ShardEngine extends AutoCloseable {
    *
    * @param entryVersion that of the log entry which holds {@code state}
    */
-  void putDocumentState(PartitionId partition, DocumentState state, EntryVersion entryVersion);
+  void putDocumentState(PartitionId partition, DocumentState state, FeatureVersion entryVersion);
 
   /** Returns the {@code _seq_no} that the next change to {@code partition} gets. */
   long getNextSequenceNumber(PartitionId partition);

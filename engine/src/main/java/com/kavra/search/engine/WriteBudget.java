@@ -1,6 +1,6 @@
 package com.kavra.search.engine;
 
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 
 /**
  * What the writes of one log entry may expand to. The leader stores it in the entry, so every
@@ -13,7 +13,10 @@ import com.kavra.search.model.EntryVersion;
  * @param entryVersion selects the rules by which the entry's writes are parsed and counted
  */
 public record WriteBudget(
-    long indexingBytes, long documentMemoryBytes, HeapState heapState, EntryVersion entryVersion) {
+    long indexingBytes,
+    long documentMemoryBytes,
+    HeapState heapState,
+    FeatureVersion entryVersion) {
   /**
    * The heaps of the fullest replicas, as the leader knew them.
    *
@@ -36,7 +39,7 @@ public record WriteBudget(
 
   /** The budget of an entry of format version 1, any write of which may have been acknowledged. */
   public static final WriteBudget UNLIMITED =
-      new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE, EntryVersion.V1);
+      new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE, FeatureVersion.V1);
 
   /** The size of the largest document. A log entry has room for one, with its headers. */
   public static final int MAX_DOCUMENT_BYTES = 15 << 20;
@@ -44,13 +47,13 @@ public record WriteBudget(
   /** About 8,000 documents of 1 KB. */
   private static final long MAX_INDEXING_BYTES = 16 << 20;
 
-  public WriteBudget(long indexingBytes, long documentMemoryBytes, EntryVersion entryVersion) {
+  public WriteBudget(long indexingBytes, long documentMemoryBytes, FeatureVersion entryVersion) {
     this(indexingBytes, documentMemoryBytes, HeapState.UNLIMITED, entryVersion);
   }
 
   /** Creates the budget of a new entry. */
   public WriteBudget(long indexingBytes, long documentMemoryBytes) {
-    this(indexingBytes, documentMemoryBytes, EntryVersion.CURRENT);
+    this(indexingBytes, documentMemoryBytes, FeatureVersion.LATEST);
   }
 
   /** Returns the budget for replicas whose maximum heap size is {@code heapBytes}. */
@@ -64,6 +67,10 @@ public record WriteBudget(
 
   public WriteBudget withHeapState(HeapState state) {
     return new WriteBudget(indexingBytes, documentMemoryBytes, state, entryVersion);
+  }
+
+  public WriteBudget withEntryVersion(FeatureVersion version) {
+    return new WriteBudget(indexingBytes, documentMemoryBytes, heapState, version);
   }
 
   public boolean isBufferFull() {

@@ -249,7 +249,12 @@ public final class ControllerClient implements ClusterAdmin {
   private IndexMetadata defineIndex(String name, IndexSettings settings, Mapping mapping) {
     IndexNames.validateIndexName(name);
     return IndexMetadata.create(
-        IndexId.generate(environment.random()), name, executor.getEpochMillis(), settings, mapping);
+            IndexId.generate(environment.random()),
+            name,
+            executor.getEpochMillis(),
+            settings,
+            mapping)
+        .withFeatureVersion(mapSource.getMap().getFeatureVersion());
   }
 
   private static IndexId resolveIndex(ClusterMap map, String name) {

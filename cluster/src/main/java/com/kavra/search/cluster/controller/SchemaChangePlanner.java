@@ -62,7 +62,7 @@ final class SchemaChangePlanner {
   void createIndex(IndexMetadata index, List<String> aliases) {
     checkNewIndexName(index);
     new MappingBuilder(index.schema().mapping()).checkFieldLimit(getFieldLimit(index));
-    addIndex(index, aliases);
+    addIndex(index.withFeatureVersion(map.getFeatureVersion()), aliases);
   }
 
   /** Like {@link #createIndex}, for a stored mapping, which may exceed a lowered field limit. */
@@ -177,8 +177,10 @@ final class SchemaChangePlanner {
     }
     changeIndex(index, index.settings(), merged, index.aliases());
 
-    updatedIndices.replaceAll(
-        (_, next) -> next.withSchema(next.schema().withPreviousSize(mapping.getSize())));
+    if (!map.needsUpgrade(index)) {
+      updatedIndices.replaceAll(
+          (_, next) -> next.withSchema(next.schema().withPreviousSize(mapping.getSize())));
+    }
   }
 
   void updateSettings(String expression, IndexSettings update) {
@@ -320,10 +322,15 @@ final class SchemaChangePlanner {
         || !analysis.equals(index.schema().analysis())
         || settings.getIntValue(IndexSetting.MAX_RESULT_WINDOW) != index.schema().maxResultWindow()
         || !mapping.equals(index.schema().mapping())
-        || !aliases.equals(getPlannedAliases(index))) {
+        || !aliases.equals(getPlannedAliases(index))
+        || map.needsUpgrade(index)) {
       affectedNames.addAll(index.aliases());
       checkShardsReachable(index);
-      putIndex(index.createSuccessor(settings, analysis, mapping, aliases));
+      IndexMetadata successor = index.createSuccessor(settings, analysis, mapping, aliases);
+      putIndex(
+          map.needsUpgrade(index)
+              ? successor.withFeatureVersion(map.getFeatureVersion())
+              : successor);
     }
   }
 

@@ -143,7 +143,9 @@ final class SnapshotPlanner {
    */
   private static List<MapChange> planRestoredIndex(
       ClusterMap map, SnapshotJob.RestoredIndex restored) {
-    IndexMetadata index = restored.definition();
+    map.getFeatureVersion()
+        .checkSupports(restored.definition().schema().featureVersion(), "the snapshot");
+    IndexMetadata index = restored.definition().withFeatureVersion(map.getFeatureVersion());
     new SchemaChangePlanner(map).createRestoredIndex(index);
     List<List<PartitionId>> partitionsByShard = restored.partitionsByShard();
     SortedMap<String, List<String>> layoutSettings = new TreeMap<>(index.settings().values());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.kavra.search.cluster.membership.StoredMembership.ClosedGroup;
 import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.cluster.metadata.StateFile;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -341,6 +342,7 @@ public final class DataDirectory {
     return ClusterMap.EMPTY.applyChanges(
         List.of(
             new MapChange.Initialize(random.nextLong(1, Long.MAX_VALUE), 0, 1),
+            new MapChange.SetFeatureVersion(FeatureVersion.LATEST, FeatureVersion.LATEST),
             new MapChange.PutNode(founder),
             new MapChange.PutMetadataGroup(GroupMembership.create(List.of(founder.id())))));
   }

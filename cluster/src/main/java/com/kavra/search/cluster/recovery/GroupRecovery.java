@@ -14,6 +14,7 @@ import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -157,7 +158,10 @@ record GroupRecovery(
         new ForceRequest(
             survivor.group().getId(),
             survivor.createMembership().changeNumber(),
-            commands.stream().map(command -> new ShardEntry.Command(command).encode()).toList(),
+            commands.stream()
+                .map(
+                    command -> ShardEntry.Command.create(command, FeatureVersion.IMPLICIT).encode())
+                .toList(),
             survivor.peers().stream().map(ReplicaPosition::nodeId).toList(),
             survivor.computeLastIndexOfPeers()));
   }

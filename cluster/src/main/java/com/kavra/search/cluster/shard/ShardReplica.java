@@ -79,11 +79,7 @@ public final class ShardReplica implements ReadableReplica {
     this.writerExecutor = writerExecutor;
     writeBatcher =
         new WriteBatcher(
-            group,
-            stateMachine::getEngine,
-            () -> stateMachine.getMetadata().isIndexDeleted(),
-            writerExecutor,
-            settings);
+            group, stateMachine::getEngine, stateMachine::getMetadata, writerExecutor, settings);
     stateMachine.setPublishAction(this::onPublish);
     updateDocumentCount();
     updatePartitionSizes();
@@ -181,7 +177,9 @@ public final class ShardReplica implements ReadableReplica {
    */
   public CompletableFuture<CommandResult> appendCommand(ShardCommand command) {
     return group
-        .append(new ShardEntry.Command(command).encode())
+        .append(
+            ShardEntry.Command.create(command, stateMachine.getMetadata().getFeatureVersion())
+                .encode())
         .thenApply(CommandResult.class::cast);
   }
 

@@ -7,7 +7,9 @@ import com.kavra.search.cluster.shard.protocol.EntryResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
+import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.ReplicatedGroup;
@@ -55,7 +57,7 @@ final class WriteBatcher {
 
   private final ReplicatedGroup<EntryResult> group;
   private final Supplier<ShardEngine> engineSupplier;
-  private final BooleanSupplier isIndexDeleted;
+  private final Supplier<ShardMetadata> metadataSupplier;
   private final SerialExecutor writerExecutor;
   private final ShardSettings settings;
 
@@ -75,12 +77,12 @@ final class WriteBatcher {
   WriteBatcher(
       ReplicatedGroup<EntryResult> group,
       Supplier<ShardEngine> engineSupplier,
-      BooleanSupplier isIndexDeleted,
+      Supplier<ShardMetadata> metadataSupplier,
       SerialExecutor writerExecutor,
       ShardSettings settings) {
     this.group = group;
     this.engineSupplier = engineSupplier;
-    this.isIndexDeleted = isIndexDeleted;
+    this.metadataSupplier = metadataSupplier;
     this.writerExecutor = writerExecutor;
     this.settings = settings;
 
@@ -140,7 +142,7 @@ final class WriteBatcher {
     LeaderReply<BatchResult> heapRefusal = readReplicaHeaps().findRefusal(batch);
     if (isClosed || !group.getStatus().isLeader()) {
       reply.complete(NOT_LEADER_REFUSAL);
-    } else if (isIndexDeleted.getAsBoolean()) {
+    } else if (metadataSupplier.get().isIndexDeleted()) {
       // The replicas are about to close, which would leave the outcome of an entry unknown.
       reply.complete(
           new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the index is deleted"));
@@ -191,11 +193,13 @@ final class WriteBatcher {
   private void appendEntry(List<QueuedBatch> members) {
     ReplicaHeaps heaps = readReplicaHeaps();
     boolean isBufferFull = heaps.isBufferFull();
+    WriteBudget budget =
+        heaps.createBudget().withEntryVersion(metadataSupplier.get().getFeatureVersion());
     ShardEntry entry =
         new ShardEntry.Writes(
             Math.max(0, writerExecutor.getEpochMillis()),
             isBufferFull,
-            isBufferFull ? heaps.createBudget().withFullBuffer() : heaps.createBudget(),
+            isBufferFull ? budget.withFullBuffer() : budget,
             members.stream().map(QueuedBatch::batch).toList());
     entriesInFlight.incrementAndGet();
     lastEntryNanos = writerExecutor.getMonotonicNanos();

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.NIOFSDirectory;
@@ -115,7 +116,7 @@ public final class LeafEngineFactory implements EngineFactory {
       Executor writerExecutor,
       Runnable layoutListener)
       throws IOException {
-    EngineContext context = createContext(workingDirectory, writerExecutor);
+    EngineContext context = createContext(workingDirectory, schema, writerExecutor);
     LoadedContent content =
         checkpointDirectory == null
             ? new LoadedContent(List.of(), List.of(), 0, memory.openAccount())
@@ -133,15 +134,15 @@ public final class LeafEngineFactory implements EngineFactory {
       Runnable layoutListener,
       ShardEngine replacedEngine)
       throws IOException {
-    EngineContext context = createContext(workingDirectory, writerExecutor);
+    EngineContext context = createContext(workingDirectory, schema, writerExecutor);
     LoadedContent content =
         CheckpointReader.loadCopy(
             context, checkpointDirectory, replacedEngine.getStatistics().columnBytes());
     return new LeafShardEngine(context, content, schema, layoutListener);
   }
 
-  private EngineContext createContext(Path workingDirectory, Executor writerExecutor)
-      throws IOException {
+  private EngineContext createContext(
+      Path workingDirectory, IndexSchema schema, Executor writerExecutor) throws IOException {
     return new EngineContext(
         settings,
         new WorkingDirectory(workingDirectory),
@@ -154,6 +155,7 @@ public final class LeafEngineFactory implements EngineFactory {
         closeExecutor,
         mergePacers,
         memory,
+        new AtomicReference<>(schema.featureVersion()),
         new AtomicBoolean());
   }
 }

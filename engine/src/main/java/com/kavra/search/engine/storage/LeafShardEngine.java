@@ -34,7 +34,7 @@ import com.kavra.search.engine.storage.write.DocumentMemory;
 import com.kavra.search.engine.storage.write.DocumentStore;
 import com.kavra.search.engine.storage.write.PreparedWriteSequence;
 import com.kavra.search.engine.storage.write.WritePreparer;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.scheduler.SharedHeap;
@@ -106,6 +106,7 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public void setSchema(IndexSchema schema) {
+    context.featureVersion().set(schema.featureVersion());
     store.setSchema(schema);
   }
 
@@ -407,7 +408,7 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public void putDocumentState(
-      PartitionId partition, DocumentState state, EntryVersion entryVersion) {
+      PartitionId partition, DocumentState state, FeatureVersion entryVersion) {
     try {
       store.putState(partition.toOrdinal(), state, entryVersion);
       advanceSequenceNumber(partition, state.sequenceNumber() + 1);

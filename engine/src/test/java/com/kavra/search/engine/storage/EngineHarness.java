@@ -12,7 +12,7 @@ import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.storage.state.EngineSettings;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
@@ -128,9 +128,9 @@ public final class EngineHarness implements AutoCloseable {
   }
 
   /** Applies {@code operation} as an entry of {@code version}. */
-  OperationOutcome apply(WriteOperation operation, EntryVersion version) {
+  OperationOutcome apply(WriteOperation operation, FeatureVersion version) {
     WriteBudget budget =
-        version == EntryVersion.V1
+        version == FeatureVersion.V1
             ? WriteBudget.UNLIMITED
             : new WriteBudget(BUDGET.indexingBytes(), BUDGET.documentMemoryBytes(), version);
     try (WriteSequence sequence = engine.startWrites(List.of(operation), 1, budget)) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteOperation;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.Mapping;
@@ -51,11 +51,11 @@ final class EntryVersionTest {
           "type":"double"                              | "3.5 "
           """)
   void valueThatOnlyRelease1RefusedFailsAnUpdateOfVersion1(String field, String value) {
-    harness.apply(EngineHarness.createIndex("a", "{\"late\":" + value + "}"), EntryVersion.V1);
+    harness.apply(EngineHarness.createIndex("a", "{\"late\":" + value + "}"), FeatureVersion.V1);
     harness.extendMapping("{\"properties\":{\"late\":{" + field + "}}}");
 
-    assertThat(updateTitle(EntryVersion.V1)).isInstanceOf(OperationOutcome.Failure.class);
-    assertThat(updateTitle(EntryVersion.V2))
+    assertThat(updateTitle(FeatureVersion.V1)).isInstanceOf(OperationOutcome.Failure.class);
+    assertThat(updateTitle(FeatureVersion.V2))
         .isEqualTo(new OperationOutcome.Success(WriteResult.UPDATED, 2, 1));
   }
 
@@ -70,11 +70,11 @@ final class EntryVersionTest {
         "{\"x\":[\"2026-02-03\",\"soon\"]}"
       })
   void unmappedValuesAreValidatedInAnEntryOfVersion1(String source) {
-    harness.apply(EngineHarness.createIndex("a", source), EntryVersion.V1);
+    harness.apply(EngineHarness.createIndex("a", source), FeatureVersion.V1);
     harness.extendMapping("{\"dynamic\":true}");
 
-    assertThat(updateTitle(EntryVersion.V1)).isInstanceOf(OperationOutcome.Failure.class);
-    assertThat(updateTitle(EntryVersion.V2)).isInstanceOf(OperationOutcome.Success.class);
+    assertThat(updateTitle(FeatureVersion.V1)).isInstanceOf(OperationOutcome.Failure.class);
+    assertThat(updateTitle(FeatureVersion.V2)).isInstanceOf(OperationOutcome.Success.class);
   }
 
   @Test
@@ -90,7 +90,7 @@ final class EntryVersionTest {
 
   @ParameterizedTest
   @EnumSource
-  void storedOffsetPast18HoursFailsOnlyItsUpdate(EntryVersion version) {
+  void storedOffsetPast18HoursFailsOnlyItsUpdate(FeatureVersion version) {
     harness.apply(EngineHarness.createIndex("a", "{\"late\":\"2026-02-03 04:05+20:00\"}"), version);
     harness.extendMapping(
         "{\"properties\":{\"late\":{\"type\":\"date\",\"format\":\"yyyy-MM-dd HH:mmXXX\"}}}");
@@ -109,9 +109,9 @@ final class EntryVersionTest {
     WriteOperation operation =
         EngineHarness.createIndex("a", "{\"size\":{\"title\":[1]},\"brand\":\"b\"}");
 
-    assertThat(harness.apply(operation, EntryVersion.V2))
+    assertThat(harness.apply(operation, FeatureVersion.V2))
         .isInstanceOf(OperationOutcome.Failure.class);
-    assertThat(harness.apply(operation, EntryVersion.V3))
+    assertThat(harness.apply(operation, FeatureVersion.V3))
         .isEqualTo(new OperationOutcome.Success(WriteResult.CREATED, 1, 0));
     assertThat(List.of("title", "brand")).map(harness::countDocumentsWith).containsExactly(0L, 1L);
   }
@@ -125,9 +125,9 @@ final class EntryVersionTest {
     Mapping mapping = harness.getSchema().mapping();
     byte[] source = "{\"released\":\"2026-01\"}".getBytes(UTF_8);
 
-    assertThat(DocumentParser.parseLogged(mapping, source, EntryVersion.V2).dynamicUpdate())
+    assertThat(DocumentParser.parseLogged(mapping, source, FeatureVersion.V2).dynamicUpdate())
         .isNull();
-    assertThat(DocumentParser.parseLogged(mapping, source, EntryVersion.V3).dynamicUpdate())
+    assertThat(DocumentParser.parseLogged(mapping, source, FeatureVersion.V3).dynamicUpdate())
         .isNotNull();
   }
 
@@ -151,24 +151,24 @@ final class EntryVersionTest {
       String field, String value, WriteResult expected) {
     harness.extendMapping("{\"properties\":{\"revision\":{" + field + "}}}");
     String source = "{\"revision\":" + value + "}";
-    harness.apply(EngineHarness.createIndex("a", source.formatted("1.1")), EntryVersion.V1);
+    harness.apply(EngineHarness.createIndex("a", source.formatted("1.1")), FeatureVersion.V1);
     WriteOperation update =
         EngineHarness.createUpdate(harness.getSchema(), "a", source.formatted("1.10"));
 
-    assertThat(List.of(EntryVersion.V1, EntryVersion.V2, EntryVersion.V3, EntryVersion.V3))
+    assertThat(List.of(FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3, FeatureVersion.V3))
         .map(version -> ((OperationOutcome.Success) harness.apply(update, version)).result())
         .containsExactly(WriteResult.NOOP, WriteResult.NOOP, expected, WriteResult.NOOP);
   }
 
   private void assertAcceptedOnlyInVersion1(String source) {
     WriteOperation operation = EngineHarness.createIndex("a", source);
-    assertThat(harness.apply(operation, EntryVersion.V1))
+    assertThat(harness.apply(operation, FeatureVersion.V1))
         .isEqualTo(new OperationOutcome.Success(WriteResult.CREATED, 1, 0));
-    assertThat(harness.apply(operation, EntryVersion.V2))
+    assertThat(harness.apply(operation, FeatureVersion.V2))
         .isInstanceOf(OperationOutcome.Failure.class);
   }
 
-  private OperationOutcome updateTitle(EntryVersion version) {
+  private OperationOutcome updateTitle(FeatureVersion version) {
     return harness.apply(
         EngineHarness.createUpdate(harness.getSchema(), "a", "{\"title\":\"lamp\"}"), version);
   }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.DocumentState;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.testing.SmallHeapProcess;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -86,7 +86,7 @@ final class LargeDocumentMemoryTest {
                     .putDocumentState(
                         EngineHarness.PARTITION,
                         new DocumentState("large", 2, 1, expectedSource.getBytes(UTF_8), 0),
-                        EntryVersion.CURRENT);
+                        FeatureVersion.LATEST);
               }
               assertThat(harness.getSource("large").equals(expectedSource)).isTrue();
             }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -103,7 +103,7 @@ final class LateFieldsTest {
         .putDocumentState(
             EngineHarness.PARTITION,
             new DocumentState("red", 2, 2, source, 0),
-            EntryVersion.CURRENT);
+            FeatureVersion.LATEST);
 
     assertThat(harness.countDocumentsWith("color")).isEqualTo(1);
   }
@@ -124,7 +124,7 @@ final class LateFieldsTest {
       String indexedField,
       @TempDir Path directory)
       throws IOException {
-    for (EntryVersion version : List.of(EntryVersion.V2, EntryVersion.V3)) {
+    for (FeatureVersion version : List.of(FeatureVersion.V2, FeatureVersion.V3)) {
       try (var engine =
           new EngineHarness(directory.resolve(version.name()), EngineHarness.createSettings(2))) {
         engine.setSchema(
@@ -140,7 +140,7 @@ final class LateFieldsTest {
 
         engine.apply(EngineHarness.createUpdate(engine.getSchema(), "a", "{\"stock\":2}"), version);
         assertThat(engine.countDocumentsWith(indexedField))
-            .isEqualTo(version == EntryVersion.V3 ? 1 : 0);
+            .isEqualTo(version == FeatureVersion.V3 ? 1 : 0);
         engine.update("a", "{\"stock\":3}");
         assertThat(engine.countDocumentsWith(indexedField)).isEqualTo(1);
       }

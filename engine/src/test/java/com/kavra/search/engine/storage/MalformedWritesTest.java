@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteOperation;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -129,7 +129,7 @@ final class MalformedWritesTest {
             .putDocumentState(
                 EngineHarness.PARTITION,
                 new DocumentState("" + id, 9, 1_000 + 2L * id, source.getBytes(UTF_8), 0),
-                EntryVersion.CURRENT);
+                FeatureVersion.LATEST);
         assertThat(harness.getSource("" + id)).isEqualTo(source);
       }
       harness.runAllTasks();

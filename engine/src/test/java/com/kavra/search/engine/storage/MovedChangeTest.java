@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.DocumentState;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
@@ -47,7 +47,7 @@ final class MovedChangeTest {
     harness.index("a", "{\"stock\":1,\"size\":\"S\"}");
     harness.extendMapping(mappingChange);
 
-    putSource("{\"stock\":2,\"size\":\"XL\"}", EntryVersion.V3);
+    putSource("{\"stock\":2,\"size\":\"XL\"}", FeatureVersion.V3);
 
     assertThat(harness.getSource("a")).isEqualTo("{\"stock\":2,\"size\":\"XL\"}");
   }
@@ -58,7 +58,7 @@ final class MovedChangeTest {
     harness.index("a", "{\"stock\":1,\"size\":\"S\"}");
     harness.extendMapping("{\"dynamic\":\"strict\"}");
 
-    putSource("{\"stock\":2,\"size\":\"XL\"}", EntryVersion.V2);
+    putSource("{\"stock\":2,\"size\":\"XL\"}", FeatureVersion.V2);
 
     assertThat(harness.getSource("a")).isEqualTo("{\"stock\":2,\"size\":\"S\"}");
   }
@@ -71,7 +71,7 @@ final class MovedChangeTest {
           "size":{"type":"keyword","copy_to":["count","all"],
             "fields":{"number":{"type":"integer"},"text":{"type":"text"}}}}}""");
 
-    putSource("{\"size\":\"XL\"}", EntryVersion.V3);
+    putSource("{\"size\":\"XL\"}", FeatureVersion.V3);
 
     assertThat(List.of("size", "size.text", "all"))
         .map(harness::countDocumentsWith)
@@ -87,17 +87,17 @@ final class MovedChangeTest {
     harness.setSchema(new IndexSchema(2, mapping.build(), harness.getSchema().analysis()));
     harness.index("a", "{\"sold\":\"2026\"}");
 
-    putSource("{\"sold\":\"999999999999999\"}", EntryVersion.V3);
+    putSource("{\"sold\":\"999999999999999\"}", FeatureVersion.V3);
 
     assertThat(harness.getSource("a")).isEqualTo("{\"sold\":\"999999999999999\"}");
   }
 
   @ParameterizedTest
   @CsvSource({"V2, 0", "V3, 1"})
-  void firstChangeOfVersion3IndexesALateField(EntryVersion version, long expectedCount) {
+  void firstChangeOfVersion3IndexesALateField(FeatureVersion version, long expectedCount) {
     harness.extendMapping(
         "{\"dynamic\":\"false_allow_templates\",\"properties\":{\"amount\":{\"type\":\"long\"}}}");
-    putSource("{\"amount\":1,\"size\":\"S\"}", EntryVersion.V2);
+    putSource("{\"amount\":1,\"size\":\"S\"}", FeatureVersion.V2);
     harness.extendMapping("{\"properties\":{\"size\":{\"type\":\"keyword\"}}}");
 
     putSource("{\"amount\":2,\"size\":\"S\"}", version);
@@ -105,7 +105,7 @@ final class MovedChangeTest {
     assertThat(harness.countDocumentsWith("size")).isEqualTo(expectedCount);
   }
 
-  private void putSource(String source, EntryVersion version) {
+  private void putSource(String source, FeatureVersion version) {
     harness
         .getEngine()
         .putDocumentState(

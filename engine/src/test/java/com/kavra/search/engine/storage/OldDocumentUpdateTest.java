@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.OperationOutcome;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -71,7 +71,8 @@ final class OldDocumentUpdateTest {
           V1 | "price.":"3 pcs"         | {}
           V1 | "%.1001s":1              | {"dynamic":true}
           """)
-  void documentStaysUpdatableAndMovable(EntryVersion version, String members, String laterMapping) {
+  void documentStaysUpdatableAndMovable(
+      FeatureVersion version, String members, String laterMapping) {
     String source = "{\"stock\":1," + members.formatted(LONG_TEXT) + "}";
     harness.apply(EngineHarness.createIndex("a", source), version);
     harness.extendMapping(laterMapping);
@@ -91,13 +92,13 @@ final class OldDocumentUpdateTest {
         .putDocumentState(
             EngineHarness.PARTITION,
             new DocumentState("b", 1, 4, source.getBytes(UTF_8), 0),
-            EntryVersion.CURRENT);
+            FeatureVersion.LATEST);
     assertThat(harness.getSource("b")).isEqualTo(source);
   }
 
   @Test
   void patchWithALongTokenIsRefused() {
-    harness.apply(EngineHarness.createIndex("a", "{\"stock\":1}"), EntryVersion.V2);
+    harness.apply(EngineHarness.createIndex("a", "{\"stock\":1}"), FeatureVersion.V2);
 
     assertThat(harness.update("a", "{\"code\":\"" + LONG_TEXT + "\"}"))
         .isInstanceOf(OperationOutcome.Failure.class);
@@ -108,8 +109,9 @@ final class OldDocumentUpdateTest {
 
   @ParameterizedTest
   @EnumSource(names = {"V2", "V3"})
-  void invalidValueOfALateFieldRefusesOnlyAnUpdateThatIsNotNumeric(EntryVersion version) {
-    harness.apply(EngineHarness.createIndex("a", "{\"stock\":1,\"late\":\"M\"}"), EntryVersion.V2);
+  void invalidValueOfALateFieldRefusesOnlyAnUpdateThatIsNotNumeric(FeatureVersion version) {
+    harness.apply(
+        EngineHarness.createIndex("a", "{\"stock\":1,\"late\":\"M\"}"), FeatureVersion.V2);
     harness.extendMapping("{\"properties\":{\"late\":{\"type\":\"long\",\"copy_to\":\"code\"}}}");
 
     assertThat(
@@ -130,7 +132,7 @@ final class OldDocumentUpdateTest {
         {"properties": {"ids": {"type": "long", "fields":
           {"a": {"type": "long"}, "b": {"type": "long"}, "c": {"type": "long"}}}}}""");
     String source = "{\"stock\":1,\"x\":1,\"ids\":[" + "1,".repeat(250_000) + "1]}";
-    harness.apply(EngineHarness.createIndex("a", source), EntryVersion.V1);
+    harness.apply(EngineHarness.createIndex("a", source), FeatureVersion.V1);
     harness.extendMapping("{\"dynamic\":true}");
 
     assertThat(harness.update("a", "{\"stock\":2}")).isEqualTo(createUpdated(2));

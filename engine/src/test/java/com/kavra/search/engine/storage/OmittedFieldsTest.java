@@ -14,8 +14,8 @@ import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.SearchScope;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.state.EngineSettings;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
@@ -256,7 +256,7 @@ final class OmittedFieldsTest {
           .putDocumentState(
               EngineHarness.PARTITION,
               new DocumentState("large", 1, 0, source.getBytes(UTF_8), 0),
-              EntryVersion.CURRENT);
+              FeatureVersion.LATEST);
     } else {
       largeHeap.applyEntry(
           List.of(EngineHarness.createIndex("large", source)), WriteBudget.UNLIMITED);

@@ -11,7 +11,7 @@ import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.storage.StorageModel.ExpectedState;
 import com.kavra.search.engine.storage.StorageModel.PartitionedId;
 import com.kavra.search.engine.storage.state.EngineSettings;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteResult;
 import java.io.IOException;
@@ -234,7 +234,7 @@ final class StoragePropertyTest {
       engine.putDocumentState(
           partition,
           DocumentState.CODEC.decode(DocumentState.CODEC.encode(change)),
-          EntryVersion.CURRENT);
+          FeatureVersion.LATEST);
     }
   }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.OperationOutcome.Success;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.document.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,7 +68,7 @@ final class TokenLengthTest {
 
   @ParameterizedTest
   @EnumSource(names = {"V1", "V2"})
-  void documentOfAnEarlierReleaseIsReplayedAndUpdatedInPlace(EntryVersion version)
+  void documentOfAnEarlierReleaseIsReplayedAndUpdatedInPlace(FeatureVersion version)
       throws IOException {
     assertThat(harness.apply(EngineHarness.createIndex("a", SOURCE), version))
         .isEqualTo(new Success(WriteResult.CREATED, 1, 0));
@@ -90,7 +90,7 @@ final class TokenLengthTest {
         .putDocumentState(
             EngineHarness.PARTITION,
             new DocumentState("a", 1, 0, SOURCE.getBytes(UTF_8), 0),
-            EntryVersion.CURRENT);
+            FeatureVersion.LATEST);
     assertThat(harness.getSource("a")).isEqualTo(SOURCE);
   }
 

@@ -10,8 +10,8 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
@@ -153,7 +153,7 @@ final class WriteBudgetTest {
         .putDocumentState(
             EngineHarness.PARTITION,
             new DocumentState("a", 2, 1, "{\"note\":\"late\",\"stock\":2}".getBytes(UTF_8), 0),
-            EntryVersion.V1);
+            FeatureVersion.V1);
 
     EngineSnapshot snapshot = harness.getEngine().createSnapshot();
     assertThat(snapshot.getFieldStatistics("note").documentCount())

@@ -8,8 +8,8 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.OperationOutcome.Success;
 import com.kavra.search.engine.WriteOperation;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
@@ -176,7 +176,7 @@ final class WriteSemanticsTest {
     harness.setSchema(new IndexSchema(2, schema.mapping().merge(added, 100), schema.analysis()));
 
     harness.reopen(harness.writeCheckpoint());
-    harness.getEngine().putDocumentState(EngineHarness.PARTITION, oldState, EntryVersion.CURRENT);
+    harness.getEngine().putDocumentState(EngineHarness.PARTITION, oldState, FeatureVersion.LATEST);
     assertThat(harness.getSource("old")).isEqualTo("{\"weight\":\"heavy\"}");
     harness.update("old", "{\"weight\":5}");
 
@@ -209,13 +209,13 @@ final class WriteSemanticsTest {
 
   @Test
   void updateOfVersion2IgnoresTheStoredFieldsThatBecameDynamic() {
-    harness.apply(EngineHarness.createIndex("a", "{\"color\":\"red\"}"), EntryVersion.V2);
+    harness.apply(EngineHarness.createIndex("a", "{\"color\":\"red\"}"), FeatureVersion.V2);
     harness.extendMapping("{\"dynamic\":true}");
 
     assertThat(
             harness.apply(
                 EngineHarness.createUpdate(harness.getSchema(), "a", "{\"title\":\"sofa\"}"),
-                EntryVersion.V2))
+                FeatureVersion.V2))
         .isEqualTo(new Success(WriteResult.UPDATED, 2, 1));
   }
 

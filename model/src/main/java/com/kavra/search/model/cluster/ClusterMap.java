@@ -3,6 +3,7 @@ package com.kavra.search.model.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -32,6 +33,8 @@ public final class ClusterMap {
   final long clusterId;
   final int nextShardId;
   final long nextOperationId;
+  final FeatureVersion featureVersion;
+  final FeatureVersion requiredFeatureVersion;
   final GroupMembership metadataGroup;
   final List<NodeId> expelledNodes;
   final List<ShardId> abandonedShards;
@@ -54,6 +57,8 @@ public final class ClusterMap {
     clusterId = builder.clusterId;
     nextShardId = builder.nextShardId;
     nextOperationId = builder.nextOperationId;
+    featureVersion = builder.featureVersion;
+    requiredFeatureVersion = builder.requiredFeatureVersion;
     metadataGroup = builder.metadataGroup;
     expelledNodes = builder.expelledNodes;
     departedDrainedNodes = builder.departedDrainedNodes;
@@ -79,6 +84,27 @@ public final class ClusterMap {
   /** Returns the random id chosen at bootstrap, or 0 for {@link #EMPTY}. */
   public long getClusterId() {
     return clusterId;
+  }
+
+  /**
+   * Returns the version whose messages, map changes and node files may be used. Every member
+   * supports it and can no longer be rolled back. An index follows a moment later.
+   */
+  public FeatureVersion getFeatureVersion() {
+    return featureVersion;
+  }
+
+  /**
+   * Returns the version that a node must support to be a member. It exceeds {@link
+   * #getFeatureVersion} while a finalization waits for the members to store it.
+   */
+  public FeatureVersion getRequiredFeatureVersion() {
+    return requiredFeatureVersion;
+  }
+
+  /** Returns whether {@code index} has an older feature version than the cluster. */
+  public boolean needsUpgrade(IndexMetadata index) {
+    return !index.schema().featureVersion().isAtLeast(featureVersion);
   }
 
   public ShardId getNextShardId() {
@@ -378,6 +404,9 @@ public final class ClusterMap {
   public MapUpdate toUpdate() {
     List<MapChange> changes = new ArrayList<>();
     changes.add(new MapChange.Initialize(clusterId, nextShardId, nextOperationId));
+    if (requiredFeatureVersion != FeatureVersion.IMPLICIT) {
+      changes.add(new MapChange.SetFeatureVersion(featureVersion, requiredFeatureVersion));
+    }
     changes.add(new MapChange.PutMetadataGroup(metadataGroup));
     changes.add(new MapChange.ExpelNodes(expelledNodes));
     changes.add(new MapChange.PutDepartedDrainedNodes(departedDrainedNodes));

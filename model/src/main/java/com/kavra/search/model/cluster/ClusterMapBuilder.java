@@ -2,6 +2,7 @@ package com.kavra.search.model.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -16,6 +17,8 @@ final class ClusterMapBuilder {
   long clusterId;
   int nextShardId;
   long nextOperationId = 1;
+  FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
+  FeatureVersion requiredFeatureVersion = FeatureVersion.IMPLICIT;
   GroupMembership metadataGroup = GroupMembership.create(List.of());
   List<NodeId> expelledNodes = List.of();
   List<ShardId> abandonedShards = List.of();
@@ -38,6 +41,8 @@ final class ClusterMapBuilder {
     clusterId = base.clusterId;
     nextShardId = base.nextShardId;
     nextOperationId = base.nextOperationId;
+    featureVersion = base.featureVersion;
+    requiredFeatureVersion = base.requiredFeatureVersion;
     metadataGroup = base.metadataGroup;
     expelledNodes = base.expelledNodes;
     abandonedShards = base.abandonedShards;
@@ -61,6 +66,10 @@ final class ClusterMapBuilder {
         clusterId = initialize.clusterId();
         nextShardId = initialize.nextShardId();
         nextOperationId = initialize.nextOperationId();
+      }
+      case MapChange.SetFeatureVersion set -> {
+        featureVersion = set.version();
+        requiredFeatureVersion = set.requiredVersion();
       }
       case MapChange.PutNode(NodeInfo node) -> nodes.edit().put(node.id(), node);
       case MapChange.RemoveNode(NodeId nodeId) -> nodes.edit().remove(nodeId);

@@ -3,6 +3,7 @@ package com.kavra.search.model.cluster;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.kavra.search.model.DocumentIds;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -47,7 +48,8 @@ public record IndexMetadata(
             mapping,
             settings.getAnalysis(),
             settings.getIntValue(IndexSetting.MAX_RESULT_WINDOW),
-            null);
+            null,
+            FeatureVersion.LATEST);
     return new IndexMetadata(
         id, name, creationEpochMillis, false, slotCount, settings, schema, List.of());
   }
@@ -84,6 +86,11 @@ public record IndexMetadata(
         id, name, creationEpochMillis, open, slotCount, settings, newSchema, aliases);
   }
 
+  /** See {@link IndexSchema#withFeatureVersion}. */
+  public IndexMetadata withFeatureVersion(FeatureVersion newVersion) {
+    return withSchema(schema.withFeatureVersion(newVersion));
+  }
+
   public IndexMetadata withSettings(IndexSettings newSettings) {
     return new IndexMetadata(
         id, name, creationEpochMillis, open, slotCount, newSettings, schema, aliases);
@@ -107,7 +114,8 @@ public record IndexMetadata(
             newMapping,
             newAnalysis,
             newSettings.getIntValue(IndexSetting.MAX_RESULT_WINDOW),
-            null);
+            null,
+            schema.featureVersion());
     return new IndexMetadata(
         id, name, creationEpochMillis, open, slotCount, newSettings, newSchema, newAliases);
   }

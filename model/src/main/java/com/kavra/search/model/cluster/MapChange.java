@@ -1,6 +1,7 @@
 package com.kavra.search.model.cluster;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -12,6 +13,15 @@ import java.util.List;
 public sealed interface MapChange {
   /** Sets the cluster's id and the next ids to allocate. The first change of every map. */
   record Initialize(long clusterId, int nextShardId, long nextOperationId) implements MapChange {}
+
+  /**
+   * A step of the finalization of an upgrade.
+   *
+   * @param version see {@link ClusterMap#getFeatureVersion}
+   * @param requiredVersion see {@link ClusterMap#getRequiredFeatureVersion}
+   */
+  record SetFeatureVersion(FeatureVersion version, FeatureVersion requiredVersion)
+      implements MapChange {}
 
   record PutNode(NodeInfo node) implements MapChange {}
 

@@ -1,7 +1,7 @@
 package com.kavra.search.model.document;
 
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -27,7 +27,7 @@ public final class DocumentParser {
   private final JsonParser parser;
   private final boolean isLenient;
 
-  private final EntryVersion version;
+  private final FeatureVersion version;
   private final UnmappedMemberHandler dynamicUpdate;
 
   private final ValueCollector values;
@@ -38,7 +38,7 @@ public final class DocumentParser {
       Mapping mapping,
       JsonParser parser,
       boolean isLenient,
-      EntryVersion version,
+      FeatureVersion version,
       UnmappedMemberHandler dynamicUpdate) {
     this.dynamicUpdate = dynamicUpdate;
     this.values = new ValueCollector(mapping, isLenient, version);
@@ -53,13 +53,13 @@ public final class DocumentParser {
    * dynamic update has only the first unmapped field; {@link InferenceContext} infers them all.
    */
   public static ParsedDocument parse(Mapping mapping, byte[] json) {
-    return parseLogged(mapping, json, EntryVersion.CURRENT);
+    return parseLogged(mapping, json, FeatureVersion.LATEST);
   }
 
   /** Like {@link #parse(Mapping, byte[])}, by the rules of a log entry of {@code version}. */
-  public static ParsedDocument parseLogged(Mapping mapping, byte[] json, EntryVersion version) {
+  public static ParsedDocument parseLogged(Mapping mapping, byte[] json, FeatureVersion version) {
     ParsedDocument flat =
-        version == EntryVersion.V1 ? null : FlatDocumentScanner.tryParse(mapping, json, version);
+        version == FeatureVersion.V1 ? null : FlatDocumentScanner.tryParse(mapping, json, version);
     return flat != null
         ? flat
         : parseWithoutInference(mapping, json, /* isLenient= */ false, version);
@@ -73,7 +73,7 @@ public final class DocumentParser {
                     mapping,
                     parser,
                     false,
-                    EntryVersion.CURRENT,
+                    FeatureVersion.LATEST,
                     new DynamicUpdateBuilder(mapping, inference))
                 .parseRoot(json));
   }
@@ -84,7 +84,7 @@ public final class DocumentParser {
     readJson(
         json,
         parser ->
-            new DocumentParser(mapping, parser, false, EntryVersion.CURRENT, update)
+            new DocumentParser(mapping, parser, false, FeatureVersion.LATEST, update)
                 .parseRoot(json));
     return update.getFractionalPaths();
   }
@@ -95,11 +95,11 @@ public final class DocumentParser {
    * their number, and the result names their fields.
    */
   public static ParsedDocument parseStored(Mapping mapping, byte[] json) {
-    return parseStored(mapping, json, EntryVersion.CURRENT);
+    return parseStored(mapping, json, FeatureVersion.LATEST);
   }
 
   /** Like {@link #parseStored(Mapping, byte[])}, by the rules of a log entry of {@code version}. */
-  public static ParsedDocument parseStored(Mapping mapping, byte[] json, EntryVersion version) {
+  public static ParsedDocument parseStored(Mapping mapping, byte[] json, FeatureVersion version) {
     return parseWithoutInference(mapping, json, /* isLenient= */ true, version);
   }
 
@@ -117,7 +117,7 @@ public final class DocumentParser {
                   mapping,
                   parser,
                   /* isLenient= */ true,
-                  EntryVersion.CURRENT,
+                  FeatureVersion.LATEST,
                   new DynamicUpdateBuilder(mapping, null));
           document.values.selectFields(selector);
           return document.parseRoot(json).values();
@@ -125,9 +125,9 @@ public final class DocumentParser {
   }
 
   private static ParsedDocument parseWithoutInference(
-      Mapping mapping, byte[] json, boolean isLenient, EntryVersion version) {
+      Mapping mapping, byte[] json, boolean isLenient, FeatureVersion version) {
     UnmappedMemberHandler handler =
-        version == EntryVersion.V1
+        version == FeatureVersion.V1
             ? new Version1MemberValidator(mapping)
             : new DynamicUpdateBuilder(mapping, null, version);
     return readJson(
@@ -167,7 +167,7 @@ public final class DocumentParser {
     for (; name != null; name = parser.nextName()) {
       String path =
           ObjectMapping.joinPath(
-              objectPath, version == EntryVersion.V1 ? name : ObjectMapping.trimName(name));
+              objectPath, version == FeatureVersion.V1 ? name : ObjectMapping.trimName(name));
       parseOrSkipValue(path, parser.nextToken(), hasPlainPath && name.indexOf('.') < 0);
     }
   }
@@ -179,7 +179,7 @@ public final class DocumentParser {
       if (!isLenient) {
         throw e;
       }
-      if (version.isAtLeast(EntryVersion.V3)) {
+      if (version.isAtLeast(FeatureVersion.V3)) {
         values.recordOtherMember();
       }
       parser.skipChildren();

@@ -1,7 +1,7 @@
 package com.kavra.search.model.document;
 
 import com.google.common.primitives.Longs;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
@@ -35,7 +35,7 @@ public final class DynamicMapper {
    */
   public static List<FieldMapping> inferFields(
       MappingOptions options, String path, JsonToken token, String text, boolean hasFractions) {
-    return inferFields(options, path, token, text, hasFractions, EntryVersion.CURRENT);
+    return inferFields(options, path, token, text, hasFractions, FeatureVersion.LATEST);
   }
 
   /** The type decides which template applies, and so whether a logged write needed a new field. */
@@ -45,7 +45,7 @@ public final class DynamicMapper {
       JsonToken token,
       String text,
       boolean hasFractions,
-      EntryVersion version) {
+      FeatureVersion version) {
     return switch (detectToken(options, token, text)) {
       case VALUE_NUMBER_INT ->
           List.of(createNumberField(path, hasFractions ? FieldType.DOUBLE : FieldType.LONG));
@@ -56,7 +56,7 @@ public final class DynamicMapper {
         if (!options.detectsDates()) {
           yield createTextFields(path);
         }
-        yield version.isAtLeast(EntryVersion.V3) && YEAR_MONTH.matcher(text).matches()
+        yield version.isAtLeast(FeatureVersion.V3) && YEAR_MONTH.matcher(text).matches()
             ? List.of(createField(path, FieldType.DATE))
             : inferStringFields(path, text);
       }

@@ -1,8 +1,8 @@
 package com.kavra.search.model.document;
 
 import com.google.common.collect.Maps;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.DynamicMode;
 import com.kavra.search.model.mapping.DynamicTemplate;
@@ -24,7 +24,7 @@ import tools.jackson.core.JsonToken;
 /** Decides what becomes of the members of one document that the mapping lacks. Not thread-safe. */
 final class DynamicUpdateBuilder implements UnmappedMemberHandler {
   private final Mapping mapping;
-  private final EntryVersion version;
+  private final FeatureVersion version;
 
   /** Null if the caller needs to know only whether the mapping lacks a field. */
   private final @Nullable InferenceContext inference;
@@ -35,11 +35,11 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
   private @Nullable MappingBuilder update;
 
   DynamicUpdateBuilder(Mapping mapping, @Nullable InferenceContext inference) {
-    this(mapping, inference, EntryVersion.CURRENT);
+    this(mapping, inference, FeatureVersion.LATEST);
   }
 
   DynamicUpdateBuilder(
-      Mapping mapping, @Nullable InferenceContext inference, EntryVersion version) {
+      Mapping mapping, @Nullable InferenceContext inference, FeatureVersion version) {
     this.version = version;
     this.mapping = mapping;
     this.inference = inference;

@@ -2,7 +2,7 @@ package com.kavra.search.model.document;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import java.lang.invoke.MethodHandles;
@@ -35,14 +35,14 @@ final class FlatDocumentScanner {
 
   private int position;
 
-  private FlatDocumentScanner(Mapping mapping, byte[] json, EntryVersion version) {
+  private FlatDocumentScanner(Mapping mapping, byte[] json, FeatureVersion version) {
     this.mapping = mapping;
     this.json = json;
     this.values = new ValueCollector(mapping, /* isLenient= */ false, version);
   }
 
   /** Returns null, or has the outcome of {@link DocumentParser#parse}. */
-  static @Nullable ParsedDocument tryParse(Mapping mapping, byte[] json, EntryVersion version) {
+  static @Nullable ParsedDocument tryParse(Mapping mapping, byte[] json, FeatureVersion version) {
     FlatDocumentScanner scanner = new FlatDocumentScanner(mapping, json, version);
     return json.length <= MAX_JSON_BYTES && scanner.tryScanObject()
         ? scanner.values.createDocument(json, null)

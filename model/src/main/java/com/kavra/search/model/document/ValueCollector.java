@@ -7,8 +7,8 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -43,7 +43,7 @@ final class ValueCollector {
   private final List<FieldValue> values = new ArrayList<>();
   private final NestedLevels levels;
   private final boolean isLenient;
-  private final EntryVersion version;
+  private final FeatureVersion version;
   private Predicate<FieldMapping> fieldSelector = _ -> true;
   private @Nullable ElementTracker elements;
   private boolean hasOnlyMappedScalars = true;
@@ -52,7 +52,7 @@ final class ValueCollector {
   /** The number of values of each field after {@link #MAX_VALUE_COUNT} was reached. */
   private @Nullable Multiset<Integer> excessFieldOrdinals;
 
-  ValueCollector(Mapping mapping, boolean isLenient, EntryVersion version) {
+  ValueCollector(Mapping mapping, boolean isLenient, FeatureVersion version) {
     this.levels = mapping.getLevels();
     this.isLenient = isLenient;
     this.version = version;
@@ -60,7 +60,7 @@ final class ValueCollector {
 
   /** Returns whether a value that one field refuses is still added to the other fields. */
   boolean skipsInvalidValues() {
-    return isLenient && version.isAtLeast(EntryVersion.V3);
+    return isLenient && version.isAtLeast(FeatureVersion.V3);
   }
 
   /** Collects a value only if {@code selector} accepts its field. */
@@ -99,7 +99,7 @@ final class ValueCollector {
   /** Ignores an object that stands where {@code fields} expect a scalar, or throws a 400. */
   void addMalformedObject(List<FieldMapping> fields) {
     for (FieldMapping field : fields) {
-      if (!version.isAtLeast(EntryVersion.V3) || !field.options().ignoresMalformed()) {
+      if (!version.isAtLeast(FeatureVersion.V3) || !field.options().ignoresMalformed()) {
         throw createValueError(field, "{...}", "expected a value, got an object");
       }
     }
@@ -154,7 +154,7 @@ final class ValueCollector {
 
   private void addValidValue(FieldMapping field, Literal literal, boolean hasPlainPath) {
     // Release 0.1.0 had no limit on the values of a document, and may have acknowledged this one.
-    if (values.size() == MAX_VALUE_COUNT && !isLenient && version != EntryVersion.V1) {
+    if (values.size() == MAX_VALUE_COUNT && !isLenient && version != FeatureVersion.V1) {
       throw ErrorType.TOO_LARGE.createException(
           "a document may have at most %d values, counting each sub-field and copy",
           MAX_VALUE_COUNT);
@@ -191,7 +191,7 @@ final class ValueCollector {
   }
 
   private long encodeValue(FieldMapping field, String text) {
-    return version == EntryVersion.V1
+    return version == FeatureVersion.V1
         ? Version1Values.encodeValue(field, text)
         : field.encodeValue(text);
   }

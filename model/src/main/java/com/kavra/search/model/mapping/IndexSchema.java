@@ -1,9 +1,13 @@
 package com.kavra.search.model.mapping;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Codec;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +19,18 @@ import org.jspecify.annotations.Nullable;
  *     its default
  * @param previousSize the size of the previous epoch's mapping, if this epoch only appended dynamic
  *     fields; else null. A shard then serves both epochs.
+ * @param featureVersion selects the formats and rules of the index; equal in both served epochs
  */
 public record IndexSchema(
     long epoch,
     Mapping mapping,
     AnalysisSettings analysis,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int maxResultWindow,
-    Mapping.@Nullable Size previousSize) {
+    Mapping.@Nullable Size previousSize,
+    @JsonInclude(
+            value = JsonInclude.Include.CUSTOM,
+            valueFilter = FeatureVersion.ImplicitFilter.class)
+        FeatureVersion featureVersion) {
   public static final Codec<IndexSchema> CODEC = Codec.ofRecord(IndexSchema.class);
 
   // Every map update and every shard decodes its own copy, and analyzers are cached by identity.
@@ -29,6 +38,7 @@ public record IndexSchema(
   private static final Interner<AnalysisSettings> ANALYSIS_SETTINGS = Interners.newWeakInterner();
 
   public IndexSchema {
+    featureVersion = requireNonNullElse(featureVersion, FeatureVersion.IMPLICIT);
     mapping = MAPPINGS.intern(mapping);
     analysis = ANALYSIS_SETTINGS.intern(analysis);
     if (maxResultWindow == 0) {
@@ -36,8 +46,9 @@ public record IndexSchema(
     }
   }
 
+  /** Creates a schema of the latest feature version. */
   public IndexSchema(long epoch, Mapping mapping, AnalysisSettings analysis) {
-    this(epoch, mapping, analysis, 0, null);
+    this(epoch, mapping, analysis, 0, null, FeatureVersion.LATEST);
   }
 
   /** Returns the oldest epoch of the requests that a shard with this schema accepts. */
@@ -50,7 +61,12 @@ public record IndexSchema(
     return previousSize == null
         ? this
         : new IndexSchema(
-            epoch - 1, mapping.truncateTo(previousSize), analysis, maxResultWindow, null);
+            epoch - 1,
+            mapping.truncateTo(previousSize),
+            analysis,
+            maxResultWindow,
+            null,
+            featureVersion);
   }
 
   /**
@@ -61,6 +77,12 @@ public record IndexSchema(
   }
 
   public IndexSchema withPreviousSize(Mapping.@Nullable Size newPreviousSize) {
-    return new IndexSchema(epoch, mapping, analysis, maxResultWindow, newPreviousSize);
+    return new IndexSchema(
+        epoch, mapping, analysis, maxResultWindow, newPreviousSize, featureVersion);
+  }
+
+  /** Keeps the epoch, so no shard may have received this schema yet. */
+  public IndexSchema withFeatureVersion(FeatureVersion newVersion) {
+    return new IndexSchema(epoch, mapping, analysis, maxResultWindow, previousSize, newVersion);
   }
 }

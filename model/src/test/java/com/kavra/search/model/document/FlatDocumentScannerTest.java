@@ -3,7 +3,7 @@ package com.kavra.search.model.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.Mapping;
@@ -36,7 +36,7 @@ final class FlatDocumentScannerTest {
     for (int round = 0; round < 30_000; round++) {
       byte[] json = mutateDocument(random);
       String scanned =
-          describeOutcome(() -> FlatDocumentScanner.tryParse(MAPPING, json, EntryVersion.CURRENT));
+          describeOutcome(() -> FlatDocumentScanner.tryParse(MAPPING, json, FeatureVersion.LATEST));
       if (scanned != null) {
         acceptedCount++;
         assertThat(scanned)

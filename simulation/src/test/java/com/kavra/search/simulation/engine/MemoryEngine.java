@@ -16,8 +16,8 @@ import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -144,7 +144,7 @@ public final class MemoryEngine implements ShardEngine {
             getNextSequenceNumber(partition),
             source,
             source == null ? timestampMillis : 0);
-    putDocumentState(partition, state, EntryVersion.CURRENT);
+    putDocumentState(partition, state, FeatureVersion.LATEST);
     observer.onWrite(shard, partition, previous, state);
     WriteResult result =
         source == null
@@ -332,7 +332,7 @@ public final class MemoryEngine implements ShardEngine {
 
   @Override
   public void putDocumentState(
-      PartitionId partition, DocumentState state, EntryVersion entryVersion) {
+      PartitionId partition, DocumentState state, FeatureVersion entryVersion) {
     putPartition(getPartition(partition).withState(state));
   }
 

@@ -1,9 +1,11 @@
 package com.kavra.search.cluster.shard.protocol;
 
+import com.google.common.collect.Comparators;
 import com.kavra.search.engine.WriteBudget;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.mapping.IndexSchema;
 import java.util.List;
 
 /** One entry of a shard's log. It holds every input of its effect, so that replicas agree. */
@@ -23,21 +25,34 @@ public sealed interface ShardEntry {
         "the shard's write buffer is full because indexing is behind; only updates of numeric, boolean and date fields are accepted";
 
     @Override
-    public EntryVersion version() {
+    public FeatureVersion version() {
       return budget.entryVersion();
     }
   }
 
-  record Command(ShardCommand command, EntryVersion version) implements ShardEntry {
-    public Command(ShardCommand command) {
-      this(command, EntryVersion.CURRENT);
+  record Command(ShardCommand command, FeatureVersion version) implements ShardEntry {
+    /**
+     * Returns the entry for a shard of {@code shardVersion}. A command that upgrades the shard, as
+     * a move from an upgraded source does, already has the new version.
+     */
+    public static Command create(ShardCommand command, FeatureVersion shardVersion) {
+      IndexSchema schema =
+          switch (command) {
+            case ShardCommand.ChangeSchema change -> change.schema();
+            case ShardCommand.Import request -> request.schema();
+            case ShardCommand.ChangeCommand step -> step.changes().schema();
+            default -> null;
+          };
+      return new Command(
+          command,
+          schema == null ? shardVersion : Comparators.max(shardVersion, schema.featureVersion()));
     }
   }
 
   /**
    * Returns the version of the encoding and of the rules, which is the first byte of every entry.
    */
-  EntryVersion version();
+  FeatureVersion version();
 
   /** Returns false for deletes, and for commands that bring no documents to the shard. */
   default boolean addsData() {
@@ -57,14 +72,14 @@ public sealed interface ShardEntry {
           new Writes(
               writes.timestampMillis(),
               writes.isBufferFull(),
-              new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE, EntryVersion.V2),
+              new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE, FeatureVersion.V2),
               writes.batches());
-      case Command entry -> new Command(entry.command(), EntryVersion.V2);
+      case Command entry -> new Command(entry.command(), FeatureVersion.V2);
     };
   }
 
-  static EntryVersion decodeVersion(byte[] bytes) {
-    return EntryVersion.fromNumber(bytes[0]);
+  static FeatureVersion decodeVersion(byte[] bytes) {
+    return FeatureVersion.fromNumber(bytes[0]);
   }
 
   default byte[] encode() {
@@ -73,12 +88,12 @@ public sealed interface ShardEntry {
     switch (this) {
       case Writes writes -> {
         writer.writeVarLong(writes.timestampMillis()).writeBoolean(writes.isBufferFull());
-        if (version() != EntryVersion.V1) {
+        if (version() != FeatureVersion.V1) {
           writer
               .writeVarLong(writes.budget().indexingBytes())
               .writeVarLong(writes.budget().documentMemoryBytes());
         }
-        if (version().isAtLeast(EntryVersion.V3)) {
+        if (version().isAtLeast(FeatureVersion.V3)) {
           WriteBudget.HeapState heapState = writes.budget().heapState();
           writer
               .writeVarLong(heapState.reachedColumnLimitBytes())
@@ -95,17 +110,17 @@ public sealed interface ShardEntry {
   /** Inverts {@link #encode}. */
   static ShardEntry decode(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
-    EntryVersion version = EntryVersion.fromNumber(reader.readByte());
+    FeatureVersion version = FeatureVersion.fromNumber(reader.readByte());
     return reader.readBoolean()
         ? new Writes(
             reader.readVarLong(),
             reader.readBoolean(),
-            version == EntryVersion.V1
+            version == FeatureVersion.V1
                 ? WriteBudget.UNLIMITED
                 : new WriteBudget(
                     reader.readVarLong(),
                     reader.readVarLong(),
-                    version.isAtLeast(EntryVersion.V3)
+                    version.isAtLeast(FeatureVersion.V3)
                         ? new WriteBudget.HeapState(
                             reader.readVarLong(), reader.readBoolean(), reader.readVarLong())
                         : WriteBudget.HeapState.UNLIMITED,

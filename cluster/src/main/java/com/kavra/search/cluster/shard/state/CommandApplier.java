@@ -9,7 +9,7 @@ import com.kavra.search.cluster.shard.protocol.ShardCommand.SequenceNumberLimit;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +38,7 @@ final class CommandApplier {
     this.recoveryApplier = new RecoveryApplier(metadata, engine);
   }
 
-  CommandResult applyCommand(long logIndex, ShardCommand command, EntryVersion version) {
+  CommandResult applyCommand(long logIndex, ShardCommand command, FeatureVersion version) {
     return switch (command) {
       case ShardCommand.ChangeSchema change ->
           runAction(() -> metadata.upgradeSchema(change.schema(), engine));

@@ -14,7 +14,7 @@ import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -49,7 +49,7 @@ final class MoveApplier {
   }
 
   CommandResult.SourceState applySourceCommand(
-      ShardCommand.SourceCommand command, EntryVersion version) {
+      ShardCommand.SourceCommand command, FeatureVersion version) {
     MoveId move = command.move();
     switch (command) {
       case ShardCommand.BeginMove begin -> beginMove(move, begin.target(), version);
@@ -64,7 +64,7 @@ final class MoveApplier {
   }
 
   CommandResult.TargetState applyTargetCommand(
-      ShardCommand.TargetCommand command, EntryVersion version) {
+      ShardCommand.TargetCommand command, FeatureVersion version) {
     MoveId move = command.move();
     switch (command) {
       case ShardCommand.InspectImport _ -> {}
@@ -94,12 +94,12 @@ final class MoveApplier {
     engine.attachPartition(prepared);
   }
 
-  private void beginMove(MoveId move, ShardLocation target, EntryVersion version) {
+  private void beginMove(MoveId move, ShardLocation target, FeatureVersion version) {
     PartitionState state = getState(move);
     if (state.phase() == PartitionPhase.ACTIVE && move.epoch() > state.epoch()) {
       putState(move, state.withEpoch(move.epoch()).withPhase(PartitionPhase.EXPORTING, target));
       metadata.addOutgoingMove(new OutgoingMove(move));
-      if (version.isAtLeast(EntryVersion.V3)) {
+      if (version.isAtLeast(FeatureVersion.V3)) {
         // During the move, this advance would count as changes that the target lacks.
         engine.advanceSequenceNumber(move.partition(), move.partition().getFirstSequenceNumber());
       }
@@ -163,7 +163,7 @@ final class MoveApplier {
         && changes.firstSequenceNumber() == engine.getNextSequenceNumber(move.partition());
   }
 
-  private void applyChanges(PartitionId partition, ChangeBatch changes, EntryVersion version) {
+  private void applyChanges(PartitionId partition, ChangeBatch changes, FeatureVersion version) {
     IndexSchema schema = changes.schema();
     if (schema != null) {
       metadata.upgradeSchema(schema, engine);
@@ -179,7 +179,7 @@ final class MoveApplier {
     engine.advanceSequenceNumber(partition, changes.endSequenceNumber());
   }
 
-  private void applyChangePart(ShardCommand.ApplyChangePart part, EntryVersion version) {
+  private void applyChangePart(ShardCommand.ApplyChangePart part, FeatureVersion version) {
     if (!canApplyChanges(part.move(), part.changes())) {
       return;
     }
@@ -199,7 +199,7 @@ final class MoveApplier {
     }
   }
 
-  private void activatePartition(ShardCommand.Activate request, EntryVersion version) {
+  private void activatePartition(ShardCommand.Activate request, FeatureVersion version) {
     MoveId move = request.move();
     if (canApplyChanges(move, request.changes()) && !getState(move).lacksImportedDocuments()) {
       applyChanges(move.partition(), request.changes(), version);

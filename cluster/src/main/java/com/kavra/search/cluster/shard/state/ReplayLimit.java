@@ -1,7 +1,7 @@
 package com.kavra.search.cluster.shard.state;
 
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.replication.StoredCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,7 +50,7 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWai
     if (names.contains(NO_COMMANDS_MARKER)) {
       return NO_COMMANDS;
     }
-    Map<EntryVersion, Long> lastIndexes = new EnumMap<>(EntryVersion.class);
+    Map<FeatureVersion, Long> lastIndexes = new EnumMap<>(FeatureVersion.class);
     commands.forEachCommand(
         (command, index) -> lastIndexes.put(ShardEntry.decodeVersion(command), index));
     if (lastIndexes.isEmpty()) {
@@ -75,11 +75,11 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWai
     return createForIndex(0);
   }
 
-  boolean allowsEntry(long index, EntryVersion version) {
+  boolean allowsEntry(long index, FeatureVersion version) {
     return switch (version) {
       case V1 -> allowsVersion1;
       case V2 -> index <= lastVersion2Index;
-      case V3 -> true;
+      case V3, V4 -> true;
     };
   }
 
@@ -100,10 +100,10 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWai
   }
 
   /** A log that starts after the entries of version 1 may receive further entries of version 2. */
-  private static long computeLastVersion2Index(Map<EntryVersion, Long> lastIndexes) {
-    return lastIndexes.containsKey(EntryVersion.V2) && !lastIndexes.containsKey(EntryVersion.V1)
+  private static long computeLastVersion2Index(Map<FeatureVersion, Long> lastIndexes) {
+    return lastIndexes.containsKey(FeatureVersion.V2) && !lastIndexes.containsKey(FeatureVersion.V1)
         ? Long.MAX_VALUE
-        : lastIndexes.getOrDefault(EntryVersion.V2, 0L);
+        : lastIndexes.getOrDefault(FeatureVersion.V2, 0L);
   }
 
   private static void createMarker(Path directory, String name) {

@@ -10,6 +10,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -35,7 +36,9 @@ public final class ShardMetadata {
 
   private final SessionTable sessions;
   private final SortedMap<PartitionId, OutgoingMove> outgoingMoves = new TreeMap<>();
-  private IndexSchema schema = new IndexSchema(0, Mapping.EMPTY, AnalysisSettings.EMPTY);
+  private volatile IndexSchema schema =
+      new IndexSchema(0, Mapping.EMPTY, AnalysisSettings.EMPTY)
+          .withFeatureVersion(FeatureVersion.IMPLICIT);
   private final ListMultimap<PartitionId, byte[]> changeParts =
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final List<MoveId> movesWithoutFiles = new ArrayList<>();
@@ -68,6 +71,11 @@ public final class ShardMetadata {
 
   public IndexSchema getSchema() {
     return schema;
+  }
+
+  /** Returns the version of the entries that a leader appends. Thread-safe. */
+  public FeatureVersion getFeatureVersion() {
+    return schema.featureVersion();
   }
 
   public boolean isIndexDeleted() {

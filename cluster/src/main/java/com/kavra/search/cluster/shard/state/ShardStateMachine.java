@@ -13,8 +13,8 @@ import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.io.DamagedFileException;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.CheckpointRequiredException;
@@ -233,13 +233,13 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     if (!replayLimit.hasFollowedRelease2()) {
       return true;
     }
-    EntryVersion nextVersion =
+    FeatureVersion nextVersion =
         Iterators.find(
             Iterators.transform(commands, ShardEntry::decodeVersion),
-            version -> version != EntryVersion.V1,
-            EntryVersion.V1);
-    wasReplayedByRelease2 = nextVersion == EntryVersion.V2;
-    return nextVersion != EntryVersion.V1;
+            version -> version != FeatureVersion.V1,
+            FeatureVersion.V1);
+    wasReplayedByRelease2 = nextVersion == FeatureVersion.V2;
+    return nextVersion != FeatureVersion.V1;
   }
 
   /** A replica that followed release 0.2.0 can continue as it would have under that release. */
@@ -264,10 +264,10 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       }
       hasAppliedWithoutFiles = true;
     }
-    if (decoded.version() == EntryVersion.V1) {
+    if (decoded.version() == FeatureVersion.V1) {
       replayLimit = replayLimit.storeForVersion1Entry(directory);
     }
-    boolean hasVersion2Rules = wasReplayedByRelease2 && decoded.version() == EntryVersion.V1;
+    boolean hasVersion2Rules = wasReplayedByRelease2 && decoded.version() == FeatureVersion.V1;
     return switch (hasVersion2Rules ? decoded.withVersion2Rules() : decoded) {
       case ShardEntry.Writes writes -> content.writeApplier().applyEntry(index, writes);
       case ShardEntry.Command entry -> {

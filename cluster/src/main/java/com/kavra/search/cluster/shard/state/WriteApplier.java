@@ -15,8 +15,8 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
@@ -36,7 +36,7 @@ final class WriteApplier {
       List<WriteOperation> operations,
       WriteSequence sequence,
       boolean isBufferFull,
-      EntryVersion version) {}
+      FeatureVersion version) {}
 
   private final ShardMetadata metadata;
   private final ShardEngine engine;
@@ -131,7 +131,7 @@ final class WriteApplier {
       return new ItemResult.Deferred();
     }
     if (state.phase() == PartitionPhase.ACTIVE) {
-      if (partition.generation() > 0 && writes.version.isAtLeast(EntryVersion.V3)) {
+      if (partition.generation() > 0 && writes.version.isAtLeast(FeatureVersion.V3)) {
         engine.advanceSequenceNumber(partition, partition.getFirstSequenceNumber());
       }
       return new ItemResult.Finished(writes.sequence.apply(index, partition, hasPreviousEpoch));

@@ -1,8 +1,8 @@
 package com.kavra.search.cluster.shard.state;
 
-import static com.kavra.search.model.EntryVersion.V1;
-import static com.kavra.search.model.EntryVersion.V2;
-import static com.kavra.search.model.EntryVersion.V3;
+import static com.kavra.search.model.FeatureVersion.V1;
+import static com.kavra.search.model.FeatureVersion.V2;
+import static com.kavra.search.model.FeatureVersion.V3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.engine.WriteBudget;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.replication.CheckpointRequiredException;
@@ -92,7 +92,7 @@ final class ReplayLimitTest {
 
   @ParameterizedTest
   @CsvSource({"V1", "V2"})
-  void newReplicaCopiesACheckpointUnlessNoPeerHasOne(EntryVersion version) throws IOException {
+  void newReplicaCopiesACheckpointUnlessNoPeerHasOne(FeatureVersion version) throws IOException {
     Files.createDirectory(directory.resolve("shard-1/log"));
     shard.restart();
 
@@ -177,18 +177,18 @@ final class ReplayLimitTest {
   }
 
   /** The second attempt follows a restart, with the entry in the replica's log. */
-  private void assertCheckpointRequired(EntryVersion version) {
+  private void assertCheckpointRequired(FeatureVersion version) {
     assertThatThrownBy(() -> shard.applyEntry(createEntry(version)))
         .isInstanceOf(CheckpointRequiredException.class);
     assertThatThrownBy(shard::restart).isInstanceOf(CheckpointRequiredException.class);
   }
 
   /** Indexes a document named after {@code version}, which only the rules of version 1 refuse. */
-  private ShardEntry createEntry(EntryVersion version) {
+  private ShardEntry createEntry(FeatureVersion version) {
     return createEntry(shard, version);
   }
 
-  private static ShardEntry createEntry(TestShard shard, EntryVersion version) {
+  private static ShardEntry createEntry(TestShard shard, FeatureVersion version) {
     WriteAction paddedNumber = new WriteAction.Index("{\"price\":\" 3\"}".getBytes(UTF_8));
     return new ShardEntry.Writes(
         1,

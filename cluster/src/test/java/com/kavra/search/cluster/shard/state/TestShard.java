@@ -23,6 +23,7 @@ import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.storage.LeafEngineFactory;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -99,7 +100,7 @@ final class TestShard implements AutoCloseable {
   }
 
   CommandResult applyCommand(ShardCommand command) {
-    return (CommandResult) applyEntry(new ShardEntry.Command(command));
+    return (CommandResult) applyEntry(new ShardEntry.Command(command, FeatureVersion.LATEST));
   }
 
   BatchResult applyBatch(WriteBatch batch, boolean isBufferFull) {

@@ -17,8 +17,8 @@ import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteBudget;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -61,7 +61,7 @@ final class WriteApplierTest {
         new ShardEntry.Writes(
             1,
             false,
-            new WriteBudget(1 << 20, 1 << 26, EntryVersion.V2),
+            new WriteBudget(1 << 20, 1 << 26, FeatureVersion.V2),
             List.of(shard.createBatch(FIRST, "old", createIndexAction(1))));
     shard.upgradeWithEntries(oldEntry);
     shard.applyWrite(FIRST, "new", createIndexAction(1));

@@ -1,10 +1,14 @@
 package com.kavra.search.engine.storage.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.model.FeatureVersion;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
@@ -28,7 +32,12 @@ public record EngineContext(
     Executor closeExecutor,
     Supplier<Runnable> mergePacers,
     EngineMemory memory,
+    AtomicReference<FeatureVersion> featureVersion,
     AtomicBoolean closed) {
+  /** Returns the version of the files to write. It only rises, so a task reads it once. */
+  public FeatureVersion getFeatureVersion() {
+    return requireNonNull(featureVersion.get());
+  }
 
   /** Throws if the engine was closed, to stop background work. */
   public void checkNotClosed() {

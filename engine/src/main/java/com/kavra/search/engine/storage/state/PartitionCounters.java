@@ -1,7 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.kavra.search.engine.PartitionStatistics;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import org.apache.lucene.store.DataInput;
@@ -48,12 +48,13 @@ public final class PartitionCounters {
   }
 
   /** Must precede each write of a log entry that has {@code entryVersion}. */
-  public void updateLateFields(Mapping mapping, EntryVersion entryVersion) {
+  public void updateLateFields(Mapping mapping, FeatureVersion entryVersion) {
     lateFields =
         switch (entryVersion) {
           case V1 -> LateFields.UNKNOWN;
           case V2 -> lateFields.resolveForWrite(mapping, nextSequenceNumber);
-          case V3 -> lateFields.adoptVersion3Rules(mapping, nextSequenceNumber, documentCount > 0);
+          case V3, V4 ->
+              lateFields.adoptVersion3Rules(mapping, nextSequenceNumber, documentCount > 0);
         };
   }
 
@@ -106,7 +107,7 @@ public final class PartitionCounters {
    */
   public PartitionCounters copyForExport(Mapping mapping) {
     PartitionCounters copy = copy();
-    copy.updateLateFields(mapping, EntryVersion.CURRENT);
+    copy.updateLateFields(mapping, FeatureVersion.LATEST);
     return copy;
   }
 

@@ -10,8 +10,8 @@ import com.kavra.search.engine.buffer.TokenLimitException;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.engine.storage.write.PreparedDocument.OverflowField;
 import com.kavra.search.engine.storage.write.TokenCounter.FieldCount;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.FieldValue;
@@ -83,7 +83,7 @@ public final class DocumentPreparer {
    * Returns whether the fields that the previous mapping lacks add a value to {@code json} or
    * refuse it. Throws a 4xx if that mapping refuses it.
    */
-  boolean dependsOnAppendedFields(byte[] json, EntryVersion version) {
+  boolean dependsOnAppendedFields(byte[] json, FeatureVersion version) {
     int valueCount =
         DocumentParser.parseLogged(getPreviousMapping(), json, version).values().size();
     try {
@@ -98,7 +98,7 @@ public final class DocumentPreparer {
   }
 
   /** Prepares an ordinary document, or returns null for a larger one. */
-  @Nullable PreparedDocument prepareOrdinary(ParsedDocument parsed, EntryVersion version) {
+  @Nullable PreparedDocument prepareOrdinary(ParsedDocument parsed, FeatureVersion version) {
     if (parsed.source().length > MAX_ORDINARY_JSON_BYTES) {
       return null;
     }
@@ -122,7 +122,7 @@ public final class DocumentPreparer {
   /**
    * Passes the tokens of {@code parsed} to {@code counter}, and returns whether they fit its limit.
    */
-  boolean tryCountTokens(ParsedDocument parsed, TokenCounter counter, EntryVersion version) {
+  boolean tryCountTokens(ParsedDocument parsed, TokenCounter counter, FeatureVersion version) {
     for (List<FieldValue> values : groupByField(parsed)) {
       try {
         if (!tryAnalyzeFields(List.of(values), counter, new ArrayList<>(), version)) {
@@ -231,12 +231,12 @@ public final class DocumentPreparer {
       List<List<FieldValue>> fields,
       FieldTokenSink tokens,
       List<OverflowField> overflowFields,
-      EntryVersion version) {
+      FeatureVersion version) {
     try {
       for (List<FieldValue> values : fields) {
         FieldMapping field = values.getFirst().field();
         boolean refusesLongTokens =
-            version.isAtLeast(EntryVersion.V3) && searchableOrdinals.get(field.ordinal());
+            version.isAtLeast(FeatureVersion.V3) && searchableOrdinals.get(field.ordinal());
         analyzeField(
             values,
             refusesLongTokens ? new TokenLengthChecker(tokens, field.name()) : tokens,

@@ -23,7 +23,7 @@ import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.state.PartitionTotals;
 import com.kavra.search.engine.storage.state.TokenPipeline;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -190,7 +190,7 @@ public final class DocumentStore {
    * Returns whether a live document has a value in a field that was mapped after its analysis, or
    * is yet to be. A copy of an ignored value counts, since no field shows whether it was made.
    */
-  boolean hasUnindexedField(CurrentDocument current, EntryVersion entryVersion) {
+  boolean hasUnindexedField(CurrentDocument current, FeatureVersion entryVersion) {
     if (!mayHaveUnindexedField(current)) {
       return false;
     }
@@ -200,7 +200,7 @@ public final class DocumentStore {
     ParsedDocument parsed =
         DocumentParser.parseStored(getMapping(), current.readSource(getMapping()), entryVersion);
     return ((parsed.dynamicUpdate() != null || parsed.hasCopyOfIgnoredValue())
-            && entryVersion.isAtLeast(EntryVersion.V3))
+            && entryVersion.isAtLeast(FeatureVersion.V3))
         || !DocumentPreparer.groupByField(parsed).stream()
             .allMatch(values -> current.hasField(values.getFirst().field()));
   }
@@ -225,7 +225,7 @@ public final class DocumentStore {
   /**
    * Stores {@code state}. If only columns differ from the current document, no text is analysed.
    */
-  public void putState(int partitionOrdinal, DocumentState state, EntryVersion entryVersion) {
+  public void putState(int partitionOrdinal, DocumentState state, FeatureVersion entryVersion) {
     DocumentKey key = DocumentKey.of(state.id());
     CurrentDocument current = find(key, partitionOrdinal);
     byte[] source = state.source();
@@ -246,9 +246,9 @@ public final class DocumentStore {
       int partitionOrdinal,
       @Nullable CurrentDocument current,
       DocumentState state,
-      EntryVersion entryVersion) {
+      FeatureVersion entryVersion) {
     byte[] source = state.source();
-    if (entryVersion.isAtLeast(EntryVersion.V3)) {
+    if (entryVersion.isAtLeast(FeatureVersion.V3)) {
       getCounters(partitionOrdinal).updateLateFields(getMapping(), entryVersion);
     }
     // A move that release 0.1.0 began has the effect that it had on the replicas of that release.
@@ -292,7 +292,7 @@ public final class DocumentStore {
   }
 
   private boolean tryUpdateColumns(
-      CurrentDocument current, byte[] source, DocumentState state, EntryVersion entryVersion) {
+      CurrentDocument current, byte[] source, DocumentState state, FeatureVersion entryVersion) {
     byte[] patch = SourceDifference.findValuePatch(current.readSource(getMapping()), source);
     List<ColumnValue> values =
         patch == null

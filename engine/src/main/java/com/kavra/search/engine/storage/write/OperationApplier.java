@@ -7,8 +7,8 @@ import com.kavra.search.engine.source.SourceMerger;
 import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.write.DocumentStore.ColumnComparison;
-import com.kavra.search.model.EntryVersion;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.InferenceContext;
@@ -63,7 +63,7 @@ final class OperationApplier {
     OperationApplier applier = new OperationApplier(store, meter, partitionOrdinal, write, current);
     applier.partition.updateLateFields(
         store.getMapping(),
-        meter.getBudget().isUnlimited() ? EntryVersion.V1 : meter.getBudget().entryVersion());
+        meter.getBudget().isUnlimited() ? FeatureVersion.V1 : meter.getBudget().entryVersion());
     try {
       return switch (write.operation.action()) {
         case WriteAction.Update update -> {
@@ -224,7 +224,7 @@ final class OperationApplier {
       if (e.getType().getHttpStatus() != 400
           || !mayHaveOldDocuments()
           || !(isColumnUpdate
-              || Arrays.stream(EntryVersion.values())
+              || Arrays.stream(FeatureVersion.values())
                   .anyMatch(rules -> isValidSource(json, rules)))) {
         throw e;
       }
@@ -249,7 +249,7 @@ final class OperationApplier {
               budget.indexingBytes(),
               budget.documentMemoryBytes(),
               budget.heapState(),
-              EntryVersion.V2),
+              FeatureVersion.V2),
           prepared -> storeDocument(prepared, version));
     } catch (KavraException e) {
       recordRefusal(e, json);
@@ -266,11 +266,11 @@ final class OperationApplier {
 
   /** Returns whether the entry has later rules than the release that created the index. */
   private boolean mayHaveOldDocuments() {
-    return meter.getBudget().entryVersion().isAtLeast(EntryVersion.V3)
+    return meter.getBudget().entryVersion().isAtLeast(FeatureVersion.V3)
         && store.getPreparer().isIndexOfEarlierRelease();
   }
 
-  private boolean isValidSource(byte[] json, EntryVersion rules) {
+  private boolean isValidSource(byte[] json, FeatureVersion rules) {
     try {
       return DocumentParser.parseLogged(store.getMapping(), json, rules)
           .omittedFieldOrdinals()
@@ -290,7 +290,7 @@ final class OperationApplier {
    * A keyword or text field, also one that is mapped later, has different terms for 1.1 and 1.10.
    */
   private boolean comparesNumbersByValue(String path) {
-    if (!meter.getBudget().entryVersion().isAtLeast(EntryVersion.V3)) {
+    if (!meter.getBudget().entryVersion().isAtLeast(FeatureVersion.V3)) {
       return true;
     }
     List<FieldMapping> fields = store.getMapping().findFieldsAt(path);
@@ -319,7 +319,7 @@ final class OperationApplier {
       if (isLive
           && operation.action() instanceof WriteAction.Update
           && parsed.dynamicUpdate() != null
-          && budget.entryVersion().isAtLeast(EntryVersion.V3)) {
+          && budget.entryVersion().isAtLeast(FeatureVersion.V3)) {
         return requireMapping(InferenceContext.inferStoredFields(store.getMapping(), json));
       }
       store

@@ -11,7 +11,7 @@ import com.kavra.search.engine.source.SourceMerger;
 import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.OpenLeaf;
-import com.kavra.search.model.EntryVersion;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.ParsedDocument;
@@ -36,7 +36,7 @@ public record WritePreparer(
     List<OpenLeaf> leaves,
     long version,
     DocumentPreparer documentPreparer,
-    EntryVersion entryVersion,
+    FeatureVersion entryVersion,
     EngineMemory memory,
     AtomicLong preparedBytes) {
   /**
@@ -48,7 +48,7 @@ public record WritePreparer(
       List<OpenLeaf> leaves,
       long version,
       DocumentPreparer documentPreparer,
-      EntryVersion entryVersion,
+      FeatureVersion entryVersion,
       EngineMemory memory) {
     this(leaves, version, documentPreparer, entryVersion, memory, new AtomicLong());
   }
