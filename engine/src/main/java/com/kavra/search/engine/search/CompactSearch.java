@@ -46,8 +46,10 @@ public final class CompactSearch {
     if (!readRequest(new BinaryReader(writer.getBuffer()), request.query()).equals(request)) {
       return null;
     }
-    search.getWeights().writeTo(writer);
-    return QueryPlanCodec.tryWritePlan(writer, search.getQuery()) ? writer.toByteArray() : null;
+    return search.getWeights().tryWriteTo(writer)
+            && QueryPlanCodec.tryWritePlan(writer, search.getQuery())
+        ? writer.toByteArray()
+        : null;
   }
 
   /**

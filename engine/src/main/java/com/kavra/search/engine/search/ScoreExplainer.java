@@ -157,16 +157,27 @@ final class ScoreExplainer {
     if (Float.isNaN(score)) {
       return Explanation.NO_MATCH;
     }
+    if (node.scoredPlan() instanceof QueryPlan.Weighted weighted) {
+      int fieldLength = requireNonNull(leaf.getFieldLengths(weighted.key().field())).get(document);
+      TermWeight weight = weights[weighted.weightIndex()];
+      float bm25Score = score - weight.getBaseScore();
+      Explanation bm25 =
+          new Explanation(
+              bm25Score, node.description(), explainTerm(weighted, bm25Score, fieldLength));
+      return weight.baseFactor() == 0
+          ? bm25
+          : Explanation.of(
+              score,
+              "sum of:",
+              Explanation.of(
+                  weight.getBaseScore(), "base score, computed as (2 - edits) * boost * idf"),
+              bm25);
+    }
     List<Explanation> details =
-        node.scoredPlan() instanceof QueryPlan.Weighted weighted
-            ? explainTerm(
-                weighted,
-                score,
-                requireNonNull(leaf.getFieldLengths(weighted.key().field())).get(document))
-            : node.children().stream()
-                .filter(child -> !Double.isNaN(scores.applyAsDouble(child.planIndex())))
-                .map(child -> explainNode(child, leaf, document, scores))
-                .toList();
+        node.children().stream()
+            .filter(child -> !Double.isNaN(scores.applyAsDouble(child.planIndex())))
+            .map(child -> explainNode(child, leaf, document, scores))
+            .toList();
     return new Explanation(score, node.description(), details);
   }
 
@@ -202,6 +213,8 @@ final class ScoreExplainer {
               phrase.slots().stream()
                   .map(slot -> String.join("|", slot.terms()))
                   .collect(Collectors.joining(" ", "\"", "\""));
+          case PostingsKey.Expansions(_, TermPattern.Fuzzy fuzzy) ->
+              fuzzy.text() + "~" + fuzzy.maxEdits();
           case PostingsKey.TermSum(_, TermPattern.Fuzzy fuzzy) ->
               fuzzy.text() + "~" + fuzzy.maxEdits();
           case PostingsKey.TermSum(_, TermPattern.Listed(List<BytesRef> synonyms)) ->

@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.engine.storage.EngineHarness;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;
@@ -87,6 +88,11 @@ final class SearchFixture implements AutoCloseable {
 
   SearchCache getCache() {
     return cache;
+  }
+
+  /** Compiles later searches as a cluster of {@code version} does. */
+  void setSearchFeatureVersion(FeatureVersion version) {
+    schema = schema.withFeatureVersion(version);
   }
 
   /** Adds documents, whose ids count from 0. */

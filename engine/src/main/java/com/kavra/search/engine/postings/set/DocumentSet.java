@@ -2,8 +2,10 @@ package com.kavra.search.engine.postings.set;
 
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.file.PackedInts;
 import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.LSBRadixSorter;
 
 /**
  * An immutable set of one leaf's documents. It has no position: a probe takes constant time, in any
@@ -40,6 +42,18 @@ public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet, 
     long[] words = new long[countWords(maxDocument)];
     setBits(documents, 0, size, 0, words);
     return HeapBitmap.fromWords(words, size);
+  }
+
+  /** Like {@link #fromSortedArray}, in any order and with repetitions. It overwrites the array. */
+  public static DocumentSet fromUnsortedArray(int[] documents, int count, int maxDocument) {
+    new LSBRadixSorter().sort(PackedInts.computeBitWidth(maxDocument), documents, count);
+    int size = Math.min(count, 1);
+    for (int i = 1; i < count; i++) {
+      if (documents[i] != documents[size - 1]) {
+        documents[size++] = documents[i];
+      }
+    }
+    return fromSortedArray(documents, size, maxDocument);
   }
 
   /** Returns the set of {@code bits}, which it may keep. */

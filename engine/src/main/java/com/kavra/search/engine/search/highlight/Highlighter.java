@@ -219,6 +219,7 @@ public final class Highlighter {
   private static boolean isPattern(PostingsKey key) {
     return switch (key) {
       case PostingsKey.TermUnion union -> !(union.pattern() instanceof TermPattern.Listed);
+      case PostingsKey.Expansions _ -> true;
       case PostingsKey.TermSum sum -> !(sum.pattern() instanceof TermPattern.Listed);
       default -> false;
     };
@@ -231,6 +232,7 @@ public final class Highlighter {
           switch (key) {
             case PostingsKey.SingleTerm single -> findTokens(tokens, single.term()::equals);
             case PostingsKey.TermUnion union -> findTokens(tokens, union.pattern());
+            case PostingsKey.Expansions expansions -> findTokens(tokens, expansions.pattern());
             case PostingsKey.TermSum sum -> findTokens(tokens, sum.pattern());
             case PostingsKey.Phrase phrase -> findPhraseTokens(tokens, phrase);
             case PostingsKey.Alternatives alternatives ->

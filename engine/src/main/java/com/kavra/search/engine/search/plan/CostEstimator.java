@@ -86,6 +86,7 @@ public final class CostEstimator {
       case PostingsKey.Alternatives alternatives ->
           documentCount * UNKNOWN_TERM_SHARE * alternatives.keys().size();
       case PostingsKey.TermUnion union -> estimatePatternCost(union.pattern());
+      case PostingsKey.Expansions expansions -> estimatePatternCost(expansions.pattern());
       case PostingsKey.TermSum sum -> estimatePatternCost(sum.pattern());
     };
   }

@@ -95,7 +95,7 @@ public sealed interface QueryPlan {
       return limit;
     }
     return this instanceof Weighted weighted
-        ? weights[weighted.weightIndex()].weight()
+        ? weights[weighted.weightIndex()].getScoreLimit()
         : Float.POSITIVE_INFINITY;
   }
 

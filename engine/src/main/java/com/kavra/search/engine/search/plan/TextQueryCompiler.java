@@ -7,6 +7,7 @@ import com.kavra.search.engine.search.postings.PhraseSlot;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -24,14 +25,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the queries whose text is analyzed. Not thread-safe. */
 final class TextQueryCompiler {
-  private static final int MAX_FUZZY_TERM_LENGTH = 255;
-
   private final Mapping mapping;
+  private final FeatureVersion featureVersion;
   private final IndexAnalyzers analyzers;
   private final ValueQueryCompiler values;
   private final WeightTable weights;
@@ -79,6 +78,7 @@ final class TextQueryCompiler {
   TextQueryCompiler(
       IndexSchema schema, ValueQueryCompiler values, WeightTable weights, ClauseCounter clauses) {
     this.mapping = schema.mapping();
+    this.featureVersion = schema.featureVersion();
     this.analyzers = IndexAnalyzers.forSettings(schema.analysis());
     this.values = values;
     this.weights = weights;
@@ -366,42 +366,10 @@ final class TextQueryCompiler {
     if (fuzziness == null || fuzziness.getMaxEdits(term) == 0) {
       return weighTerm(ValueQueryCompiler.createTermKey(field, term), terms, target, matching);
     }
-    return compileFuzzyWord(term, fuzziness, target, matching);
-  }
-
-  /**
-   * Weighs every expansion by the frequency of the most frequent one, so that neither a misspelled
-   * query nor a misspelled document counts as rare.
-   */
-  private QueryPlan compileFuzzyWord(
-      String term, Fuzziness fuzziness, Target target, Matching matching) {
-    if (term.length() > MAX_FUZZY_TERM_LENGTH) {
-      throw ErrorType.INVALID_QUERY.createException(
-          "a term with [fuzziness] may have at most %d characters, got %d",
-          MAX_FUZZY_TERM_LENGTH, term.length());
-    }
-    IntFunction<TermPattern.Fuzzy> createPattern =
-        edits ->
-            new TermPattern.Fuzzy(
-                term, edits, fuzziness.prefixLength(), fuzziness.transpositions());
-    TermPattern.Fuzzy expansions = createPattern.apply(fuzziness.getMaxEdits(term));
-    List<QueryPlan> plans = new ArrayList<>();
-    for (int edits = 0; edits <= expansions.maxEdits(); edits++) {
-      PostingsKey key =
-          edits == 0
-              ? ValueQueryCompiler.createTermKey(target.field(), term)
-              : createPatternKey(createPattern.apply(edits), target);
-      float similarity = Math.max(0, 1 - (float) edits / term.codePointCount(0, term.length()));
-      Boost boost = target.boost().multiply(similarity);
-      plans.add(
-          isWeighted(target)
-              ? new QueryPlan.Weighted(
-                  key,
-                  weights.addFuzzyWeight(
-                      key.field(), listBlendedFields(matching), expansions, boost.factor()))
-              : boost.scoreConstantly(new QueryPlan.InPostings(key)));
-    }
-    return new QueryPlan.Max(plans, 0);
+    FuzzyWordCompiler word = new FuzzyWordCompiler(field, term, fuzziness, target.boost());
+    return isWeighted(target)
+        ? word.compileWeighted(weights, listBlendedFields(matching), featureVersion)
+        : word.compileConstant();
   }
 
   private QueryPlan compilePattern(

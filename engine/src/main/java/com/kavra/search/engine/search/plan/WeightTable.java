@@ -32,15 +32,20 @@ public final class WeightTable {
    * @param fieldIndex the index of the field's document count, which its token count follows
    * @param frequencyGroups indexes of document frequencies, of which each group's highest is used
    * @param endsWithPrefix whether the last group is the prefix of a phrase
+   * @param baseFactor see {@link TermWeight}
    */
   private record Entry(
-      int fieldIndex, int[][] frequencyGroups, float boost, boolean endsWithPrefix) {}
+      int fieldIndex,
+      int[][] frequencyGroups,
+      float boost,
+      boolean endsWithPrefix,
+      int baseFactor) {}
 
   public WeightTable(IndexSchema schema) {
     this.schema = schema;
   }
 
-  /** Reads what {@link #writeTo} wrote for the same schema. */
+  /** Reads what {@link #tryWriteTo} wrote for the same schema. */
   public static WeightTable readFrom(BinaryReader reader, IndexSchema schema) {
     WeightTable table = new WeightTable(schema);
     table.keys.addAll(reader.readList(StatisticsKey.CODEC::read));
@@ -51,14 +56,23 @@ public final class WeightTable {
         Arrays.setAll(groups[i], _ -> reader.readVarInt());
       }
       table.entries.add(
-          new Entry(reader.readVarInt(), groups, reader.readFloat(), reader.readBoolean()));
+          new Entry(
+              reader.readVarInt(),
+              groups,
+              reader.readFloat(),
+              reader.readBoolean(),
+              /* baseFactor= */ 0));
     }
     return table;
   }
 
-  public void writeTo(BinaryWriter writer) {
+  /** Returns false, leaving a partial encoding, if a weight has a base score. */
+  public boolean tryWriteTo(BinaryWriter writer) {
     writer.writeList(keys, StatisticsKey.CODEC::write).writeVarInt(entries.size());
     for (Entry entry : entries) {
+      if (entry.baseFactor != 0) {
+        return false;
+      }
       writer.writeVarInt(entry.frequencyGroups.length);
       for (int[] group : entry.frequencyGroups) {
         writer.writeVarInt(group.length);
@@ -71,6 +85,7 @@ public final class WeightTable {
           .writeFloat(entry.boost)
           .writeBoolean(entry.endsWithPrefix);
     }
+    return true;
   }
 
   int getSize() {
@@ -110,7 +125,8 @@ public final class WeightTable {
         }
       }
       float weight = Math.min(entry.boost * (float) idf, MAX_WEIGHT);
-      weights[i] = new TermWeight(weight, functionsByFieldIndex[entry.fieldIndex]);
+      weights[i] =
+          new TermWeight(weight, functionsByFieldIndex[entry.fieldIndex], entry.baseFactor);
     }
     return weights;
   }
@@ -168,7 +184,7 @@ public final class WeightTable {
       groups[terms.size()] =
           prefixes.stream().distinct().mapToInt(prefix -> addFrequencyKey(field, prefix)).toArray();
     }
-    return addEntry(field, groups, boost, endsWithPrefix);
+    return addEntry(field, groups, boost, endsWithPrefix, /* baseFactor= */ 0);
   }
 
   /**
@@ -185,7 +201,11 @@ public final class WeightTable {
 
   /** Like {@link #addTermWeight}, for all terms of {@code pattern} that the index has. */
   int addFuzzyWeight(
-      String field, List<String> blendedFields, TermPattern.Fuzzy pattern, float boost) {
+      String field,
+      List<String> blendedFields,
+      TermPattern.Fuzzy pattern,
+      float boost,
+      int baseFactor) {
     int[] group = new int[blendedFields.size()];
     for (int i = 0; i < group.length; i++) {
       group[i] =
@@ -193,7 +213,7 @@ public final class WeightTable {
               new StatisticsKey(
                   StatisticsKey.Kind.FUZZY_FREQUENCY, blendedFields.get(i), "", pattern));
     }
-    return addEntry(field, new int[][] {group}, boost);
+    return addEntry(field, new int[][] {group}, boost, /* endsWithPrefix= */ false, baseFactor);
   }
 
   private Bm25 createFunction(String fieldName, long documentCount, long tokenCount) {
@@ -209,13 +229,15 @@ public final class WeightTable {
   }
 
   private int addEntry(String field, int[][] frequencyGroups, float boost) {
-    return addEntry(field, frequencyGroups, boost, /* endsWithPrefix= */ false);
+    return addEntry(
+        field, frequencyGroups, boost, /* endsWithPrefix= */ false, /* baseFactor= */ 0);
   }
 
-  private int addEntry(String field, int[][] frequencyGroups, float boost, boolean endsWithPrefix) {
+  private int addEntry(
+      String field, int[][] frequencyGroups, float boost, boolean endsWithPrefix, int baseFactor) {
     int fieldIndex = addKey(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field, ""));
     addKey(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field, ""));
-    entries.add(new Entry(fieldIndex, frequencyGroups, boost, endsWithPrefix));
+    entries.add(new Entry(fieldIndex, frequencyGroups, boost, endsWithPrefix, baseFactor));
     return entries.size() - 1;
   }
 

@@ -30,13 +30,18 @@ record IndexedPostings(TermFrequencies term) implements Postings {
   @Override
   public void gatherFrequencies(int[] members, int count, float[] frequencies, Scratch scratch) {
     Arrays.fill(frequencies, 0, count, 1);
+    raiseFrequencies(members, count, frequencies, scratch);
+  }
+
+  /** Raises {@code frequencies[i]} to the term's frequency, if {@code documents[i]} repeats it. */
+  void raiseFrequencies(int[] documents, int count, float[] frequencies, Scratch scratch) {
     DocumentSet repeating = term.getRepeatingDocuments();
     if (repeating.getSize() == 0) {
       return;
     }
     int[] batchIndexes = scratch.borrowInts();
     int[] ranks = scratch.borrowInts();
-    int repeatingCount = repeating.findRanks(members, count, batchIndexes, ranks, scratch);
+    int repeatingCount = repeating.findRanks(documents, count, batchIndexes, ranks, scratch);
     if (repeatingCount > 0) {
       int[] ends = scratch.borrowInts();
       for (int i = 0; i < repeatingCount; i++) {
@@ -45,7 +50,8 @@ record IndexedPostings(TermFrequencies term) implements Postings {
       term.getLaterStarts().gather(ends, repeatingCount, ends, scratch);
       term.getLaterStarts().gather(ranks, repeatingCount, ranks, scratch);
       for (int i = 0; i < repeatingCount; i++) {
-        frequencies[batchIndexes[i]] = (float) (1 + ends[i] - ranks[i]);
+        frequencies[batchIndexes[i]] =
+            Math.max(frequencies[batchIndexes[i]], (float) (1 + ends[i] - ranks[i]));
       }
       scratch.release(ends);
     }

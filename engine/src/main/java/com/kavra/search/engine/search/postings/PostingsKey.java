@@ -80,6 +80,26 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   }
 
   /**
+   * The terms that need all {@code pattern.maxEdits()} edits, scored as one term. A document has
+   * the highest frequency of any of them.
+   */
+  record Expansions(String field, TermPattern.Fuzzy pattern) implements PostingsKey {
+    @Override
+    public Loader<Postings> createLoader(LeafContext context) {
+      Leaf leaf = context.getLeaf();
+      FieldTerms terms = leaf.getTerms(field);
+      return terms == null
+          ? _ -> getEmptyValue()
+          : new ExpansionLoader(pattern, pattern.openCursor(terms), leaf.getMaxDocument());
+    }
+
+    @Override
+    public long getMemoryBytes() {
+      return pattern.getMemoryBytes();
+    }
+  }
+
+  /**
    * A phrase in a text field, scored by the number and closeness of its occurrences.
    *
    * @param slots at least two
@@ -168,7 +188,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
                   alternatives.keys().iterator(),
                   alternative -> openFrequencies(alternative, terms, context)),
               maxDocument);
-      case SingleTerm _, TermUnion _ ->
+      case SingleTerm _, TermUnion _, Expansions _ ->
           throw new IllegalArgumentException("key has no computed frequencies: " + key);
     };
   }

@@ -105,7 +105,7 @@ public sealed interface TermPattern
     }
   }
 
-  /** The terms within {@code maxEdits}, which is 1 or 2, of {@code text}. */
+  /** The terms within {@code maxEdits}, which is at most 2, of {@code text}. */
   record Fuzzy(String text, int maxEdits, int prefixLength, boolean transpositions)
       implements TermPattern {
     /** The time and memory to build an automaton grow with the text, and the build cannot yield. */
@@ -118,6 +118,10 @@ public sealed interface TermPattern
             .maximumWeight(8 << 20)
             .weigher((Fuzzy _, CompiledAutomaton automaton) -> (int) automaton.ramBytesUsed())
             .build();
+
+    public Fuzzy withMaxEdits(int newMaxEdits) {
+      return new Fuzzy(text, newMaxEdits, prefixLength, transpositions);
+    }
 
     @Override
     public boolean matchesTerm(BytesRef term) {

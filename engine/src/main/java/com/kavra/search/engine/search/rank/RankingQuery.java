@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.rank;
 import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.ArrayList;
@@ -42,7 +43,9 @@ public record RankingQuery(Key key, List<TermWeight> weights) {
             plan,
             index -> {
               weights.add(allWeights[index]);
-              allWeights[index].bm25().writeParameters(writer);
+              allWeights[index]
+                  .bm25()
+                  .writeParameters(writer.writeByte(allWeights[index].baseFactor()));
             })
         ? new RankingQuery(new Key(new BytesRef(writer.toByteArray())), weights)
         : null;
@@ -115,6 +118,13 @@ public record RankingQuery(Key key, List<TermWeight> weights) {
     writer.writeString(key.field());
     switch (key) {
       case PostingsKey.SingleTerm single -> writer.writeByte(0).writeString(single.term());
+      case PostingsKey.Expansions(_, TermPattern.Fuzzy pattern) ->
+          writer
+              .writeByte(3)
+              .writeString(pattern.text())
+              .writeByte(pattern.maxEdits())
+              .writeVarInt(pattern.prefixLength())
+              .writeBoolean(pattern.transpositions());
       case PostingsKey.Phrase phrase -> {
         writer.writeByte(phrase.isPrefix() ? 1 : 2).writeVarInt(phrase.slop());
         writer.writeList(

@@ -17,6 +17,7 @@ public final class TermScorer extends Scorer {
   private final int maxDocument;
   private final ImpactTiers tiers;
   private final float weight;
+  private final float baseScore;
   private final Bm25 bm25;
   private final float saturationFactor;
   private @Nullable Matcher repeatingMatcher;
@@ -33,6 +34,7 @@ public final class TermScorer extends Scorer {
     this.maxDocument = maxDocument;
     this.tiers = postings.getTiers(termWeight.bm25());
     this.weight = termWeight.weight();
+    this.baseScore = termWeight.getBaseScore();
     this.bm25 = termWeight.bm25();
     this.saturationFactor = bm25.getSaturationBoundFactor(tiers.averageLength());
     raiseMinNorm(lengths.getStrata().getFirst().minNorm());
@@ -54,7 +56,7 @@ public final class TermScorer extends Scorer {
     }
     // A loop of its own, which the JIT vectorizes.
     for (int i = 0; i < count; i++) {
-      scores[i] = Bm25.computeScore(weight, frequencies[i] * scores[i]);
+      scores[i] = baseScore + Bm25.computeScore(weight, frequencies[i] * scores[i]);
     }
     scratch.release(frequencies);
     scratch.release(norms);
@@ -134,7 +136,8 @@ public final class TermScorer extends Scorer {
 
   private float computeBound(int tier, float frequency) {
     float tierSaturation = tiers.maxSaturations()[tier] * saturationFactor;
-    return Bm25.computeScore(
-        weight, Math.min(tierSaturation, bm25.computeSaturation(frequency, minNorm)));
+    return baseScore
+        + Bm25.computeScore(
+            weight, Math.min(tierSaturation, bm25.computeSaturation(frequency, minNorm)));
   }
 }

@@ -11,6 +11,7 @@ import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -163,20 +164,15 @@ final class NaiveQueries {
               .orElseThrow();
       List<Evaluator> fieldClauses = new ArrayList<>();
       for (int i = 0; i < fields.size(); i++) {
-        List<Evaluator> variants = new ArrayList<>();
-        for (int edits = 0; edits <= maxEdits; edits++) {
-          int limit = edits;
-          FieldMapping field = fields.get(i);
-          Predicate<String> isVariant =
-              term -> limit == 0 ? term.equals(word) : computeEditDistance(word, term) <= limit;
-          variants.add(
-              scoreBm25(
-                  field,
-                  boosts.get(i) * Math.max(0, 1 - (float) edits / word.length()),
-                  new long[] {frequency},
-                  document -> document.listTerms(field).stream().filter(isVariant).count()));
-        }
-        fieldClauses.add(takeMaximum(variants, 0));
+        FieldMapping field = fields.get(i);
+        fieldClauses.add(
+            maxEdits == 0
+                ? scoreBm25(
+                    field,
+                    boosts.get(i),
+                    new long[] {frequency},
+                    document -> Collections.frequency(document.listTerms(field), word))
+                : scoreFuzzyWord(field, boosts.get(i), frequency, word, maxEdits));
       }
       words.add(takeMaximum(fieldClauses, tieBreaker));
     }
@@ -188,6 +184,25 @@ final class NaiveQueries {
         List.of(),
         words,
         minimum == null ? 1 : Math.max(1, minimum.getRequiredCount(words.size())));
+  }
+
+  /** Scores each term of a document by itself, and takes the best. */
+  private Evaluator scoreFuzzyWord(
+      FieldMapping field, float boost, long documentFrequency, String word, int maxEdits) {
+    SimScorer scorer = createScorer(field, boost / 3, new long[] {documentFrequency});
+    float weight = scorer.score(Float.MAX_VALUE, 1);
+    return document -> {
+      List<String> terms = document.listTerms(field);
+      byte norm = SmallFloat.intToByte4(terms.size());
+      return terms.stream()
+          .filter(term -> computeEditDistance(word, term) <= maxEdits)
+          .map(
+              term ->
+                  weight * (float) (2 - computeEditDistance(word, term))
+                      + scorer.score((float) Collections.frequency(terms, term), norm))
+          .max(Float::compare)
+          .orElse(null);
+    };
   }
 
   /** With a slop, only the set of matches is modelled. PhraseFrequencyTest covers the scores. */
@@ -356,6 +371,16 @@ final class NaiveQueries {
       float boost,
       long[] documentFrequencies,
       ToLongFunction<NaiveDocument> frequency) {
+    SimScorer scorer = createScorer(field, boost, documentFrequencies);
+    return document -> {
+      long count = frequency.applyAsLong(document);
+      return count == 0
+          ? null
+          : scorer.score((float) count, SmallFloat.intToByte4(document.listTerms(field).size()));
+    };
+  }
+
+  private SimScorer createScorer(FieldMapping field, float boost, long[] documentFrequencies) {
     long documentCount =
         Math.max(
             1, corpus.stream().filter(document -> !document.listTerms(field).isEmpty()).count());
@@ -371,22 +396,14 @@ final class NaiveQueries {
             return super.idf(docFreq, highestFrequency);
           }
         };
-    SimScorer scorer =
-        similarity.scorer(
-            boost,
-            new CollectionStatistics(
-                field.name(), documentCount, documentCount, tokenCount, tokenCount),
-            Arrays.stream(documentFrequencies)
-                .mapToObj(
-                    count ->
-                        new TermStatistics(new BytesRef(), Math.max(1, count), Math.max(1, count)))
-                .toArray(TermStatistics[]::new));
-    return document -> {
-      long count = frequency.applyAsLong(document);
-      return count == 0
-          ? null
-          : scorer.score((float) count, SmallFloat.intToByte4(document.listTerms(field).size()));
-    };
+    return similarity.scorer(
+        boost,
+        new CollectionStatistics(
+            field.name(), documentCount, documentCount, tokenCount, tokenCount),
+        Arrays.stream(documentFrequencies)
+            .mapToObj(
+                count -> new TermStatistics(new BytesRef(), Math.max(1, count), Math.max(1, count)))
+            .toArray(TermStatistics[]::new));
   }
 
   private long findHighestFrequency(FieldMapping field, String word, int maxEdits) {
