@@ -12,3 +12,8 @@ such a cell is a complete row.
 **Cost.** Such files need `--quotes` or `--no-quotes`.
 
 **Test.** `ImportDamagedFileTest.storesNothingAndNamesTheCause`.
+
+## A cell that only looks quoted
+
+The check also refused an unquoted file with the cell `"Alto" shelf 40"`. A cell now counts as quoted only if every quote inside it is doubled or follows a
+backslash. `ImportDamagedFileTest.tabSeparatedCellMayStartWithAQuotedWordAndEndWithInches` covers it.

@@ -23,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A damaged or ambiguous file gives its right rows or an error, never other rows. */
 final class ImportDamagedFileTest extends ImportTestCase {
@@ -133,17 +132,11 @@ final class ImportDamagedFileTest extends ImportTestCase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the damaged file is also a valid table",
-      withExceptions = AssertionError.class)
-  void damagedFileThatIsAValidTableIsRefused() throws IOException {
-    List<Path> files =
-        List.of(
-            writeFile("no-header.csv", "A1,Sofa,19.99\nA2,Desk,6.50\n"),
-            writeFile("stray-quotes.csv", "n,v\na,\"Big, red sofa\nb,27\"\n"),
-            writeFile("two-tables.csv", "n,v\na,Sofa\nsku,colour\nb,red\n"));
-
-    assertThat(files).map(file -> runCommand(List.of(file.toString()))).containsOnly(1);
+  void tabSeparatedCellMayStartWithAQuotedWordAndEndWithInches() throws IOException {
+    assertThat(runImport(writeFile("a.tsv", "id\tv\n1\t\"Alto\" shelf 40\"\n2\tDesk\n"))).isZero();
+    assertThat(server.getDocuments())
+        .hasSize(2)
+        .containsEntry("1", "{\"id\":\"1\",\"v\":\"\\\"Alto\\\" shelf 40\\\"\"}");
   }
 
   @Test

@@ -107,4 +107,13 @@ record CsvDialect(char delimiter, boolean hasQuoting) {
   static boolean isQuoted(String text) {
     return text.length() > 1 && text.startsWith("\"") && text.endsWith("\"");
   }
+
+  /** Excludes a cell such as {@code "Alto" shelf 40"}, whose first and last quotes are no pair. */
+  static boolean isQuotedAndEscaped(String text) {
+    return isQuoted(text)
+        && !text.substring(1, text.length() - 1)
+            .replace("\\\"", "")
+            .replace("\"\"", "")
+            .contains("\"");
+  }
 }

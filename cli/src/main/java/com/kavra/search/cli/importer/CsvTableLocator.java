@@ -81,7 +81,7 @@ final class CsvTableLocator {
             input,
             _ -> {},
             line -> {
-              if (line.cells().stream().anyMatch(CsvDialect::isQuoted)) {
+              if (line.cells().stream().anyMatch(CsvDialect::isQuotedAndEscaped)) {
                 throw quoted.createQuotingException(quotingError);
               }
               if (table.isDataLine(line)) {
