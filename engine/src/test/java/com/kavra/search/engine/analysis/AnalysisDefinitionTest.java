@@ -219,10 +219,10 @@ final class AnalysisDefinitionTest {
   void measurementStopsWithinAPhraseThatExceedsTheHeap() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     // A build needs 128 bytes for each character of the phrase, so this is 4 times the heap.
-    String phrase = "a ".repeat(Math.toIntExact(heapBytes / 32 / 8));
+    String phrase = "a ".repeat(Math.toIntExact(heapBytes / 32 / 16));
     String analysis =
         """
-    {"filter": {"r": {"type": "pattern_replace", "pattern": "a", "replacement": "xxxxxxx"},
+    {"filter": {"r": {"type": "pattern_replace", "pattern": "a", "replacement": "xxxxxxxxxxxxxxx"},
                 "f": {"type": "synonym_graph", "synonyms": ["%s, b"]}},
      "analyzer": {"s": {"tokenizer": "whitespace", "filter": ["r", "f"]}}}""";
 

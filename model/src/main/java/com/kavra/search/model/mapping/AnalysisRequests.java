@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.RegularExpressions;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,9 @@ final class AnalysisRequests {
   private static final int MAX_FILTER_COUNT = 100;
 
   private static final int MAX_SYNONYM_PAIR_COUNT = 5_000_000;
+
+  /** Every node analyzes the rules for each analyzer, which takes about 6 s at this limit. */
+  private static final long MAX_ANALYZED_SYNONYM_CHARS = 16_000_000;
 
   /** The lists of names or words. In rules and expressions a comma has a meaning of its own. */
   private static final Set<String> LIST_PARAMETERS =
@@ -77,8 +81,32 @@ final class AnalysisRequests {
 
   /** Throws a 400 if a definition exceeds a limit, or would not mean what it does in Java. */
   static void checkChangedDefinitions(AnalysisSettings current, AnalysisSettings changed) {
+    long synonymChars = countAnalyzedSynonymChars(changed);
+    if (synonymChars > MAX_ANALYZED_SYNONYM_CHARS
+        && synonymChars > countAnalyzedSynonymChars(current)) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the synonym rules of an index may have at most %d characters, counted once for each analyzer that uses them, got %d",
+          MAX_ANALYZED_SYNONYM_CHARS, synonymChars);
+    }
     Sets.difference(listDefinitions(changed), listDefinitions(current))
         .forEach(entry -> checkDefinition(entry.getKey(), entry.getValue()));
+  }
+
+  private static long countAnalyzedSynonymChars(AnalysisSettings settings) {
+    Map<String, Long> charCountsByFilter = new HashMap<>();
+    settings
+        .filters()
+        .forEach(
+            (name, filter) ->
+                charCountsByFilter.put(
+                    name,
+                    filter.getValues("synonyms").stream()
+                        .mapToLong(rule -> rule.length() + 1L)
+                        .sum()));
+    return settings.analyzers().values().stream()
+        .flatMap(analyzer -> analyzer.getValues("filter").stream())
+        .mapToLong(name -> charCountsByFilter.getOrDefault(name, 0L))
+        .sum();
   }
 
   private static Set<Map.Entry<String, Definition>> listDefinitions(AnalysisSettings settings) {

@@ -23,17 +23,30 @@ final class LargeDefinitionScenarioTest {
     assertThat(cluster.getNewestMap().getIndices().size()).isZero();
   }
 
-  /** Each of the 2,000 analyzers would build 4M pairs, far more than the heap of the test holds. */
+  /** Each of the 900 analyzers would build 4M pairs, far more than the heap of the test holds. */
   @Test
   void analyzersThatExceedTheHeapAreRefusedBeforeTheyAreBuilt() {
     String settings =
         "{'analysis': {'filter': {'wide': {'type': 'synonym', 'synonyms': ['%s']}}, 'analyzer': {%s}}}"
             .formatted(
                 joinItems("word%d"),
-                joinItems("'a%d': {'tokenizer': 'standard', 'filter': ['wide']}"));
+                joinItems("'a%d': {'tokenizer': 'standard', 'filter': ['wide']}", 900));
 
     assertThatThrownBy(() -> client.createIndex("first", settings, "{}"))
         .hasMessageContaining("a quarter of the controller's heap");
+  }
+
+  @Test
+  void synonymsInManyAnalyzersAreRefusedBeforeTheyAreAnalyzed() {
+    // An analysis would throw at the first rule.
+    String settings =
+        "{'analysis': {'filter': {'s': {'type': 'synonym', 'synonyms': ['a => b => c', %s]}}, 'analyzer': {%s}}}"
+            .formatted(
+                joinItems("'a%1$d, b%1$d'", 50_000),
+                joinItems("'a%d': {'tokenizer': 'standard', 'filter': ['s']}", 70));
+
+    assertThatThrownBy(() -> client.createIndex("first", settings, "{}"))
+        .hasMessageContaining("counted once for each analyzer");
   }
 
   @Test
@@ -82,7 +95,11 @@ final class LargeDefinitionScenarioTest {
   }
 
   private static String joinItems(String itemFormat) {
-    return IntStream.range(0, 2_000)
+    return joinItems(itemFormat, 2_000);
+  }
+
+  private static String joinItems(String itemFormat, int itemCount) {
+    return IntStream.range(0, itemCount)
         .mapToObj(itemFormat::formatted)
         .collect(Collectors.joining(","));
   }
