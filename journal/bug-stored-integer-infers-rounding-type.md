@@ -10,6 +10,6 @@ integer of up to nine digits.
 
 **Fix.** That attempt is undone. A stored integer gives `long`.
 
-**Cost.** The other bug is open again. It refuses updates, and loses no data.
+**Cost.** The other bug was open again, until [widening](bug-inferred-long-refuses-fraction.md) fixed it.
 
 **Test.** `InferenceContextTest.storedIntegerGivesAnExactType`.

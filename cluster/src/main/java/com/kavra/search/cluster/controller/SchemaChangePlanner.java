@@ -22,6 +22,7 @@ import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingBuilder;
 import com.kavra.search.model.mapping.MappingUpdate;
@@ -165,10 +166,11 @@ final class SchemaChangePlanner {
     }
     Mapping merged;
     try {
-      merged = mapping.mergeDynamic(extended, getFieldLimit(index));
+      merged =
+          LongWidening.limitToOneTransition(
+              mapping, mapping.mergeDynamic(extended, getFieldLimit(index)));
       // Release 0.2.0 may have left an earlier field without its analyzer.
-      IndexAnalyzers.validate(
-          merged.extractAdditions(mapping.getSize()), index.schema().analysis());
+      IndexAnalyzers.validate(merged.extractChanges(mapping), index.schema().analysis());
     } catch (KavraException e) {
       if (isCurrent) {
         throw e;
@@ -177,7 +179,7 @@ final class SchemaChangePlanner {
     }
     changeIndex(index, index.settings(), merged, index.aliases());
 
-    if (!map.needsUpgrade(index)) {
+    if (!map.needsUpgrade(index) && LongWidening.listChangedFields(mapping, merged).isEmpty()) {
       updatedIndices.replaceAll(
           (_, next) -> next.withSchema(next.schema().withPreviousSize(mapping.getSize())));
     }

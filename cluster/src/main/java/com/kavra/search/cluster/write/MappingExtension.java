@@ -17,6 +17,7 @@ import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.DynamicMode;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -138,11 +139,14 @@ record MappingExtension(
   }
 
   /**
-   * Returns the first of {@code writes} with a value that no template maps, and that a field of a
-   * later write may refuse.
+   * Returns the first of {@code writes} that a field of a later write may refuse, for a value that
+   * no template maps or an integer that a widened field cannot hold.
    */
-  @Nullable PendingWrite findInvalidatedWrite(List<PendingWrite> writes) {
-    if (extendingWrites.isEmpty() || !requiresTemplates(mapping)) {
+  @Nullable PendingWrite findInvalidatedWrite(Mapping base, List<PendingWrite> writes) {
+    if (extendingWrites.isEmpty()
+        || (!requiresTemplates(mapping)
+            && LongWidening.listWidenedOrdinals(mapping)
+                .equals(LongWidening.listWidenedOrdinals(base)))) {
       return null;
     }
     // The first field cannot wait for a postponed write, which starts when this chunk has ended.
@@ -233,8 +237,10 @@ record MappingExtension(
     return pathsById;
   }
 
-  private static InferenceContext createInference(IndexMetadata index) {
-    return new InferenceContext(index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+  static InferenceContext createInference(IndexMetadata index) {
+    return new InferenceContext(
+        index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT),
+        index.schema().featureVersion());
   }
 
   static boolean hasStrictRefusal(PendingWrite write) {
@@ -271,8 +277,11 @@ record MappingExtension(
 
   private boolean refusesWrite(PendingWrite write) {
     try {
-      listDocuments(write.request).forEach(json -> DocumentParser.parse(mapping, json));
-      return false;
+      // A widening may be refused.
+      return listDocuments(write.request).stream()
+          .map(json -> DocumentParser.parse(mapping, json).dynamicUpdate())
+          .anyMatch(
+              update -> update != null && !LongWidening.listWidenedOrdinals(update).isEmpty());
     } catch (KavraException _) {
       return true;
     }

@@ -11,7 +11,6 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteOutcome;
-import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -167,15 +166,15 @@ final class PendingBulk {
    * scanned once.
    */
   InferenceContext createInference(ClusterMap map, IndexMetadata index) {
-    int fieldLimit = index.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT);
+    InferenceContext inference = MappingExtension.createInference(index);
     if (laterChunkScans == null) {
       laterChunkScans = new HashMap<>();
     }
-    return laterChunkScans
-        .computeIfAbsent(
+    inference.copyFractions(
+        laterChunkScans.computeIfAbsent(
             index.id(),
             _ -> {
-              InferenceContext scan = new InferenceContext(fieldLimit);
+              InferenceContext scan = MappingExtension.createInference(index);
               for (PendingWrite write : writes) {
                 if (!write.isInChunk
                     && write.needsSchemaChange()
@@ -186,8 +185,8 @@ final class PendingBulk {
                 }
               }
               return scan;
-            })
-        .copyWithFieldLimit(fieldLimit);
+            }));
+    return inference;
   }
 
   /** Ends the writes that have no outcome. Any of them may have been sent (I4). */

@@ -11,8 +11,11 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +80,7 @@ final class SchemaResolver {
     private final PendingBulk bulk;
     private final String indexName;
     private final Consumer<WriteGroup> nextStep;
+    private final WideningCheck wideningCheck = new WideningCheck(storedData, executor);
 
     /** The writes that are neither passed on nor reported to the bulk. */
     private List<PendingWrite> waiting;
@@ -260,7 +265,8 @@ final class SchemaResolver {
         return awaitUntilDeadline(storedData.readStoredPaths(index, indexWrites))
             .thenAccept(_ -> {});
       }
-      PendingWrite invalidated = extension.findInvalidatedWrite(indexWrites);
+      PendingWrite invalidated =
+          extension.findInvalidatedWrite(index.schema().mapping(), indexWrites);
       if (invalidated != null) {
         // The fields of later writes wait until that one has ended.
         int earlierCount =
@@ -273,8 +279,7 @@ final class SchemaResolver {
         }
         extension = inferFields(map, index, indexWrites, earlierCount);
       }
-      List<PendingWrite> extendingWrites = extension.extendingWrites();
-      if (extendingWrites.isEmpty()) {
+      if (extension.extendingWrites().isEmpty()) {
         if (extension.awaitedUpdate() != null) {
           return awaitEarlierWrite(extension.awaitedUpdate());
         }
@@ -289,15 +294,38 @@ final class SchemaResolver {
           || extension.unprobedUpdate() != null) {
         bulk.admitPartialChange();
       }
+      return checkAndRequestChange(index, extension);
+    }
+
+    private CompletableFuture<Void> checkAndRequestChange(
+        IndexMetadata index, MappingExtension extension) {
+      List<FieldMapping> changedFields =
+          LongWidening.listChangedFields(index.schema().mapping(), extension.mapping());
+      if (changedFields.isEmpty()) {
+        return requestChange(index, extension);
+      }
+      CompletableFuture<Boolean> check = wideningCheck.checkFields(index, changedFields);
+      return awaitChange(check, error -> rejectExtension(extension, error))
+          .thenCompose(
+              _ ->
+                  check.state() == Future.State.SUCCESS && check.resultNow()
+                      ? requestChange(index, extension)
+                      : completedFuture(null));
+    }
+
+    private CompletableFuture<Void> requestChange(IndexMetadata index, MappingExtension extension) {
       maxWritesPerChange = IntMath.saturatedMultiply(maxWritesPerChange, 2);
       return awaitChange(
           admin.addDynamicFields(index.id(), index.schema().epoch(), extension.mapping()),
-          rejection -> {
-            maxWritesPerChange = Math.max(1, extendingWrites.size() / 2);
-            if (extendingWrites.size() == 1) {
-              extendingWrites.getFirst().setFailure(rejection);
-            }
-          });
+          rejection -> rejectExtension(extension, rejection));
+    }
+
+    private void rejectExtension(MappingExtension extension, KavraException rejection) {
+      List<PendingWrite> extendingWrites = extension.extendingWrites();
+      maxWritesPerChange = Math.max(1, extendingWrites.size() / 2);
+      if (extendingWrites.size() == 1) {
+        extendingWrites.getFirst().setFailure(rejection);
+      }
     }
 
     /**
@@ -322,12 +350,10 @@ final class SchemaResolver {
 
     private MappingExtension inferFields(
         ClusterMap map, IndexMetadata index, List<PendingWrite> writes, int maxWriteCount) {
+      InferenceContext inference = bulk.createInference(map, index);
+      wideningCheck.addRefusals(inference);
       return MappingExtension.infer(
-          index.schema().mapping(),
-          bulk.createInference(map, index),
-          writes,
-          maxWriteCount,
-          bulk.hasManyPartialChanges());
+          index.schema().mapping(), inference, writes, maxWriteCount, bulk.hasManyPartialChanges());
     }
 
     /**
@@ -335,7 +361,7 @@ final class SchemaResolver {
      * round.
      */
     private CompletableFuture<Void> awaitChange(
-        CompletableFuture<Void> change, Consumer<KavraException> onRejection) {
+        CompletableFuture<?> change, Consumer<KavraException> onRejection) {
       return awaitUntilDeadline(change)
           .thenCompose(
               error -> {

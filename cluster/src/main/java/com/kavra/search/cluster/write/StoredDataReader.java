@@ -8,17 +8,25 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.UnmappedPaths;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Reads the stored documents on which a mapping change depends. Confined to the coordinator's
@@ -55,6 +63,40 @@ final class StoredDataReader {
       reads = reads.thenCompose(_ -> readBatch(index, batch, ignoredPathsById));
     }
     return reads;
+  }
+
+  /**
+   * Completes with the id of a document that has an integer in {@code field} which a double may
+   * round, if there is one.
+   */
+  CompletableFuture<Optional<String>> findUnsafeInteger(IndexMetadata index, FieldMapping field) {
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("size", 1)
+            .put("_source", false)
+            .put("track_total_hits", false);
+    ObjectNode query = body.putObject("query");
+    NestedLevels levels = index.schema().mapping().getLevels();
+    if (levels.isInNestedLevel(field)) {
+      query = query.putObject("nested").put("path", levels.getLevel(field)).putObject("query");
+    }
+    ArrayNode ranges = query.putObject("bool").putArray("should");
+    ranges
+        .addObject()
+        .putObject("range")
+        .putObject(field.name())
+        .put("gt", LongWidening.MAX_SAFE_INTEGER);
+    ranges
+        .addObject()
+        .putObject("range")
+        .putObject(field.name())
+        .put("lt", -LongWidening.MAX_SAFE_INTEGER);
+    MemoryAccount account = memoryBudget.openAccount();
+    return searches
+        .search(index::name, ParsedSearch.parseDerived(body), account)
+        .thenApply(response -> response.hits().stream().map(hit -> hit.document().id()).findFirst())
+        .whenComplete((_, _) -> account.close());
   }
 
   private CompletableFuture<Void> readBatch(

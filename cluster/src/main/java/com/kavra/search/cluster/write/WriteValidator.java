@@ -4,6 +4,7 @@ import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -88,6 +89,24 @@ final class WriteValidator {
     }
   }
 
+  /**
+   * Parses as the shards will. The error says if only an unfinalized upgrade refuses {@code json}.
+   */
+  private static ParsedDocument parseWithVersion(
+      Mapping mapping, byte[] json, FeatureVersion version) {
+    try {
+      return DocumentParser.parseLogged(mapping, json, version);
+    } catch (KavraException e) {
+      if (version == FeatureVersion.LATEST) {
+        throw e;
+      }
+      var _ = DocumentParser.parse(mapping, json);
+      throw e.getType()
+          .createException(
+              "%s; the value is accepted after [POST /_kavra/upgrade/finalize]", e.getMessage());
+    }
+  }
+
   /** Returns null if the index must be created first. */
   private static @Nullable IndexMetadata findWritableIndex(PendingWrite write, ClusterMap map) {
     IndexId requiredId = write.request.indexId();
@@ -163,7 +182,7 @@ final class WriteValidator {
             Math.max(
                 ParsedSize.forMapping(mapping).estimateBytes(json),
                 DecodedText.estimateBytes(json)))) {
-      parsed = DocumentParser.parse(mapping, json);
+      parsed = parseWithVersion(mapping, json, index.schema().featureVersion());
     }
     int elementCount = parsed.nestedElementCount();
     if (elementCount > 0

@@ -1,7 +1,9 @@
 package com.kavra.search.engine.column;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The stored form of a nested field in the column of its document: a list of words that pair each
@@ -47,6 +49,22 @@ public final class ElementValues {
       Arrays.sort(words, 0, valueCount);
       visitor.visitElement(element, words, valueCount);
     }
+  }
+
+  /**
+   * Returns the {@code words} of one document with {@code encoder} applied to each value.
+   * Overwrites them.
+   */
+  static long[] reencodeValues(long[] words, LongUnaryOperator encoder) {
+    LongList result = new LongArrayList();
+    visitElements(
+        words,
+        (element, values, valueCount) -> {
+          for (int i = 0; i < valueCount; i++) {
+            appendValue(result, element, encoder.applyAsLong(values[i]));
+          }
+        });
+    return result.toLongArray();
   }
 
   /**

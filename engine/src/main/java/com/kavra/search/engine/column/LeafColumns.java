@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,41 @@ public final class LeafColumns {
     tombstones = new VersionedBits(undoLog);
     revisions = new VersionedArray(undoLog, MutableColumn.BLOCK_SHIFT, 0);
     revisions.ensureCapacity(Math.multiplyExact(documentCount, 2));
+  }
+
+  private LeafColumns(LeafColumns predecessor) {
+    undoLog = predecessor.undoLog;
+    liveDocuments = predecessor.liveDocuments;
+    tombstones = predecessor.tombstones;
+    revisions = predecessor.revisions;
+    columnsByOrdinal = predecessor.columnsByOrdinal;
+    firstTombstone = predecessor.firstTombstone;
+    liveCount = predecessor.liveCount;
+    tombstoneCount = predecessor.tombstoneCount;
+  }
+
+  /**
+   * Returns columns that share everything with these but one field, whose values have passed
+   * through {@code encoder}. Only the result may be changed afterwards. Open snapshots keep reading
+   * these.
+   *
+   * @param isNested whether the column holds {@link ElementValues}
+   */
+  public LeafColumns reencodeColumn(
+      int fieldOrdinal, boolean isNested, int documentCount, LongUnaryOperator encoder) {
+    LeafColumns successor = new LeafColumns(this);
+    successor.addColumn(
+        fieldOrdinal,
+        requireNonNull(getColumn(fieldOrdinal))
+            .reencodeValues(
+                undoLog,
+                documentCount,
+                encoder,
+                values ->
+                    isNested
+                        ? ElementValues.reencodeValues(values, encoder)
+                        : Arrays.stream(values).map(encoder).toArray()));
+    return successor;
   }
 
   public DocumentStatus getStatus(int document, long version) {

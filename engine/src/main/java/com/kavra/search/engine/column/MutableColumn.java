@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -187,6 +189,36 @@ public final class MutableColumn {
         overflow,
         bounds,
         densePrefixLength >= liveDocumentLimit);
+  }
+
+  /**
+   * Returns a copy of the latest state in another encoding. {@code overflowEncoder} receives the
+   * values of one document.
+   */
+  MutableColumn reencodeValues(
+      UndoLog undoLog,
+      int documentCount,
+      LongUnaryOperator encoder,
+      UnaryOperator<long[]> overflowEncoder) {
+    MutableColumn copy =
+        sparseDocuments == null
+            ? createDense(undoLog, Math.min(documentCount, getEntryCount()))
+            : createSparse(undoLog, sparseDocuments);
+    NumericColumn values = openReader(VersionedArray.LATEST, documentCount);
+    for (int document = findNextCandidate(0);
+        document < documentCount;
+        document = findNextCandidate(document + 1)) {
+      long value = getFlatValue(document, VersionedArray.LATEST);
+      if (value != ABSENT) {
+        copy.addFlatValue(document, encoder.applyAsLong(value));
+        copy.initializeLiteralFormat(document, getLiteralFormat(document, VersionedArray.LATEST));
+      } else if (values.hasValue(document)) {
+        long[] overflowValues = overflowEncoder.apply(values.getValues(document));
+        copy.addOverflowValues(document, overflowValues, overflowValues.length);
+      }
+    }
+    copy.densePrefixLength = densePrefixLength;
+    return copy;
   }
 
   /** Returns a document from {@code document} on, before which none has a value. Thread-safe. */

@@ -119,7 +119,7 @@ public final class LeafEngineFactory implements EngineFactory {
     EngineContext context = createContext(workingDirectory, schema, writerExecutor);
     LoadedContent content =
         checkpointDirectory == null
-            ? new LoadedContent(List.of(), List.of(), 0, memory.openAccount())
+            ? new LoadedContent(List.of(), List.of(), 0, List.of(), memory.openAccount())
             : CheckpointReader.load(
                 context, checkpointDirectory, CheckpointReader.Purpose.CHECKPOINT);
     return new LeafShardEngine(context, content, schema, layoutListener);

@@ -36,7 +36,10 @@ import com.kavra.search.engine.storage.write.PreparedWriteSequence;
 import com.kavra.search.engine.storage.write.WritePreparer;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.LongWidening;
+import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.SharedHeap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,7 +110,11 @@ final class LeafShardEngine implements ShardEngine {
   @Override
   public void setSchema(IndexSchema schema) {
     context.featureVersion().set(schema.featureVersion());
+    List<Integer> widenedOrdinals = LongWidening.listWidenedOrdinals(store.getMapping());
     store.setSchema(schema);
+    if (widenColumns(leaves.getLeaves(), widenedOrdinals)) {
+      onLayoutChange();
+    }
   }
 
   @Override
@@ -494,9 +501,26 @@ final class LeafShardEngine implements ShardEngine {
   private void addContent(LoadedContent content) {
     // A leaf is added before those that rank equal, so this keeps the order of buffer chunks.
     content.leaves().reversed().forEach(leaves::add);
+    widenColumns(content.leaves(), content.widenedOrdinals());
     content.partitions().forEach(totals::add);
     meter.measure();
     content.markAttached();
+  }
+
+  /**
+   * Re-encodes the widened fields of the mapping, except those with {@code widenedOrdinals}, and
+   * returns whether there are any.
+   */
+  private boolean widenColumns(List<OpenLeaf> candidates, List<Integer> widenedOrdinals) {
+    Mapping mapping = store.getMapping();
+    List<FieldMapping> fields =
+        mapping.getFields().stream()
+            .filter(
+                field ->
+                    LongWidening.isWidened(field) && !widenedOrdinals.contains(field.ordinal()))
+            .toList();
+    leaves.widenColumns(candidates, mapping, fields);
+    return !fields.isEmpty();
   }
 
   private void removePartition(int partitionOrdinal) {

@@ -255,11 +255,11 @@ final class EngineLifecycleTest {
   void newerFormatIsNotReportedAsDamage() throws IOException {
     try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(10));
         Directory checkpoint = WorkingDirectory.openDirectory(directory.resolve("checkpoint"))) {
-      new FileFormat("KavraManifest", 5).write(checkpoint, "manifest", _ -> {});
+      new FileFormat("KavraManifest", 6).write(checkpoint, "manifest", _ -> {});
 
       assertThatThrownBy(() -> harness.reopen(directory.resolve("checkpoint")))
           .isInstanceOf(IllegalStateException.class)
-          .hasMessageContaining("not version 1 to 4 of format KavraManifest");
+          .hasMessageContaining("not version 1 to 5 of format KavraManifest");
     }
   }
 

@@ -73,7 +73,7 @@ public final class DocumentParser {
                     mapping,
                     parser,
                     false,
-                    FeatureVersion.LATEST,
+                    inference == null ? FeatureVersion.LATEST : inference.getVersion(),
                     new DynamicUpdateBuilder(mapping, inference))
                 .parseRoot(json));
   }
@@ -84,7 +84,7 @@ public final class DocumentParser {
     readJson(
         json,
         parser ->
-            new DocumentParser(mapping, parser, false, FeatureVersion.LATEST, update)
+            new DocumentParser(mapping, parser, false, inference.getVersion(), update)
                 .parseRoot(json));
     return update.getFractionalPaths();
   }
@@ -154,6 +154,7 @@ public final class DocumentParser {
     if (parser.nextToken() != null) {
       throw ErrorType.MAPPER_PARSING.createException("unexpected content after the document");
     }
+    values.getFieldChanges().forEach(dynamicUpdate::changeField);
     boolean isTrimmed = startOffset == 0 && endOffset == json.length;
     return values.createDocument(
         isTrimmed ? json : Arrays.copyOfRange(json, startOffset, endOffset), dynamicUpdate.build());

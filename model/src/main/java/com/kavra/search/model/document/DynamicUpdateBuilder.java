@@ -8,6 +8,7 @@ import com.kavra.search.model.mapping.DynamicMode;
 import com.kavra.search.model.mapping.DynamicTemplate;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingBuilder;
 import com.kavra.search.model.mapping.MappingOptions;
@@ -106,6 +107,14 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
         path,
         DynamicMapper.detectToken(options, token, text) == JsonToken.VALUE_NUMBER_FLOAT,
         Boolean::logicalOr);
+  }
+
+  @Override
+  public void changeField(ValueCollector.FieldChange change) {
+    if (inference != null && LongWidening.isWidened(change.field())) {
+      inference.checkWidening(change.field(), change.text());
+    }
+    changeUpdate(builder -> builder.addField(change.field()));
   }
 
   Set<String> getFractionalPaths() {

@@ -44,7 +44,9 @@ final class FlatDocumentScanner {
   /** Returns null, or has the outcome of {@link DocumentParser#parse}. */
   static @Nullable ParsedDocument tryParse(Mapping mapping, byte[] json, FeatureVersion version) {
     FlatDocumentScanner scanner = new FlatDocumentScanner(mapping, json, version);
-    return json.length <= MAX_JSON_BYTES && scanner.tryScanObject()
+    return json.length <= MAX_JSON_BYTES
+            && scanner.tryScanObject()
+            && scanner.values.getFieldChanges().isEmpty()
         ? scanner.values.createDocument(json, null)
         : null;
   }

@@ -1,10 +1,15 @@
 package com.kavra.search.model.document;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -21,20 +26,26 @@ public final class InferenceContext {
   private static final int MAX_ADDED_STORED_FIELD_COUNT = 10_000;
 
   private final int fieldLimit;
+  private final FeatureVersion version;
   private final Set<String> fractionalPaths = new HashSet<>();
+  private final Map<String, String> wideningRefusalsByField = new HashMap<>();
+
+  /** Creates a context with the latest rules. */
+  public InferenceContext(int fieldLimit) {
+    this(fieldLimit, FeatureVersion.LATEST);
+  }
 
   /**
    * @param fieldLimit the most fields and objects of the mapping
    */
-  public InferenceContext(int fieldLimit) {
+  public InferenceContext(int fieldLimit, FeatureVersion version) {
     this.fieldLimit = fieldLimit;
+    this.version = version;
   }
 
-  /** Returns a context with the fractions that this one has found so far. */
-  public InferenceContext copyWithFieldLimit(int newFieldLimit) {
-    InferenceContext copy = new InferenceContext(newFieldLimit);
-    fractionalPaths.stream().limit(newFieldLimit).forEach(copy.fractionalPaths::add);
-    return copy;
+  /** Notes the fractions that {@code other} has found so far. */
+  public void copyFractions(InferenceContext other) {
+    addFractions(other.fractionalPaths);
   }
 
   /**
@@ -62,17 +73,23 @@ public final class InferenceContext {
     return extendMapping(mapping, json, 0);
   }
 
+  /** Like {@link #inferStoredFields(Mapping, byte[], FeatureVersion)}, with the latest rules. */
+  public static Mapping inferStoredFields(Mapping mapping, byte[] json) {
+    return inferStoredFields(mapping, json, FeatureVersion.LATEST);
+  }
+
   /**
    * Returns the fields that the stored document {@code json} adds to {@code mapping}. Throws only
    * {@link KavraException}, because replicas call it.
    */
-  public static Mapping inferStoredFields(Mapping mapping, byte[] json) {
+  public static Mapping inferStoredFields(Mapping mapping, byte[] json, FeatureVersion version) {
     Mapping.Size size = mapping.getSize();
     InferenceContext inference =
-        new InferenceContext(size.fieldCount() + size.objectCount() + MAX_ADDED_STORED_FIELD_COUNT);
+        new InferenceContext(
+            size.fieldCount() + size.objectCount() + MAX_ADDED_STORED_FIELD_COUNT, version);
     try {
       inference.scanDocument(mapping, json);
-      return inference.extendMapping(mapping, json).extractAdditions(size);
+      return inference.extendMapping(mapping, json).extractChanges(mapping);
     } catch (RuntimeException e) {
       throw KavraException.from(e);
     }
@@ -93,11 +110,34 @@ public final class InferenceContext {
     return extendMapping(extended, json, roundCount + 1);
   }
 
+  FeatureVersion getVersion() {
+    return version;
+  }
+
   public int getFieldLimit() {
     return fieldLimit;
   }
 
   public boolean hasFractions(String path) {
     return fractionalPaths.contains(path);
+  }
+
+  /**
+   * Makes a fraction in the inferred long {@code fieldName} an error, whose message ends with
+   * {@code cause}.
+   */
+  public void refuseWidening(String fieldName, String cause) {
+    wideningRefusalsByField.put(fieldName, cause);
+  }
+
+  void checkWidening(FieldMapping field, String text) {
+    String cause = wideningRefusalsByField.get(field.name());
+    if (cause != null) {
+      throw ValueCollector.createValueError(
+          field.name(),
+          FieldType.LONG,
+          text,
+          "the inferred type cannot hold this fraction, and cannot change to [double] " + cause);
+    }
   }
 }

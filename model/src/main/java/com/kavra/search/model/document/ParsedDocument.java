@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param values the values of mapped fields in source order, each followed by its multi-fields'
  * @param hasOnlyMappedScalars whether every member is a scalar that appears in {@code values}, or
  *     an object of at least one such member
- * @param dynamicUpdate the fields and objects that must be added to the mapping, with {@link
- *     Mapping#mergeDynamic}, before the document is parsed again and written; or null
+ * @param dynamicUpdate the fields and objects that must be added to or changed in the mapping, with
+ *     {@link Mapping#mergeDynamic}, before the document is parsed again and written; or null
  * @param omittedFieldOrdinals the fields of a stored document that have more values than {@code
  *     values} holds
  * @param hasCopyOfIgnoredValue whether {@code copy_to} added a value that its own field lacks

@@ -17,6 +17,11 @@ interface UnmappedMemberHandler {
   /** Adds a field for a value, unless an earlier value has added it. */
   void addField(String path, JsonToken token, String text);
 
+  /** Changes the definition of a mapped field. */
+  default void changeField(ValueCollector.FieldChange change) {
+    throw new IllegalStateException("these rules cannot change field " + change.field().name());
+  }
+
   /** Returns the fields and objects to add to the mapping, or null if there are none. */
   @Nullable Mapping build();
 }

@@ -12,11 +12,15 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.mapping.Version1Values;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ValueCollector {
   /** A JSON scalar. See {@link FieldValue} for the components. */
   record Literal(String text, boolean isQuoted, int offset, int length) {}
+
+  /** The definition that a mapped field needs for the value {@code text}. */
+  record FieldChange(FieldMapping field, String text) {}
 
   /** Lucene's limit on the length of a term. */
   private static final int MAX_KEYWORD_BYTES = 32_766;
@@ -48,6 +55,7 @@ final class ValueCollector {
   private @Nullable ElementTracker elements;
   private boolean hasOnlyMappedScalars = true;
   private boolean hasCopyOfIgnoredValue;
+  private @Nullable Map<String, FieldChange> changesByField;
 
   /** The number of values of each field after {@link #MAX_VALUE_COUNT} was reached. */
   private @Nullable Multiset<Integer> excessFieldOrdinals;
@@ -83,6 +91,10 @@ final class ValueCollector {
 
   int getValueCount() {
     return values.size();
+  }
+
+  Collection<FieldChange> getFieldChanges() {
+    return changesByField == null ? List.of() : changesByField.values();
   }
 
   void recordCopyOfIgnoredValue() {
@@ -175,11 +187,13 @@ final class ValueCollector {
       checkArgument(
           field.options().coerces() || !literal.isQuoted,
           "expected a number without quotes, since [coerce] is false");
-      long number = field.type().isNumeric() ? encodeValue(field, text) : 0;
+      FieldMapping definition =
+          field.options().isInferred() ? resolveDefinition(field, text) : field;
+      long number = field.type().isNumeric() ? encodeValue(definition, text) : 0;
       if (values.size() < MAX_VALUE_COUNT || tryAdmitExcessValue(field)) {
         values.add(
             new FieldValue(
-                field, text, number, literal.offset, literal.length, hasPlainPath, element));
+                definition, text, number, literal.offset, literal.length, hasPlainPath, element));
       }
     } catch (RuntimeException e) {
       // Encoding depends only on the field and the text, so every replica fails alike.
@@ -194,6 +208,28 @@ final class ValueCollector {
     return version == FeatureVersion.V1
         ? Version1Values.encodeValue(field, text)
         : field.encodeValue(text);
+  }
+
+  /**
+   * Records any change that {@code field} needs for {@code text}, and returns the definition that
+   * encodes it.
+   */
+  private FieldMapping resolveDefinition(FieldMapping field, String text) {
+    FieldMapping required =
+        version.isAtLeast(FeatureVersion.V4)
+            ? LongWidening.findRequiredDefinition(field, text)
+            : null;
+    if (required == null) {
+      return field;
+    }
+    if (changesByField == null) {
+      changesByField = new LinkedHashMap<>();
+    }
+    if (!field.isHidden()) {
+      changesByField.putIfAbsent(field.name(), new FieldChange(required, text));
+    }
+    // A stored document is indexed without waiting for the change.
+    return isLenient ? field : required;
   }
 
   private boolean tryAdmitExcessValue(FieldMapping field) {
@@ -218,8 +254,13 @@ final class ValueCollector {
   }
 
   static KavraException createValueError(FieldMapping field, String text, String cause) {
+    return createValueError(field.name(), field.type(), text, cause);
+  }
+
+  static KavraException createValueError(
+      String fieldName, FieldType type, String text, String cause) {
     return ErrorType.MAPPER_PARSING.createException(
         "failed to parse field [%s] of type [%s] with value [%s]: %s",
-        field.name(), field.type(), Ascii.truncate(text, MAX_PREVIEW_CHARS, "..."), cause);
+        fieldName, type, Ascii.truncate(text, MAX_PREVIEW_CHARS, "..."), cause);
   }
 }

@@ -27,6 +27,9 @@ public final class FieldOptions {
   /** Hidden likewise. A week date format from release 0.1.0 lacks it, and keeps its values. */
   private static final String WEEK_DATES = "week_dates";
 
+  /** Hidden likewise. See {@link LongWidening}. */
+  private static final String SAFE_INTEGERS = "safe_integers";
+
   /** The values that parameters which cannot be updated have if they are not given. */
   private static final ObjectNode IMPLICIT_PARAMETERS =
       Json.MAPPER
@@ -54,6 +57,7 @@ public final class FieldOptions {
   private final boolean coerces;
   private final boolean isRankFeature;
   private final boolean isInferred;
+  private final boolean requiresSafeIntegers;
 
   /** Takes ownership of {@code parameters}, whose values are valid and of their canonical type. */
   FieldOptions(ObjectNode parameters) {
@@ -67,6 +71,7 @@ public final class FieldOptions {
     isRankFeature = parameters.has("type");
     coerces = getBoolean("coerce", true);
     isInferred = parameters.has(INFERRED);
+    requiresSafeIntegers = parameters.has(SAFE_INTEGERS);
   }
 
   /** Stored format version 1 has the names in camel case, and null for those not given. */
@@ -86,7 +91,7 @@ public final class FieldOptions {
 
   /** Returns a copy of the parameters as a mapping shows them. */
   ObjectNode toJson() {
-    return parameters.deepCopy().without(List.of(INFERRED, WEEK_DATES));
+    return parameters.deepCopy().without(List.of(INFERRED, WEEK_DATES, SAFE_INTEGERS));
   }
 
   /** For text, the analyzer at index time. */
@@ -175,6 +180,16 @@ public final class FieldOptions {
 
   public FieldOptions asInferred() {
     return new FieldOptions(parameters.deepCopy().put(INFERRED, true));
+  }
+
+  boolean requiresSafeIntegers() {
+    return requiresSafeIntegers;
+  }
+
+  FieldOptions withSafeIntegers(boolean isRequired) {
+    ObjectNode copy = parameters.deepCopy();
+    return new FieldOptions(
+        isRequired ? copy.put(SAFE_INTEGERS, true) : copy.without(SAFE_INTEGERS));
   }
 
   public FieldOptions withFormat(String newFormat) {

@@ -13,7 +13,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The fields and objects of an index. Immutable. Fields are only ever appended. */
+/**
+ * The fields and objects of an index. Immutable. Fields are only ever appended, and only {@link
+ * LongWidening} changes a type.
+ */
 public final class Mapping {
   public static final Mapping EMPTY =
       new Mapping(List.of(), List.of(ObjectMapping.create("")), null);
@@ -85,14 +88,16 @@ public final class Mapping {
         fields.subList(0, size.fieldCount()), objects.subList(0, size.objectCount()), options);
   }
 
-  /** Returns the fields and objects that were appended after {@code size}, as an update. */
-  public Mapping extractAdditions(Size size) {
+  /** Returns the update with which {@link #mergeDynamic} turns {@code base} into this mapping. */
+  public Mapping extractChanges(Mapping base) {
+    Size size = base.getSize();
     MappingBuilder builder = new MappingBuilder(EMPTY);
     objects.stream().skip(size.objectCount()).forEach(builder::addObject);
     fields.stream()
         .skip(size.fieldCount())
         .filter(field -> !field.isHidden())
         .forEach(builder::addField);
+    LongWidening.listChangedFields(base, this).forEach(builder::addField);
     return builder.build();
   }
 
@@ -161,7 +166,7 @@ public final class Mapping {
 
   /**
    * Like {@link #merge}, for an update inferred from documents. A name that is already mapped keeps
-   * its definition, since another document got there first.
+   * its definition, since another document got there first, apart from a {@link LongWidening}.
    */
   public Mapping mergeDynamic(Mapping update, int fieldLimit) {
     MappingBuilder builder = new MappingBuilder(this);
@@ -169,6 +174,12 @@ public final class Mapping {
     update.visibleFields.stream()
         .filter(f -> isUnmapped(f.getSourcePath()))
         .forEach(builder::addField);
+    for (FieldMapping field : update.visibleFields) {
+      FieldMapping existing = fieldsByName.get(field.name());
+      if (existing != null && LongWidening.isStateChange(existing, field)) {
+        builder.replaceField(field);
+      }
+    }
     return builder.checkFieldLimit(fieldLimit).build();
   }
 

@@ -106,10 +106,15 @@ public final class MappingBuilder {
         throw createConflict(
             name, MappingRenderer.renderField(existing), MappingRenderer.renderField(field));
       }
-      fields.put(
-          name,
-          new FieldMapping(existing.ordinal(), name, field.type(), updated, existing.parentName()));
+      replaceDefinition(name, field.type(), updated);
     }
+  }
+
+  /** Replaces the definition of an existing field and of its hidden copies. */
+  void replaceField(FieldMapping field) {
+    replaceDefinition(field.name(), field.type(), field.options());
+    NestedLevels.createCopies(field, objects)
+        .forEach(copy -> replaceDefinition(copy.name(), field.type(), field.options()));
   }
 
   /** Adds the objects, fields and options of {@code mapping}. */
@@ -144,6 +149,13 @@ public final class MappingBuilder {
         field.name(),
         new FieldMapping(
             fields.size(), field.name(), field.type(), field.options(), field.parentName()));
+  }
+
+  private void replaceDefinition(String name, FieldType type, FieldOptions fieldOptions) {
+    fields.computeIfPresent(
+        name,
+        (_, existing) ->
+            new FieldMapping(existing.ordinal(), name, type, fieldOptions, existing.parentName()));
   }
 
   private void addParentOf(String path) {

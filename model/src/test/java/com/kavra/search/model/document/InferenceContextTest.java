@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -14,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class InferenceContextTest {
   @ParameterizedTest
@@ -42,15 +42,18 @@ final class InferenceContextTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 5.99", "5, \"5.99\"", "5, 1e-1", "0.5, 16777216.5"})
-  void inferredFieldRefusesAFractionThatItWouldDrop(String first, String later) {
+  @CsvSource({"5, 5.99, V3", "5, \"5.99\", V3", "5, 1e-1, V3", "0.5, 16777216.5, V4"})
+  void inferredFieldRefusesAFractionThatItWouldDrop(
+      String first, String later, FeatureVersion version) {
     IndexSchema schema =
         new IndexSchema(1, inferMapping("{\"n\": " + first + "}"), AnalysisSettings.EMPTY);
     Mapping mapping = IndexSchema.CODEC.decode(IndexSchema.CODEC.encode(schema)).mapping();
 
     assertThat(DocumentParser.parse(mapping, "{\"n\": 6.0}".getBytes(UTF_8)).values()).hasSize(1);
     assertThatThrownBy(
-            () -> DocumentParser.parse(mapping, ("{\"n\": " + later + "}").getBytes(UTF_8)))
+            () ->
+                DocumentParser.parseLogged(
+                    mapping, ("{\"n\": " + later + "}").getBytes(UTF_8), version))
         .hasMessageContaining("cannot hold this fraction");
   }
 
@@ -67,7 +70,6 @@ final class InferenceContextTest {
   }
 
   @Test
-  @ExpectedToFail("the inference sees one stored document, and an inferred long refuses fractions")
   void fieldOfAStoredIntegerAcceptsTheFractionOfAnotherStoredDocument() {
     Mapping additions =
         InferenceContext.inferStoredFields(Mapping.EMPTY, "{\"price\": 5}".getBytes(UTF_8));

@@ -6,9 +6,11 @@ import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.storage.state.ColumnsFile;
+import com.kavra.search.engine.storage.state.LeafSnapshot;
 import com.kavra.search.engine.storage.state.LeafView;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.LongWidening;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,12 +81,18 @@ final class CheckpointDirectory {
   }
 
   /** Writes the manifest and syncs the directory. Each file was synced when it was written. */
-  void commit(List<PartitionCounters> partitions, long textChangeCount, byte[] state)
+  void commit(List<PartitionCounters> partitions, LeafSnapshot snapshot, byte[] state)
       throws IOException {
     try (Directory directory = WorkingDirectory.openDirectory(path);
         Directory parent =
             WorkingDirectory.openDirectory(requireNonNull(path.toAbsolutePath().getParent()))) {
-      new Manifest(entries, partitions, textChangeCount, state).write(directory);
+      new Manifest(
+              entries,
+              partitions,
+              snapshot.getTextChangeCount(),
+              LongWidening.listWidenedOrdinals(snapshot.getMapping()),
+              state)
+          .write(directory);
       directory.syncMetaData();
       parent.syncMetaData();
     }

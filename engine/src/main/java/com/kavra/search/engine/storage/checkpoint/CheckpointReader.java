@@ -46,6 +46,7 @@ public final class CheckpointReader {
       List<OpenLeaf> leaves,
       List<PartitionCounters> partitions,
       long textChangeCount,
+      List<Integer> widenedOrdinals,
       EngineMemory.Account reservation,
       AtomicBoolean consumed)
       implements PreparedImport {
@@ -53,8 +54,9 @@ public final class CheckpointReader {
         List<OpenLeaf> leaves,
         List<PartitionCounters> partitions,
         long textChangeCount,
+        List<Integer> widenedOrdinals,
         EngineMemory.Account reservation) {
-      this(leaves, partitions, textChangeCount, reservation, new AtomicBoolean());
+      this(leaves, partitions, textChangeCount, widenedOrdinals, reservation, new AtomicBoolean());
     }
 
     /** Returns whether this was discarded, or an engine took over its leaves. */
@@ -145,7 +147,11 @@ public final class CheckpointReader {
       SharedHeap.PROCESS.trimCache();
       LoadedContent content =
           new LoadedContent(
-              new ArrayList<>(), manifest.partitions(), manifest.textChangeCount(), reservation);
+              new ArrayList<>(),
+              manifest.partitions(),
+              manifest.textChangeCount(),
+              manifest.widenedOrdinals(),
+              reservation);
       LeafLoader loader = new LeafLoader(context, path, directory, reservation, mayKeepChunks);
       try {
         for (Manifest.LeafEntry entry : manifest.leaves()) {

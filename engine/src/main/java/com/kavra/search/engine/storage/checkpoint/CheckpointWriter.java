@@ -39,6 +39,6 @@ public final class CheckpointWriter implements SnapshotWriter {
     for (LeafView view : snapshot.getViews()) {
       directory.linkContent(view);
     }
-    directory.commit(partitions, snapshot.getTextChangeCount(), state);
+    directory.commit(partitions, snapshot, state);
   }
 }

@@ -121,7 +121,7 @@ public final class ExportWriter implements SnapshotWriter {
       directory.linkContent(
           extracted, extracted.getDocumentCount(), Set.of(request.getPartition()));
     }
-    directory.commit(List.of(request.counters), snapshot.getTextChangeCount(), new byte[0]);
+    directory.commit(List.of(request.counters), snapshot, new byte[0]);
   }
 
   private DocumentSelection selectDocuments(LeafSnapshot snapshot) {

@@ -13,15 +13,22 @@ import org.apache.lucene.store.Directory;
 /**
  * The table of contents of a checkpoint or an export.
  *
+ * @param widenedOrdinals the fields that were {@code long}, and whose columns in these leaves hold
+ *     doubles
  * @param state the caller's own state, which the engine does not interpret
  */
 public record Manifest(
     List<LeafEntry> leaves,
     List<PartitionCounters> partitions,
     long textChangeCount,
+    List<Integer> widenedOrdinals,
     byte[] state) {
 
-  private static final FileFormat FORMAT = new FileFormat("KavraManifest", 1, 4);
+  private static final FileFormat FORMAT = new FileFormat("KavraManifest", 1, 5);
+
+  /** Written while no field is widened, so that release 0.3.0 can read it. */
+  private static final FileFormat VERSION_4_FORMAT = new FileFormat(FORMAT.name(), 4);
+
   private static final String FILE_NAME = "manifest";
 
   /** The content files of one leaf, and the partitions that may have a document in it. */
@@ -32,11 +39,12 @@ public record Manifest(
   }
 
   public Manifest withState(byte[] newState) {
-    return new Manifest(leaves, partitions, textChangeCount, newState);
+    return new Manifest(leaves, partitions, textChangeCount, widenedOrdinals, newState);
   }
 
   public void write(Directory directory) throws IOException {
-    FORMAT.write(directory, FILE_NAME, this::writeTo);
+    (widenedOrdinals.isEmpty() ? VERSION_4_FORMAT : FORMAT)
+        .write(directory, FILE_NAME, this::writeTo);
   }
 
   private void writeTo(DataOutput output) throws IOException {
@@ -59,6 +67,12 @@ public record Manifest(
     output.writeVLong(textChangeCount);
     output.writeVInt(state.length);
     output.writeBytes(state, state.length);
+    if (!widenedOrdinals.isEmpty()) {
+      output.writeVInt(widenedOrdinals.size());
+      for (int ordinal : widenedOrdinals) {
+        output.writeVInt(ordinal);
+      }
+    }
   }
 
   private static Manifest readFrom(DataInput input, int version) throws IOException {
@@ -73,7 +87,11 @@ public record Manifest(
     long textChangeCount = input.readVLong();
     byte[] state = new byte[input.readVInt()];
     input.readBytes(state, 0, state.length);
-    return new Manifest(leaves, partitions, textChangeCount, state);
+    List<Integer> widenedOrdinals = new ArrayList<>();
+    for (int remaining = version < 5 ? 0 : input.readVInt(); remaining > 0; remaining--) {
+      widenedOrdinals.add(input.readVInt());
+    }
+    return new Manifest(leaves, partitions, textChangeCount, widenedOrdinals, state);
   }
 
   private static LeafEntry readLeaf(DataInput input) throws IOException {

@@ -4,6 +4,8 @@ import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.buffer.ChunkCapacity;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -280,6 +282,36 @@ public final class LeafSet {
     leaves.addFirst(leaf);
     leaves.sort(ORDER);
     updateFrozenBytes();
+  }
+
+  /**
+   * Replaces each of {@code candidates} that has a column of longs for one of {@code fields} by a
+   * leaf with a column of doubles. A flush or merge of such a leaf becomes obsolete.
+   */
+  public void widenColumns(List<OpenLeaf> candidates, Mapping mapping, List<FieldMapping> fields) {
+    for (OpenLeaf leaf : List.copyOf(candidates)) {
+      List<FieldMapping> storedFields =
+          fields.stream()
+              .filter(field -> leaf.getColumns().getColumn(field.ordinal()) != null)
+              .toList();
+      if (storedFields.isEmpty()) {
+        continue;
+      }
+      if (isGrowing(leaf)) {
+        freezeChunk(leaf);
+      }
+      LeafColumns columns = leaf.getColumns();
+      for (FieldMapping field : storedFields) {
+        columns =
+            columns.reencodeColumn(
+                field.ordinal(),
+                mapping.getLevels().isInNestedLevel(field),
+                leaf.getContent().getDocumentCount(),
+                value -> FieldMapping.encodeDouble((double) value));
+      }
+      leaves.add(leaves.indexOf(leaf), leaf.withColumns(columns));
+      remove(leaf);
+    }
   }
 
   /** Removes and releases a leaf. */

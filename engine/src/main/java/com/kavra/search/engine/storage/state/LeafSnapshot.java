@@ -70,6 +70,10 @@ public final class LeafSnapshot implements EngineSnapshot {
     return views;
   }
 
+  public Mapping getMapping() {
+    return mapping;
+  }
+
   public long getVersion() {
     return version;
   }

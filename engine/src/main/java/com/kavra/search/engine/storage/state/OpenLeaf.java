@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntPredicate;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,10 @@ public final class OpenLeaf {
   private final ColumnsFile columnsFile;
 
   private final ReferenceCount references;
+
+  /** Counts this leaf and those that {@link #withColumns} shares its content with. */
+  private final ReferenceCount contentReferences;
+
   private final Executor closeExecutor;
   private final CloseableScope cacheScope = new CloseableScope();
 
@@ -62,13 +67,40 @@ public final class OpenLeaf {
 
   public OpenLeaf(
       LeafContent content, LeafColumns columns, IntSet partitionOrdinals, Executor closeExecutor) {
+    this(
+        content,
+        new ReferenceCount(() -> deleteFiles(content::delete)),
+        columns,
+        partitionOrdinals,
+        closeExecutor);
+  }
+
+  private OpenLeaf(
+      LeafContent content,
+      ReferenceCount contentReferences,
+      LeafColumns columns,
+      IntSet partitionOrdinals,
+      Executor closeExecutor) {
     this.content = content;
+    this.contentReferences = contentReferences;
 
     this.columns = columns;
     this.columnsFile = new ColumnsFile(columns);
     this.partitionOrdinals = new IntOpenHashSet(partitionOrdinals);
     this.closeExecutor = closeExecutor;
     this.references = new ReferenceCount(() -> runInBackground(this::close));
+  }
+
+  /** Returns a leaf to replace this one, which must no longer grow. It has its own caches. */
+  OpenLeaf withColumns(LeafColumns newColumns) {
+    contentReferences.retain();
+    OpenLeaf successor =
+        new OpenLeaf(content, contentReferences, newColumns, partitionOrdinals, closeExecutor);
+    successor.frozenNanos = frozenNanos;
+    successor.verifiedNanos = verifiedNanos;
+    successor.isVerificationRequested = isVerificationRequested;
+    successor.mayHoldDroppedPartition = mayHoldDroppedPartition;
+    return successor;
   }
 
   public LeafContent getContent() {
@@ -257,9 +289,13 @@ public final class OpenLeaf {
     closeListener.run();
     growingCacheScope.closeScope();
     cacheScope.closeScope();
+    contentReferences.release();
+    deleteFiles(columnsFile::deleteFile);
+  }
+
+  private static void deleteFiles(IORunnable deletion) {
     try {
-      content.delete();
-      columnsFile.deleteFile();
+      deletion.run();
     } catch (IOException e) {
       LOGGER.warn("Could not delete the files of an unused leaf; the next start removes them", e);
     }

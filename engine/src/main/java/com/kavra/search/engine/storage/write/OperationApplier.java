@@ -320,7 +320,8 @@ final class OperationApplier {
           && operation.action() instanceof WriteAction.Update
           && parsed.dynamicUpdate() != null
           && budget.entryVersion().isAtLeast(FeatureVersion.V3)) {
-        return requireMapping(InferenceContext.inferStoredFields(store.getMapping(), json));
+        return requireMapping(
+            InferenceContext.inferStoredFields(store.getMapping(), json, budget.entryVersion()));
       }
       store
           .getIndexer()
@@ -335,7 +336,7 @@ final class OperationApplier {
 
   private OperationOutcome requireAppendedFields() {
     return requireMapping(
-        store.getMapping().extractAdditions(store.getPreparer().getPreviousMapping().getSize()));
+        store.getMapping().extractChanges(store.getPreparer().getPreviousMapping()));
   }
 
   private OperationOutcome requireMapping(Mapping additions) {

@@ -1,0 +1,111 @@
+package com.kavra.search.model.mapping;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Longs;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes an inferred {@code long} field to {@code double} for a fraction, unless that would round
+ * an integer. A <em>safe</em> integer is one of magnitude at most {@link #MAX_SAFE_INTEGER}. Each
+ * transition is a schema change:
+ *
+ * <pre>
+ * long       -> restricted   a write has a fraction, and a search finds only safe integers
+ * restricted -> long         a write has an unsafe integer
+ * restricted -> widened      a write has a fraction, and a search finds only safe integers
+ * </pre>
+ *
+ * A restricted field is a {@code long} to which no shard accepts an unsafe integer, so the result
+ * of the second search still holds when the shards re-encode their columns. See
+ * journal/bug-inferred-long-refuses-fraction.md.
+ */
+public final class LongWidening {
+  /** A double holds every integer up to this magnitude. */
+  public static final long MAX_SAFE_INTEGER = 1L << 53;
+
+  private LongWidening() {}
+
+  public static boolean isWidened(FieldMapping field) {
+    return field.type() == FieldType.DOUBLE && field.options().requiresSafeIntegers();
+  }
+
+  public static List<Integer> listWidenedOrdinals(Mapping mapping) {
+    return mapping.getFields().stream()
+        .filter(LongWidening::isWidened)
+        .map(FieldMapping::ordinal)
+        .toList();
+  }
+
+  /**
+   * Returns the definition that {@code field} needs for the document value {@code text}, or null if
+   * it has that.
+   *
+   * @throws IllegalArgumentException if no transition makes {@code text} a value of the field
+   */
+  public static @Nullable FieldMapping findRequiredDefinition(FieldMapping field, String text) {
+    if (isWidened(field)) {
+      Long integer = Longs.tryParse(text.trim());
+      checkArgument(
+          integer == null || isSafe(integer),
+          "an earlier fraction changed the inferred type from [long], and [double] would round an integer beyond 2^53");
+      return null;
+    }
+    if (field.type() != FieldType.LONG || !field.options().isInferred()) {
+      return null;
+    }
+    if (FieldType.LONG.dropsFraction(text)) {
+      return changeDefinition(field, FieldType.DOUBLE, /* requiresSafeIntegers= */ true);
+    }
+    return field.options().requiresSafeIntegers() && !isSafe(field.encodeValue(text))
+        ? changeDefinition(field, FieldType.LONG, /* requiresSafeIntegers= */ false)
+        : null;
+  }
+
+  /** Returns the fields of {@code extended} that {@code base} has in another state. */
+  public static List<FieldMapping> listChangedFields(Mapping base, Mapping extended) {
+    return extended.getVisibleFields().stream()
+        .limit(base.getVisibleFields().size())
+        .filter(field -> isStateChange(base.getFields().get(field.ordinal()), field))
+        .toList();
+  }
+
+  /**
+   * Returns {@code requested}, with each field at most one transition from its state in {@code
+   * current}.
+   */
+  public static Mapping limitToOneTransition(Mapping current, Mapping requested) {
+    MappingBuilder builder = new MappingBuilder(requested);
+    for (FieldMapping field : listChangedFields(current, requested)) {
+      if (!current.getFields().get(field.ordinal()).options().requiresSafeIntegers()) {
+        builder.replaceField(
+            changeDefinition(field, FieldType.LONG, /* requiresSafeIntegers= */ true));
+      }
+    }
+    return builder.build();
+  }
+
+  static boolean isStateChange(FieldMapping current, FieldMapping requested) {
+    return current.type() == FieldType.LONG
+        && current.options().isInferred()
+        && (isWidened(requested)
+            || (requested.type() == FieldType.LONG
+                && requested.options().requiresSafeIntegers()
+                    != current.options().requiresSafeIntegers()));
+  }
+
+  private static boolean isSafe(long integer) {
+    return integer >= -MAX_SAFE_INTEGER && integer <= MAX_SAFE_INTEGER;
+  }
+
+  private static FieldMapping changeDefinition(
+      FieldMapping field, FieldType type, boolean requiresSafeIntegers) {
+    return new FieldMapping(
+        field.ordinal(),
+        field.name(),
+        type,
+        field.options().withSafeIntegers(requiresSafeIntegers),
+        field.parentName());
+  }
+}
