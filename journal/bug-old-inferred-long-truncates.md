@@ -16,6 +16,9 @@ The second must go on accepting 5.99, since `coerce` is true by default. No rule
 | Mark every `long` without options that has the stored form of 0.1.0 | Explicit fields refuse valid writes, and updates of their stored fractions. Release 0.2.0 also rewrites that form. |
 | Accept the fraction and widen the field | No type holds both every `long` and a fraction, so ids would be rounded. |
 
-**State.** Open. Copy the documents into an index that maps the field as `double`; their sources are intact.
+**What was done.** The operator decides. `kavra_write_truncated_total` counts the writes that lose a fraction, and `PUT _mapping` can set `coerce` to false
+from feature version 4 on. The field records that it once coerced, or a move would drop its stored fractions and quoted numbers from the index.
+Stored values are repaired by copying the documents into an index that maps the field as `double`.
 
-**Test.** `MappingTest.longThatVersion1InferredRefusesAFraction` is expected to fail.
+**Test.** `MappingTest.longThatVersion1InferredRefusesAFractionOnceCoerceIsFalse` replaces the test that expected a refusal without any request, which the above
+excludes. `WideningIT.truncatingLongIsCountedAndCanBeMadeToRefuseFractions`.

@@ -110,6 +110,19 @@ final class WideningIT {
     }
   }
 
+  @Test
+  void truncatingLongIsCountedAndCanBeMadeToRefuseFractions() {
+    String mapping = "{\"properties\": {\"price\": {\"type\": \"long\", \"coerce\": %s}}}";
+    client.put("/sofas", "{\"mappings\": " + mapping.formatted(true) + "}").requireSuccess();
+    indexDocuments("sofas", 0, "{'price':5.99,'size':1}", "{'price':6.0}", "{'price':1e-1}");
+    client.put("/sofas/_mapping", mapping.formatted(false)).requireSuccess();
+
+    assertThat(indexDocuments("sofas", 3, "{'price':5.99}", "{'price':6}"))
+        .containsExactly(400, 201);
+    assertThat(client.get("/metrics").body())
+        .containsPattern("kavra_write_truncated_total\\S* 2\\b");
+  }
+
   /** Sends one bulk request with consecutive ids, and returns the statuses of its items. */
   private static List<Integer> indexDocuments(String index, int firstId, String... sources) {
     String body =

@@ -7,6 +7,7 @@ import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.SynonymSizes;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NamePatterns;
@@ -20,6 +21,7 @@ import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.LongWidening;
@@ -147,6 +149,12 @@ final class SchemaChangePlanner {
   void putMapping(String expression, MappingUpdate update) {
     for (IndexMetadata index : resolveAtLeastOneIndex(expression)) {
       Mapping merged = update.applyTo(index.schema().mapping(), getFieldLimit(index));
+      for (FieldMapping field : index.schema().mapping().getVisibleFields()) {
+        if (field.options().coerces()
+            != merged.getFields().get(field.ordinal()).options().coerces()) {
+          map.getFeatureVersion().checkSupports(FeatureVersion.V4, "a change of [coerce]");
+        }
+      }
       IndexAnalyzers.validate(merged, index.schema().analysis());
       changeIndex(index, index.settings(), merged, index.aliases());
     }

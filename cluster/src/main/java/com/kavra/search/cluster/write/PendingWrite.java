@@ -76,6 +76,9 @@ final class PendingWrite {
 
   @Nullable FractionScan fractionScan;
 
+  /** Whether a validation has found a fraction in an integer field. */
+  boolean hasTruncatedValue;
+
   /** Every older partition of the slot is known to be sealed and to lack the id (I9). */
   int generation;
 

@@ -213,6 +213,11 @@ public final class WriteCoordinator {
     return rejectedWriteCount.sum();
   }
 
+  /** Returns how many validated writes had a fraction that an integer field drops. */
+  public long getTruncatedWriteCount() {
+    return validator.getTruncatedWriteCount();
+  }
+
   private CompletableFuture<List<WriteOutcome>> rejectWrites(int writeCount, KavraException error) {
     rejectedWriteCount.add(writeCount);
     return completedFuture(Collections.nCopies(writeCount, new WriteOutcome.Failure(error)));

@@ -12,6 +12,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.ParsedSize;
 import com.kavra.search.model.document.WriteAction;
@@ -20,6 +21,7 @@ import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.HeapReservation;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,9 +35,14 @@ final class WriteValidator {
       WriteBudget.createForHeap(Runtime.getRuntime().maxMemory()).documentMemoryBytes();
 
   private final DocumentIdGenerator idGenerator;
+  private final LongAdder truncatedWriteCount = new LongAdder();
 
   WriteValidator(DocumentIdGenerator idGenerator) {
     this.idGenerator = idGenerator;
+  }
+
+  long getTruncatedWriteCount() {
+    return truncatedWriteCount.sum();
   }
 
   /** Like {@link #validateAll}, but stops at the first write that needs a schema change. */
@@ -134,9 +141,9 @@ final class WriteValidator {
     return index;
   }
 
-  private static void encodeWrite(
+  private void encodeWrite(
       PendingWrite write, String id, IndexMetadata index, BinaryWriter buffer) {
-    WriteOperation operation = createOperation(id, write.request, index);
+    WriteOperation operation = createOperation(id, write, index);
     if (operation == null) {
       return;
     }
@@ -153,12 +160,13 @@ final class WriteValidator {
   }
 
   /** Returns null if the mapping lacks a field of the request. */
-  private static @Nullable WriteOperation createOperation(
-      String id, WriteRequest request, IndexMetadata index) {
+  private @Nullable WriteOperation createOperation(
+      String id, PendingWrite write, IndexMetadata index) {
+    WriteRequest request = write.request;
     WriteAction action = request.action();
     if (action instanceof WriteAction.Update update) {
-      ParsedDocument patch = parseDocument(index, update.patch());
-      return patch.dynamicUpdate() == null && isFullyMapped(index, update.upsert())
+      ParsedDocument patch = parseDocument(write, index, update.patch());
+      return patch.dynamicUpdate() == null && isFullyMapped(write, index, update.upsert())
           ? WriteOperation.createUpdate(id, update, request.condition(), patch)
           : null;
     }
@@ -168,12 +176,12 @@ final class WriteValidator {
           case WriteAction.Create create -> create.source();
           case WriteAction.Update _, WriteAction.Delete _ -> null;
         };
-    return isFullyMapped(index, source)
+    return isFullyMapped(write, index, source)
         ? WriteOperation.create(id, action, request.condition())
         : null;
   }
 
-  private static ParsedDocument parseDocument(IndexMetadata index, byte[] json) {
+  private ParsedDocument parseDocument(PendingWrite write, IndexMetadata index, byte[] json) {
     Mapping mapping = index.schema().mapping();
     ParsedDocument parsed;
     DecodedText.checkWideStrings(json, MAX_DOCUMENT_MEMORY_BYTES);
@@ -192,10 +200,20 @@ final class WriteValidator {
           index.settings().getValue(IndexSetting.NESTED_OBJECTS_LIMIT),
           IndexSetting.NESTED_OBJECTS_LIMIT.getKey());
     }
+    countTruncation(write, parsed);
     return parsed;
   }
 
-  private static boolean isFullyMapped(IndexMetadata index, byte @Nullable [] json) {
-    return json == null || parseDocument(index, json).dynamicUpdate() == null;
+  private void countTruncation(PendingWrite write, ParsedDocument parsed) {
+    for (FieldValue value : parsed.values()) {
+      if (!write.hasTruncatedValue && value.isTruncated()) {
+        write.hasTruncatedValue = true;
+        truncatedWriteCount.increment();
+      }
+    }
+  }
+
+  private boolean isFullyMapped(PendingWrite write, IndexMetadata index, byte @Nullable [] json) {
+    return json == null || parseDocument(write, index, json).dynamicUpdate() == null;
   }
 }

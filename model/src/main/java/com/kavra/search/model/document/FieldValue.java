@@ -1,6 +1,7 @@
 package com.kavra.search.model.document;
 
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 
 /**
  * One value of one mapped field.
@@ -21,4 +22,11 @@ public record FieldValue(
     int offset,
     int length,
     boolean hasPlainPath,
-    int element) {}
+    int element) {
+  /** Returns whether an integer field has dropped a fraction of this value. */
+  public boolean isTruncated() {
+    return field.type().isIntegral()
+        && (text.indexOf('.') >= 0 || text.indexOf('-', 1) >= 0)
+        && FieldType.LONG.dropsFraction(text);
+  }
+}

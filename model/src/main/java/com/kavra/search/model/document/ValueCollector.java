@@ -185,7 +185,7 @@ final class ValueCollector {
     int element = levels.isInNestedLevel(field) ? getElements().getElementIndex(field) : 0;
     try {
       checkArgument(
-          field.options().coerces() || !literal.isQuoted,
+          coercesValues(field) || !literal.isQuoted,
           "expected a number without quotes, since [coerce] is false");
       FieldMapping definition =
           field.options().isInferred() ? resolveDefinition(field, text) : field;
@@ -207,7 +207,11 @@ final class ValueCollector {
   private long encodeValue(FieldMapping field, String text) {
     return version == FeatureVersion.V1
         ? Version1Values.encodeValue(field, text)
-        : field.encodeValue(text);
+        : field.encodeValue(text, coercesValues(field));
+  }
+
+  private boolean coercesValues(FieldMapping field) {
+    return isLenient ? field.options().coercesStoredValues() : field.options().coerces();
   }
 
   /**

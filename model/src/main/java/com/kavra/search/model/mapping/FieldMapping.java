@@ -67,7 +67,15 @@ public record FieldMapping(
    * @throws IllegalArgumentException if it is not a value of this numeric type
    */
   public long encodeValue(String text) {
-    return NumericEncoding.encodeValue(this, text);
+    return encodeValue(text, options.coerces());
+  }
+
+  /**
+   * Like {@link #encodeValue(String)}, with {@code coerces} in place of {@link
+   * FieldOptions#coerces}.
+   */
+  public long encodeValue(String text, boolean coerces) {
+    return NumericEncoding.encodeValue(this, text, coerces);
   }
 
   /** Returns the number that {@code encoded} stands for: 0 or 1 for a boolean, ms for a date. */

@@ -30,13 +30,15 @@ public final class FieldOptions {
   /** Hidden likewise. See {@link LongWidening}. */
   private static final String SAFE_INTEGERS = "safe_integers";
 
+  /** Hidden likewise. Set when {@code coerce} becomes false on an existing field. */
+  private static final String FORMERLY_COERCED = "formerly_coerced";
+
   /** The values that parameters which cannot be updated have if they are not given. */
   private static final ObjectNode IMPLICIT_PARAMETERS =
       Json.MAPPER
           .createObjectNode()
           .put("index", true)
           .put("doc_values", true)
-          .put("coerce", true)
           .put("ignore_malformed", false)
           .put("positive_score_impact", true)
           .put("ignore_above", Integer.MAX_VALUE)
@@ -91,7 +93,9 @@ public final class FieldOptions {
 
   /** Returns a copy of the parameters as a mapping shows them. */
   ObjectNode toJson() {
-    return parameters.deepCopy().without(List.of(INFERRED, WEEK_DATES, SAFE_INTEGERS));
+    return parameters
+        .deepCopy()
+        .without(List.of(INFERRED, WEEK_DATES, SAFE_INTEGERS, FORMERLY_COERCED));
   }
 
   /** For text, the analyzer at index time. */
@@ -146,6 +150,11 @@ public final class FieldOptions {
   /** Returns whether a number may be given as a string, or with a fraction that is dropped. */
   public boolean coerces() {
     return coerces;
+  }
+
+  /** Like {@link #coerces}, for a value that the field may have accepted earlier. */
+  public boolean coercesStoredValues() {
+    return coerces || parameters.has(FORMERLY_COERCED);
   }
 
   /** Returns whether {@code ignore_above} keeps {@code value} out of the index. */
@@ -217,8 +226,10 @@ public final class FieldOptions {
       return null;
     }
     List<String> updatableKeys = FieldParameter.listUpdatableKeys();
+    ObjectNode updated =
+        parameters.deepCopy().without(updatableKeys).setAll(update.toJson().retain(updatableKeys));
     return new FieldOptions(
-        parameters.deepCopy().without(updatableKeys).setAll(update.toJson().retain(updatableKeys)));
+        coerces && !update.coerces ? updated.put(FORMERLY_COERCED, true) : updated);
   }
 
   private ObjectNode getIndexingParameters() {

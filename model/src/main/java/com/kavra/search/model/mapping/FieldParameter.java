@@ -17,7 +17,7 @@ enum FieldParameter {
   POSITION_INCREMENT_GAP(Effect.INDEXING),
   IGNORE_ABOVE(Effect.INDEXING),
   IGNORE_MALFORMED(Effect.INDEXING),
-  COERCE(Effect.INDEXING),
+  COERCE(Effect.VALIDATION),
   NULL_VALUE(Effect.INDEXING),
   COPY_TO(Effect.INDEXING),
   SCALING_FACTOR(Effect.INDEXING),
@@ -46,6 +46,7 @@ enum FieldParameter {
   /** What a parameter changes. One without an effect tunes OpenSearch's speed or is a note. */
   private enum Effect {
     INDEXING,
+    VALIDATION,
     SEARCHING,
     NONE
   }

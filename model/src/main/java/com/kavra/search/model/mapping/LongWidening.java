@@ -55,10 +55,11 @@ public final class LongWidening {
     if (field.type() != FieldType.LONG || !field.options().isInferred()) {
       return null;
     }
-    if (FieldType.LONG.dropsFraction(text)) {
+    if (field.options().coerces() && FieldType.LONG.dropsFraction(text)) {
       return changeDefinition(field, FieldType.DOUBLE, /* requiresSafeIntegers= */ true);
     }
-    return field.options().requiresSafeIntegers() && !isSafe(field.encodeValue(text))
+    return field.options().requiresSafeIntegers()
+            && !isSafe(field.encodeValue(text, /* coerces= */ true))
         ? changeDefinition(field, FieldType.LONG, /* requiresSafeIntegers= */ false)
         : null;
   }

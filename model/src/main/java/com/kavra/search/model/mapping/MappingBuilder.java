@@ -106,7 +106,8 @@ public final class MappingBuilder {
         throw createConflict(
             name, MappingRenderer.renderField(existing), MappingRenderer.renderField(field));
       }
-      replaceDefinition(name, field.type(), updated);
+      replaceField(
+          new FieldMapping(existing.ordinal(), name, field.type(), updated, existing.parentName()));
     }
   }
 

@@ -19,16 +19,14 @@ final class NumericEncoding {
 
   private NumericEncoding() {}
 
-  static long encodeValue(FieldMapping field, String text) {
+  static long encodeValue(FieldMapping field, String text, boolean coerces) {
     if (field.options().isInferred() && dropsFraction(field.type(), text)) {
       throw new IllegalArgumentException(
           "the type was inferred from an earlier value and cannot hold this fraction;"
               + " map the field as [double] when the index is created");
     }
     checkArgument(
-        field.options().coerces()
-            || !field.type().isIntegral()
-            || !dropsFraction(FieldType.LONG, text),
+        coerces || !field.type().isIntegral() || !dropsFraction(FieldType.LONG, text),
         "expected an integer, since [coerce] is false");
     checkArgument(
         !field.options().isRankFeature() || parseFiniteFloat(text) >= Float.MIN_NORMAL,

@@ -1,13 +1,14 @@
 package com.kavra.search.model.mapping;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.DocumentParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MappingTest {
   private static final String LISTING_MAPPING =
@@ -87,16 +88,30 @@ final class MappingTest {
   }
 
   @Test
-  @ExpectedToFail("release 0.1.0 stored an inferred long like an explicit one, which truncates")
-  void longThatVersion1InferredRefusesAFraction() {
+  void longThatVersion1InferredRefusesAFractionOnceCoerceIsFalse() {
     FieldOptions options =
         Json.MAPPER.readValue(
             """
             {"analyzer": null, "searchAnalyzer": null, "ignoreAbove": null, "scalingFactor": null,
              "format": null, "index": null, "docValues": null}""",
             FieldOptions.class);
-    FieldMapping field = new FieldMapping(0, "price", FieldType.LONG, options, null);
-    assertThatThrownBy(() -> field.encodeValue("5.99")).hasMessageContaining("fraction");
+    MappingBuilder stored = new MappingBuilder(Mapping.EMPTY);
+    stored.addField(new FieldMapping(0, "price", FieldType.LONG, options, null));
+    Mapping mapping =
+        stored
+            .build()
+            .merge(
+                parseMapping(
+                    "{\"properties\": {\"price\": {\"type\": \"long\", \"coerce\": false}}}"),
+                10);
+    byte[] source = "{\"price\": 5.99}".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> DocumentParser.parse(mapping, source))
+        .hasMessageContaining("expected an integer");
+    // A move must index what the field accepted earlier.
+    assertThat(DocumentParser.parseStored(mapping, source).values())
+        .map(value -> value.number())
+        .containsExactly(5L);
   }
 
   private static Mapping parseMapping(String json) {

@@ -1,5 +1,8 @@
 package com.kavra.search.server.metrics;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.scheduler.DurationHistogram;
 import java.util.List;
@@ -90,7 +93,13 @@ record NodeStatistics(
 
   /** {@code latency} counts requests, and {@code documentsByResult} their items. */
   record Writes(
-      long pendingBytes, long rejected, Histogram latency, Map<String, Long> documentsByResult) {}
+      long pendingBytes,
+      long rejected,
+      // Release 0.3.0 neither sends nor reads it.
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long truncated,
+      Histogram latency,
+      Map<String, Long> documentsByResult) {}
 
   /** The file system of the data directory. */
   record Disk(long freeBytes, long totalBytes) {}

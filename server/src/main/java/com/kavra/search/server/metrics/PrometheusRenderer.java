@@ -115,6 +115,7 @@ final class PrometheusRenderer {
     new Family<>("kavra_write_", Map.of(Labels.EMPTY, statistics.writes()))
         .addGauge("pending_bytes", "Size of unanswered writes", writes -> writes.pendingBytes())
         .addCounter("rejected", "Writes refused at admission", writes -> writes.rejected())
+        .addCounter("truncated", "Writes that lose a fraction", writes -> writes.truncated())
         .addHistogram("duration_seconds", "Latency of write requests", writes -> writes.latency());
     new Family<>("kavra_write_", labelValues("result", statistics.writes().documentsByResult()))
         .addCounter("documents", "Answered document writes", Long::doubleValue);

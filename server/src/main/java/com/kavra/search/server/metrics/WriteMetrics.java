@@ -48,6 +48,7 @@ public final class WriteMetrics {
     return new NodeStatistics.Writes(
         coordinator.getPendingBytes(),
         coordinator.getRejectedWriteCount(),
+        coordinator.getTruncatedWriteCount(),
         NodeStatistics.Histogram.copyOf(latency),
         Map.of(
             "acknowledged",
