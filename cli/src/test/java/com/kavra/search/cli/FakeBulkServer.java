@@ -70,6 +70,21 @@ final class FakeBulkServer implements AutoCloseable {
         });
   }
 
+  /** Accepts the creation of the index, and returns the bodies of those requests. */
+  List<String> recordIndexCreations() {
+    List<String> bodies = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/listings",
+        exchange -> {
+          boolean isCreation = exchange.getRequestURI().getPath().equals("/listings");
+          if (isCreation) {
+            bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          }
+          respond(exchange, isCreation ? 200 : 404, "{}");
+        });
+    return bodies;
+  }
+
   void refuseMappingUpdates() {
     refusesMappingUpdates = true;
   }

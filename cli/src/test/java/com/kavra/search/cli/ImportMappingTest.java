@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -237,5 +239,20 @@ final class ImportMappingTest extends ImportTestCase {
   void fractionalIdRejectsOnlyItsRow() throws IOException {
     assertThat(runImport(writeFile("a.jsonl", "{\"id\":1}\n{\"id\":2}\n{\"id\":3.5}\n"))).isOne();
     assertThat(server.getDocuments()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void newIndexGetsAFieldLimitThatHoldsTheRows() throws IOException {
+    List<String> creations = server.recordIndexCreations();
+    for (int fieldCount : List.of(400, 599, 10_000)) {
+      String rows =
+          IntStream.range(0, fieldCount)
+              .mapToObj("{\"id\":%1$d,\"field%1$d\":\"a\"}\n"::formatted)
+              .collect(Collectors.joining());
+      assertThat(runImport(writeFile("a.jsonl", rows))).isZero();
+    }
+
+    assertThat(creations)
+        .containsExactly("{\"settings\":{\"index.mapping.total_fields.limit\":2200}}");
   }
 }

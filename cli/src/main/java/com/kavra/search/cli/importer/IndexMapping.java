@@ -10,6 +10,8 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSetting;
+import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingBuilder;
 import com.kavra.search.model.mapping.MappingParser;
@@ -28,6 +30,9 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
 
   /** A float cannot hold this fraction. */
   static final JsonNode DOUBLE_SAMPLE = Scalar.createFractionNode("16777216.5");
+
+  /** More fields suggest keys that are data, which the default limit is meant to stop. */
+  private static final int MAX_RAISED_FIELD_LIMIT = 20_000;
 
   static IndexMapping fetchMapping(RestClient client, String index) {
     String indexPath = "/" + RestClient.escapePathSegment(index);
@@ -93,12 +98,36 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
     return true;
   }
 
+  /**
+   * Creates a missing index with a higher field limit, if the default may not hold {@code
+   * pathCount} fields.
+   */
+  void createIndexForFieldCount(int pathCount, RowSink sink) {
+    IndexSetting setting = IndexSetting.TOTAL_FIELDS_LIMIT;
+    long defaultLimit = IndexSettings.DEFAULTS.getValue(setting);
+    // A string gives a text and a keyword field.
+    long fieldCount = 2L * pathCount;
+    long limit = fieldCount + defaultLimit;
+    if (fieldCount <= defaultLimit
+        || limit > MAX_RAISED_FIELD_LIMIT
+        || !mapping.equals(Mapping.EMPTY)) {
+      return;
+    }
+    String body = "{\"settings\":{\"%s\":%d}}".formatted(setting.getKey(), limit);
+    // An existing index keeps its limit, and rejects the rows that exceed it.
+    if (sendWithRetries(() -> client.put(indexPath, body)).isSuccess()) {
+      sink.printNote(
+          "The rows have %d distinct fields, so the index is created with %s %d"
+              .formatted(pathCount, setting.getKey(), limit));
+    }
+  }
+
   /** Tells the user if the field at {@code path}, which receives fractions, holds only integers. */
   void checkAcceptsFractions(String inputName, String path, RowSink sink) {
     FieldMapping field = mapping.findField(path);
     if (field != null && ObservedField.isNumber(field) && field.type().isIntegral()) {
       sink.printNote(
-          "%s: [%s] has fractions, but is mapped as %s, so searches and sorts ignore them; map it as double in a new index"
+          "%s: [%s] has fractions, but is mapped as %s; unless that type was inferred, searches and sorts ignore them, so map it as double in a new index"
               .formatted(inputName, path, field.type()));
     }
   }

@@ -38,6 +38,7 @@ final class NewFields {
 
   /** Maps the fields whose inferred type would not hold every value, and reports what it does. */
   void applyMapping(IndexMapping mapping, String inputName, RowSink sink) {
+    mapping.createIndexForFieldCount(fieldsByPath.size(), sink);
     fractionalPaths.clear();
     undecidedPaths.clear();
     fieldsByPath.forEach(
