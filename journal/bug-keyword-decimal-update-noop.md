@@ -13,3 +13,8 @@ and have no `copy_to` is exempt. An unmapped path is not, since it may become a 
 **Cost.** Such an update of an unmapped value rewrites the document.
 
 **Test.** `EntryVersionTest.otherLiteralOfANumberChangesANonNumericFieldFromVersion3On`.
+
+## Below a long path
+
+Within an array, members below a path of over 256 characters shared one list of literals. On a node, an update from `{"a":1.1,"b":1.10}` to `{"b":1.1,"a":1.10}`
+there was a `noop`. From version 4 on, each member's key is a hash of that path and its own name. The test is `swappedLiteralsBelowALongPathAreAChangeFromVersion4On`.

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.hash.Hashing;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -18,7 +20,7 @@ import tools.jackson.core.JsonToken;
 record JsonMember(byte[] json, int start, int valueStart, int end) {
   private static final long EACH_BYTE = 0x0101010101010101L;
 
-  /** Members below a longer path share it, which bounds the memory of their paths. */
+  /** Members below a longer path get its hash instead, which bounds the memory of their paths. */
   private static final int MAX_PATH_LENGTH = 256;
 
   /** Returns the members, by name and in order, of the valid object at {@code objectStart}. */
@@ -68,34 +70,47 @@ record JsonMember(byte[] json, int start, int valueStart, int end) {
   /**
    * Compares the text of each number at or below {@code path} whose path {@code isIgnored} rejects.
    */
-  boolean hasEqualNumberLiterals(JsonMember other, String path, Predicate<String> isIgnored) {
+  boolean hasEqualNumberLiterals(
+      JsonMember other, String path, Predicate<String> isIgnored, FeatureVersion version) {
     return json[valueStart] == '"'
         || Arrays.equals(json, valueStart, end, other.json, other.valueStart, other.end)
-        || listNumberLiterals(path, isIgnored).equals(other.listNumberLiterals(path, isIgnored));
+        || listNumberLiterals(path, isIgnored, version)
+            .equals(other.listNumberLiterals(path, isIgnored, version));
   }
 
   private ListMultimap<String, String> listNumberLiterals(
-      String path, Predicate<String> isIgnored) {
+      String path, Predicate<String> isIgnored, FeatureVersion version) {
     ListMultimap<String, String> literals = ArrayListMultimap.create();
     try (JsonParser parser = Json.MAPPER.createParser(copyValue())) {
       parser.nextToken();
-      collectNumberLiterals(parser, path, literals);
+      collectNumberLiterals(parser, path, version, literals);
     }
     literals.keySet().removeIf(isIgnored);
     return literals;
   }
 
   private static void collectNumberLiterals(
-      JsonParser parser, String path, ListMultimap<String, String> literals) {
+      JsonParser parser,
+      String path,
+      FeatureVersion version,
+      ListMultimap<String, String> literals) {
     if (parser.isExpectedStartObjectToken()) {
+      // Before version 4 the members shared a long path, so they could swap their literals unseen.
+      String prefix =
+          path.length() > MAX_PATH_LENGTH && version.isAtLeast(FeatureVersion.V4)
+              ? "." + Hashing.sha256().hashUnencodedChars(path)
+              : path;
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         parser.nextToken();
         collectNumberLiterals(
-            parser, path.length() > MAX_PATH_LENGTH ? path : path + "." + name, literals);
+            parser,
+            prefix.length() > MAX_PATH_LENGTH ? prefix : prefix + "." + name,
+            version,
+            literals);
       }
     } else if (parser.isExpectedStartArrayToken()) {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        collectNumberLiterals(parser, path, literals);
+        collectNumberLiterals(parser, path, version, literals);
       }
     } else if (parser.currentToken().isNumeric()) {
       literals.put(path, parser.getString());

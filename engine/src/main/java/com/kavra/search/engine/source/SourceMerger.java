@@ -1,5 +1,6 @@
 package com.kavra.search.engine.source;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.Arrays;
 import java.util.Map;
@@ -16,25 +17,28 @@ public final class SourceMerger {
   private final byte[] source;
   private final Splicer splicer;
   private final Predicate<String> comparesByValue;
+  private final FeatureVersion version;
   private boolean isChanged;
 
-  private SourceMerger(byte[] source, Predicate<String> comparesByValue) {
+  private SourceMerger(byte[] source, Predicate<String> comparesByValue, FeatureVersion version) {
     this.comparesByValue = comparesByValue;
+    this.version = version;
     this.source = source;
     this.splicer = new Splicer(source, 0, source.length);
   }
 
   /** Merges two valid JSON objects. {@code source} ends with its closing brace. */
   public static Result merge(byte[] source, byte[] patch) {
-    return merge(source, patch, _ -> true);
+    return merge(source, patch, _ -> true, FeatureVersion.LATEST);
   }
 
   /**
    * Also reports a number with another text as changed, unless {@code comparesByValue} accepts its
    * path.
    */
-  public static Result merge(byte[] source, byte[] patch, Predicate<String> comparesByValue) {
-    SourceMerger merger = new SourceMerger(source, comparesByValue);
+  public static Result merge(
+      byte[] source, byte[] patch, Predicate<String> comparesByValue, FeatureVersion version) {
+    SourceMerger merger = new SourceMerger(source, comparesByValue, version);
     merger.mergeObject("", 0, source.length, JsonMember.listMembers(patch, 0));
     return new Result(merger.splicer.toByteArray(), merger.isChanged);
   }
@@ -79,7 +83,7 @@ public final class SourceMerger {
       isChanged =
           isChanged
               || !member.hasEqualValue(change)
-              || !member.hasEqualNumberLiterals(change, path, comparesByValue);
+              || !member.hasEqualNumberLiterals(change, path, comparesByValue, version);
     }
   }
 }

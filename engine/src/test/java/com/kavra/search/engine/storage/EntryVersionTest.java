@@ -160,6 +160,18 @@ final class EntryVersionTest {
         .containsExactly(WriteResult.NOOP, WriteResult.NOOP, expected, WriteResult.NOOP);
   }
 
+  @Test
+  void swappedLiteralsBelowALongPathAreAChangeFromVersion4On() {
+    String source = "{\"revisions\":[{\"" + "p".repeat(300) + "\":{\"%s\":1.1,\"%s\":1.10}}]}";
+    harness.apply(EngineHarness.createIndex("a", source.formatted("x", "y")), FeatureVersion.V3);
+    WriteOperation update =
+        EngineHarness.createUpdate(harness.getSchema(), "a", source.formatted("y", "x"));
+
+    assertThat(List.of(FeatureVersion.V3, FeatureVersion.V4, FeatureVersion.V4))
+        .map(version -> ((OperationOutcome.Success) harness.apply(update, version)).result())
+        .containsExactly(WriteResult.NOOP, WriteResult.UPDATED, WriteResult.NOOP);
+  }
+
   private void assertAcceptedOnlyInVersion1(String source) {
     WriteOperation operation = EngineHarness.createIndex("a", source);
     assertThat(harness.apply(operation, FeatureVersion.V1))

@@ -283,7 +283,10 @@ final class OperationApplier {
   private SourceMerger.Result mergePatch(CurrentDocument document, WriteAction.Update update) {
     meter.addUsedBytes(document.getSourceRecordLength());
     return SourceMerger.merge(
-        document.readSource(store.getMapping()), update.patch(), this::comparesNumbersByValue);
+        document.readSource(store.getMapping()),
+        update.patch(),
+        this::comparesNumbersByValue,
+        meter.getBudget().entryVersion());
   }
 
   /**
