@@ -280,7 +280,7 @@ class SearchFeaturesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1.15, 23", "0.7, 14", "1.14, 22", "-0.35, -7"})
+  @CsvSource({"1.15, 23", "0.7, 14", "1.14, 22", "-0.35, -7", "0.15, 3", "0.3, 6"})
   void scaledFloatOnAHistogramBoundaryStartsItsBucket(String fee, int intervalCount) {
     fixture.addDocuments("{\"fee\": " + fee + "}");
     String request =

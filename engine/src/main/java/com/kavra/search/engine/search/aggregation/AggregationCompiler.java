@@ -106,7 +106,8 @@ record AggregationCompiler(
       case Aggregation.Cardinality cardinality ->
           (plan, budget, _) -> new CardinalityAggregator(plan, cardinality.exactLimit(), budget);
       case Aggregation.Histogram histogram ->
-          (plan, budget, _) -> new HistogramAggregator(plan, histogram, budget);
+          (plan, budget, _) ->
+              new HistogramAggregator(plan, histogram, budget, queries.getFeatureVersion());
       case Aggregation.Range range -> (plan, budget, _) -> new RangeAggregator(plan, range, budget);
       case Aggregation.DateHistogram histogram ->
           DateHistogramAggregator.compileFactory(histogram, values, queries.getNowMillis());

@@ -2,31 +2,43 @@ package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.search.Aggregation;
+import java.math.BigDecimal;
 
 /** Keys a value by the number of whole intervals from the offset. */
 final class HistogramAggregator extends KeyedAggregator {
   private final Aggregation.Histogram definition;
   private final LongKeys keys = new LongKeys();
 
-  HistogramAggregator(AggregationPlan plan, Aggregation.Histogram definition, BucketBudget budget) {
+  /** Whether the following are in the encoded units of a scaled_float, where 0.05 is exactly 5. */
+  private final boolean usesEncodedUnits;
+
+  private final double interval;
+  private final double offset;
+
+  HistogramAggregator(
+      AggregationPlan plan,
+      Aggregation.Histogram definition,
+      BucketBudget budget,
+      FeatureVersion version) {
     super(plan, budget);
     this.definition = definition;
+    FieldMapping field = plan.values().field();
+    usesEncodedUnits =
+        field.type() == FieldType.SCALED_FLOAT && version.isAtLeast(FeatureVersion.V4);
+    interval =
+        usesEncodedUnits ? toEncodedUnits(definition.interval(), field) : definition.interval();
+    offset = usesEncodedUnits ? toEncodedUnits(definition.offset(), field) : definition.offset();
   }
 
   @Override
   int getKeyId(long value) {
-    FieldMapping field = plan.values().field();
-    double number = field.decodeValue(value);
-    if (field.type() == FieldType.SCALED_FLOAT) {
-      // OpenSearch multiplies by the inverse. The two results differ only by rounding, and the
-      // lower one can fall below the bucket that the value starts.
-      number = Math.max(number, value * (1 / field.getScalingFactor()));
-    }
+    double number = usesEncodedUnits ? (double) value : decodeValue(value);
     // Adding 0 turns -0 into 0.
-    double intervalCount = Math.floor((number - definition.offset()) / definition.interval()) + 0.0;
+    double intervalCount = Math.floor((number - offset) / interval) + 0.0;
     return keys.getOrAssignId(Double.doubleToRawLongBits(intervalCount));
   }
 
@@ -38,5 +50,22 @@ final class HistogramAggregator extends KeyedAggregator {
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
     return buildHistogram(parent, definition.minDocCount(), isOnlyResult);
+  }
+
+  private double decodeValue(long value) {
+    FieldMapping field = plan.values().field();
+    double number = field.decodeValue(value);
+    // Version 3 takes the higher of the quotient and OpenSearch's product with the inverse.
+    return field.type() == FieldType.SCALED_FLOAT
+        ? Math.max(number, value * (1 / field.getScalingFactor()))
+        : number;
+  }
+
+  private static double toEncodedUnits(double number, FieldMapping field) {
+    return Double.isFinite(number)
+        ? BigDecimal.valueOf(number)
+            .multiply(BigDecimal.valueOf(field.getScalingFactor()))
+            .doubleValue()
+        : number;
   }
 }

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
@@ -74,6 +75,10 @@ public final class QueryCompiler {
 
   public Mapping getMapping() {
     return mapping;
+  }
+
+  public FeatureVersion getFeatureVersion() {
+    return schema.featureVersion();
   }
 
   public String getLevel() {
