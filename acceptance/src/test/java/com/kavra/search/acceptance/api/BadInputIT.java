@@ -99,6 +99,7 @@ class BadInputIT {
           POST /shop/_search | {'query': {'prefix': {'stock': '1'}}} | 400 | stock
           POST /shop/_search | {'query': {'match': {'title': {'query': 'a', 'analyzer': 'z9'}}}} | 400 | z9
           POST /shop/_search | {'sort': 'title'} | 400 | title
+          POST /shop/_search | {'sort': {'_script': {'type': 'number'}}} | 400 | _script
           POST /shop/_search | {'sort': 'colour'} | 400 | colour
           POST /shop/_search | {'sort': 'stock', 'search_after': ['many']} | 400 | many
           POST /shop/_search | {'aggs': {'a': {'avg': {'field': 'brand'}}}} | 400 | brand

@@ -71,6 +71,9 @@ public final class CompiledSearch {
         sort.columns().getFirst() instanceof NumericSortColumn column
             ? query.findRequiredRange(column.getFieldName())
             : null;
+    request
+        .aggregations()
+        .forEach(aggregation -> aggregation.checkSupported(schema.featureVersion()));
     aggregations =
         AggregationPlan.compileAll(request, indexId, schema.mapping(), fallbackFields, compiler);
     contents = HitContent.compileAll(request, schema, query);

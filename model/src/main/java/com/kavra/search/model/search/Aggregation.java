@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.util.List;
@@ -21,6 +22,21 @@ public sealed interface Aggregation {
   /** Returns the aggregations that are computed for each bucket. */
   default List<Aggregation> subAggregations() {
     return List.of();
+  }
+
+  /** Returns the criteria for the order of the buckets, or none if the order is fixed. */
+  default List<BucketOrder> order() {
+    return List.of();
+  }
+
+  /** Throws a 400 if a node that is limited to {@code version} cannot parse this aggregation. */
+  default void checkSupported(FeatureVersion version) {
+    for (BucketOrder criterion : order()) {
+      if (criterion instanceof BucketOrder.Metric metric && metric.path().size() > 1) {
+        version.checkSupports(FeatureVersion.V4, "a path in [order]");
+      }
+    }
+    subAggregations().forEach(child -> child.checkSupported(version));
   }
 
   /** Returns whether one of {@code aggregations} or of their descendants is a {@link TopHits}. */

@@ -1,5 +1,7 @@
 package com.kavra.search.model.search;
 
+import java.util.List;
+
 /** One criterion for the order of an aggregation's buckets. */
 public sealed interface BucketOrder {
   /** Returns whether larger values come first. */
@@ -12,12 +14,13 @@ public sealed interface BucketOrder {
   record Key(boolean descending) implements BucketOrder {}
 
   /**
-   * The value of a direct metric sub-aggregation. Buckets without a value come last.
+   * The value of a metric below the bucket. Buckets without a value come last.
    *
-   * @param subAggregationIndex the index in {@link Aggregation#subAggregations()} of a metric, or
-   *     of a cardinality or filter aggregation, whose count is compared
+   * @param path indexes in {@link Aggregation#subAggregations()}, through single-bucket
+   *     aggregations, to a metric, or to a cardinality or filter aggregation, whose count is
+   *     compared
    * @param value which of its values is compared; never {@code STATS}
    */
-  record Metric(int subAggregationIndex, Aggregation.MetricType value, boolean descending)
+  record Metric(List<Integer> path, Aggregation.MetricType value, boolean descending)
       implements BucketOrder {}
 }

@@ -6,6 +6,7 @@ import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.search.Aggregation.MetricType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the {@code order} of a bucket aggregation and resolves its paths. */
@@ -62,26 +63,48 @@ final class BucketOrderParser {
     if (path.equals("_key") || path.equals("_term") || path.equals("_time")) {
       return new BucketOrder.Key(criterion.descending());
     }
+    BucketOrder order = findMetric(path, List.of(), children, criterion.descending());
+    if (order == null) {
+      throw createError(
+          "[order] must name _count, _key or a value of a metric sub-aggregation, got [%s]", path);
+    }
+    return order;
+  }
+
+  /** Resolves {@code path} below the single-bucket aggregations at {@code parentIndexes}. */
+  private static @Nullable BucketOrder findMetric(
+      String path, List<Integer> parentIndexes, List<Aggregation> children, boolean descending) {
     for (int index = 0; index < children.size(); index++) {
       Aggregation child = children.get(index);
-      if ((child instanceof Aggregation.Cardinality || child instanceof Aggregation.SingleBucket)
-          && path.replaceFirst("(\\.value|\\.doc_count|>_count)$", "").equals(child.name())) {
-        return new BucketOrder.Metric(index, MetricType.VALUE_COUNT, criterion.descending());
+      if (!path.startsWith(child.name())) {
+        continue;
       }
-      if (children.get(index) instanceof Aggregation.Metric metric
-          && path.startsWith(metric.name())) {
-        String suffix = path.substring(metric.name().length());
-        MetricType value =
-            metric.type() == MetricType.STATS || metric.type() == MetricType.EXTENDED_STATS
-                ? findStatsValue(suffix)
-                : suffix.isEmpty() || suffix.equals(".value") ? metric.type() : null;
-        if (value != null) {
-          return new BucketOrder.Metric(index, value, criterion.descending());
-        }
+      String suffix = path.substring(child.name().length());
+      List<Integer> indexes = Stream.concat(parentIndexes.stream(), Stream.of(index)).toList();
+      MetricType value = findValue(child, suffix.replaceFirst("^\\[(\\w+)]$", ".$1"));
+      if (value != null) {
+        return new BucketOrder.Metric(indexes, value, descending);
+      }
+      if (child instanceof Aggregation.SingleBucket && suffix.startsWith(">")) {
+        return findMetric(suffix.substring(1), indexes, child.subAggregations(), descending);
       }
     }
-    throw createError(
-        "[order] must name _count, _key or a value of a metric sub-aggregation, got [%s]", path);
+    return null;
+  }
+
+  private static @Nullable MetricType findValue(Aggregation aggregation, String suffix) {
+    if (aggregation instanceof Aggregation.Metric metric) {
+      if (metric.type() == MetricType.STATS || metric.type() == MetricType.EXTENDED_STATS) {
+        return findStatsValue(suffix);
+      }
+      return suffix.isEmpty() || suffix.equals(".value") ? metric.type() : null;
+    }
+    boolean hasCount =
+        aggregation instanceof Aggregation.Cardinality
+            || aggregation instanceof Aggregation.SingleBucket;
+    return hasCount && List.of("", ".value", ".doc_count", ">_count").contains(suffix)
+        ? MetricType.VALUE_COUNT
+        : null;
   }
 
   private static @Nullable MetricType findStatsValue(String suffix) {

@@ -43,6 +43,7 @@ record SortParser(JsonCursor cursor, QueryParser queryParser) {
   }
 
   private SortKey readOptions(String field) {
+    checkSupported(field);
     boolean descending = field.equals("_score");
     SortKey.Mode mode = null;
     Scalar missing = MISSING_LAST;
@@ -104,11 +105,18 @@ record SortParser(JsonCursor cursor, QueryParser queryParser) {
   }
 
   private static SortKey createKey(String field, boolean descending) {
+    checkSupported(field);
     return switch (field) {
       case "_score" -> new SortKey.Score(descending);
       case "_doc" -> new SortKey.Doc(descending);
-      case "_script", "_geo_distance", "_shard_doc" -> throw rejectField("sort", field);
+
       default -> SortKey.Field.of(field, descending);
     };
+  }
+
+  private static void checkSupported(String field) {
+    if (field.equals("_script") || field.equals("_geo_distance") || field.equals("_shard_doc")) {
+      throw rejectField("sort", field);
+    }
   }
 }

@@ -334,26 +334,35 @@ final class AggregationReducer {
     return switch (criterion) {
       case BucketOrder.Count _ -> Long.compare(sign * left.docCount(), sign * right.docCount());
       case BucketOrder.Key _ -> sign * Integer.signum(left.key().compareTo(right.key()));
-      case BucketOrder.Metric(int index, Aggregation.MetricType type, _) -> {
-        double leftValue = getOrderValue(left.subAggregations().get(index), type);
-        double rightValue = getOrderValue(right.subAggregations().get(index), type);
+      case BucketOrder.Metric(List<Integer> path, Aggregation.MetricType type, _) -> {
+        double leftValue = getOrderValue(left, path, type);
+        double rightValue = getOrderValue(right, path, type);
         // As in OpenSearch, an empty average (NaN) is last, and an empty extreme is infinite.
         yield Double.compare(sign * leftValue, sign * rightValue);
       }
     };
   }
 
-  private static double getOrderValue(PartialAggregation partial, Aggregation.MetricType type) {
+  private static double getOrderValue(
+      PartialBucket bucket, List<Integer> path, Aggregation.MetricType type) {
+    PartialAggregation partial = bucket.subAggregations().get(path.getFirst());
     return switch (partial) {
       case PartialAggregation.Distinct(DistinctCounter counter) -> (double) counter.getCount();
+      case Buckets parent when path.size() > 1 ->
+          parent.buckets().isEmpty()
+              ? getOrderValue(ValueSummary.EMPTY, type)
+              : getOrderValue(parent.buckets().getFirst(), path.subList(1, path.size()), type);
       case Buckets filter ->
           filter.buckets().isEmpty() ? 0 : (double) filter.buckets().getFirst().docCount();
-      default ->
-          switch (type) {
-            case MIN -> getSummary(partial).minimum();
-            case MAX -> getSummary(partial).maximum();
-            default -> getSummary(partial).getValue(type);
-          };
+      default -> getOrderValue(getSummary(partial), type);
+    };
+  }
+
+  private static double getOrderValue(ValueSummary summary, Aggregation.MetricType type) {
+    return switch (type) {
+      case MIN -> summary.minimum();
+      case MAX -> summary.maximum();
+      default -> summary.getValue(type);
     };
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.naive;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -177,12 +178,15 @@ public final class NaiveAggregations {
                     sign > 0
                         ? Comparator.<SortValue>naturalOrder()
                         : Comparator.<SortValue>reverseOrder());
-            case BucketOrder.Metric(int index, Aggregation.MetricType type, _) ->
+            case BucketOrder.Metric(List<Integer> path, Aggregation.MetricType type, _) ->
                 order.thenComparingDouble(
                     key ->
                         sign
                             * computeOrderValue(
-                                (Aggregation.Metric) aggregation.subAggregations().get(index),
+                                (Aggregation.Metric)
+                                    aggregation
+                                        .subAggregations()
+                                        .get(Iterables.getOnlyElement(path)),
                                 type,
                                 groups.get(key)));
           };
