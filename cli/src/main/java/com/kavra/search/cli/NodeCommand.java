@@ -11,6 +11,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
@@ -37,6 +38,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    shortenAddressCaching();
     KavraNode node =
         KavraNode.start(
             NodeConfig.parse(readProperties(), bootstrap),
@@ -44,6 +46,16 @@ final class NodeCommand implements Callable<Integer> {
                 Runtime.getRuntime().addShutdownHook(new Thread(starting::close, "shutdown")));
     node.awaitTermination();
     return ExitCode.OK;
+  }
+
+  /**
+   * A peer may return with a new address. The JDK reads these lifetimes, in seconds, at its first
+   * lookup. The last one lets a known address serve while the name server fails.
+   */
+  private static void shortenAddressCaching() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Security.setProperty("networkaddress.cache.stale.ttl", "30");
   }
 
   private Map<String, String> readProperties() throws IOException {

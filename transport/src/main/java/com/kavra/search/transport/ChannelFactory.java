@@ -44,6 +44,7 @@ final class ChannelFactory implements AutoCloseable {
   private final @Nullable SslContext clientTls;
   private final EventLoopGroup eventLoops;
   private final LargeFrameExecutor largeFrameExecutor;
+  private final BackgroundResolverGroup resolvers = new BackgroundResolverGroup();
 
   ChannelFactory(@Nullable TlsFiles tlsFiles, int coreCount) throws IOException {
     serverTls = tlsFiles == null ? null : tlsFiles.createServerContext();
@@ -87,6 +88,7 @@ final class ChannelFactory implements AutoCloseable {
   ChannelFuture connect(EventLoop eventLoop, InetSocketAddress address, ChannelHandler handler) {
     return new Bootstrap()
         .group(eventLoop)
+        .resolver(resolvers)
         .channel(useEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         // Lets a node listen on a port that an outgoing connection has used as its local port.
@@ -100,6 +102,7 @@ final class ChannelFactory implements AutoCloseable {
   public void close() {
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
     largeFrameExecutor.close();
+    resolvers.close();
   }
 
   private ChannelInitializer<Channel> createInitializer(

@@ -66,6 +66,28 @@ final class NettyTransportTest {
     }
   }
 
+  @Test
+  void slowLookupOfOnePeerDelaysNoOther() throws IOException {
+    startServer(null).register(ECHO, (_, text) -> completedFuture(text));
+    NettyTransport client = startClient(null);
+    var stalledAddress =
+        InetSocketAddress.createUnresolved(StallingResolverProvider.HOST, serverAddress.getPort());
+    // Enough connections to have one on every event loop.
+    List<CompletableFuture<String>> stalledResponses =
+        IntStream.range(0, 32)
+            .mapToObj(_ -> client.sendToAddress(stalledAddress, ECHO, "late", TIMEOUT))
+            .toList();
+    StallingResolverProvider.LOOKUP_START.join();
+
+    try {
+      assertThat(client.send(SERVER, ECHO, "prompt", TIMEOUT)).succeedsWithin(TIMEOUT.dividedBy(2));
+    } finally {
+      StallingResolverProvider.LOOKUP_RESULT.complete(serverAddress.getAddress());
+    }
+
+    assertThat(stalledResponses).map(CompletableFuture::join).containsOnly("late");
+  }
+
   /** Records the thread that has created or decoded it. */
   record Definition(String text, String threadName) {
     Definition {
