@@ -3,9 +3,10 @@ groups:
   - name: kavra
     rules:
       - alert: KavraNodeDown
-        expr: max(kavra_cluster_unreachable_nodes) > 0 or min(up{job="kavra"}) == 0
+        expr: up{job="kavra"} == 0 or on() max(kavra_cluster_unreachable_nodes) > 0
+        for: 2m
         annotations:
-          summary: A node is down or cut off.
+          summary: A node is down or cut off. {{ $labels.instance }}
       - alert: KavraCopiesMissing
         expr: max(kavra_cluster_health) == 1
         for: 5m
@@ -36,10 +37,10 @@ groups:
         annotations:
           summary: The p99 of simple searches is above 50 ms.
       - alert: KavraWritesSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(kavra_write_duration_seconds_bucket[1m]))) > 1
+        expr: histogram_quantile(0.99, sum by (le) (rate(kavra_write_duration_seconds_bucket[1m]))) > 1.074
         for: 5m
         annotations:
-          summary: The p99 of write requests is above 1 s.
+          summary: The p99 of write requests is above 1.07 s, a bound of the histogram.
       - alert: KavraSearchesRejected
         expr: sum(rate(kavra_search_rejected_total{class="simple"}[1m])) > 0
         for: 2m

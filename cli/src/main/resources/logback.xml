@@ -6,8 +6,13 @@
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %replace(%msg){'\p{Cntrl}',' '}%n%replace(%ex){'\n(?!\t|Caused by: |$)',' '}%nopex</pattern>
     </encoder>
   </appender>
+  <appender name="event-loop" class="com.kavra.search.cli.EventLoopAppender">
+    <queueSize>4096</queueSize>
+    <neverBlock>true</neverBlock>
+    <appender-ref ref="stderr"/>
+  </appender>
   <logger name="org.apache.ratis" level="${KAVRA_RATIS_LOG_LEVEL:-ERROR}"/>
   <root level="${KAVRA_LOG_LEVEL:-INFO}">
-    <appender-ref ref="stderr"/>
+    <appender-ref ref="event-loop"/>
   </root>
 </configuration>

@@ -39,7 +39,13 @@ public enum ErrorType {
   /** A write may or may not apply, at most once. Not 503, because clients resend on that status. */
   WRITE_OUTCOME_UNKNOWN(500, "write_outcome_unknown"),
   SNAPSHOT_FAILED(500, "snapshot_exception"),
-  INTERNAL(500, "internal_server_error");
+  INTERNAL(500, "internal_server_error"),
+
+  /**
+   * Not 503, after which clients repeat the search at once on other nodes. Only the REST layer
+   * creates it, so it never crosses the transport.
+   */
+  SEARCH_TIMEOUT(429, "timeout_exception");
 
   private final int httpStatus;
   private final String typeName;

@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -119,6 +120,51 @@ class ConnectorRequestsIT {
                 .requireSuccess()
                 .get("deleted"))
         .hasToString("1");
+  }
+
+  @Test
+  void sniffedAddressServesRequests() {
+    String address =
+        sendRequest("GET /_nodes/_all/http", "")
+            .requireSuccess()
+            .findValue("publish_address")
+            .asString();
+
+    assertThat(RestClient.create("http://" + address).get("/shop/_doc/7").status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "available>low, asc, b a c",
+    "available>low, desc, c a b",
+    "available>prices[avg], desc, a b c",
+    "available>prices.count, asc, c b a",
+    "available>cheap>total.value, desc, b a c",
+    "available>cheap>_count, asc, c a b"
+  })
+  void termsAreOrderedByAMetricBelowFilters(String path, String direction, String expectedKeys) {
+    sendRequest(
+            "POST /offers/_bulk?refresh",
+            """
+      {'index': {'_id': 1}}¶{'brand': 'a', 'price': 1, 'stock': 0}
+      {'index': {'_id': 2}}¶{'brand': 'a', 'price': 8, 'stock': 1}
+      {'index': {'_id': 3}}¶{'brand': 'a', 'price': 20, 'stock': 1}
+      {'index': {'_id': 4}}¶{'brand': 'b', 'price': 5, 'stock': 2}
+      {'index': {'_id': 5}}¶{'brand': 'c', 'price': 2, 'stock': 0}
+      """)
+        .requireSuccess();
+    String search =
+        """
+      {'size': 0, 'aggs': {'brands': {'terms': {'field': 'brand.keyword', 'order': {'%s': '%s'}},
+        'aggs': {'available': {'filter': {'range': {'stock': {'gt': 0}}}, 'aggs': {
+          'low': {'min': {'field': 'price'}}, 'prices': {'stats': {'field': 'price'}},
+          'cheap': {'filter': {'range': {'price': {'lt': 10}}},
+                    'aggs': {'total': {'sum': {'field': 'stock'}}}}}}}}}}"""
+            .formatted(path, direction);
+
+    assertThat(
+            sendRequest("POST /offers/_search", search).requireSuccess().findValuesAsString("key"))
+        .containsExactly(expectedKeys.split(" ", -1));
   }
 
   @Test

@@ -102,6 +102,13 @@ class SecuredClusterIT {
   }
 
   @Test
+  void metricsShowWhenCertificatesExpire() {
+    assertThat(createClient(0, keys.get(Role.SEARCH)).get("/metrics").body())
+        .containsPattern("certificate_expiry_timestamp_seconds\\{file=\"ca.crt\"} [1-9]")
+        .containsPattern("certificate_expiry_timestamp_seconds\\{file=\"node.crt\"} [1-9]");
+  }
+
+  @Test
   void onlyReadinessNeedsNoKey() {
     RestClient client = createClient(0, null);
     await().until(() -> client.get("/_ready").status() == 200);

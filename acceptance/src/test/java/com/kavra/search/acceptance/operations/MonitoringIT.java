@@ -9,6 +9,7 @@ import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -33,12 +34,21 @@ final class MonitoringIT {
                       .contains(
                           "kavra_cluster_health 0.0",
                           "kavra_node_ready 1.0",
+                          "kavra_search_duration_seconds_bucket{class=\"simple\",le=\"0.05\"}",
                           "kavra_write_documents_total{result=\"acknowledged\"} 100.0",
                           "kavra_write_duration_seconds_count 1"));
       client.post("/_bulk", "{\"delete\": {\"_index\": \"listings\"}}\n").requireSuccess();
       assertThat(client.get("/metrics").body())
           .contains("kavra_write_documents_total{result=\"invalid\"} 1.0");
       assertThat(client.get("/_ready").status()).isEqualTo(200);
+      assertThat(client.send("OPTIONS", "/_ready", BodyPublishers.noBody()).status())
+          .isEqualTo(200);
+      assertThat(client.get("/metrics").body())
+          .containsPattern("kavra_http_connections [1-9]")
+          .containsPattern("process_open_fds [1-9]");
+      assertThat(client.get("/_kavra/cluster/stats").requireSuccess().findValues("buckets"))
+          .hasSize(15)
+          .allMatch(buckets -> buckets.size() == 23);
       assertSearchIsExplained(survivor);
 
       cluster.getNode(0).kill();
@@ -63,6 +73,22 @@ final class MonitoringIT {
           .isEqualTo(new RestResponse(503, "{\"state\":\"unavailable\"}"));
       assertThat(client.get("/metrics").body())
           .containsPattern("kavra_http_responses_total\\{status=\"503\"} [1-9]");
+    }
+  }
+
+  @Test
+  void searchThatPassesItsTimeoutGetsAStatusThatClientsDoNotRetry(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      RestClient client = cluster.getClient(0);
+      Documents.writeRange(client, "listings", 0, 10_000);
+      String search =
+          "{\"timeout\":\"1ms\",\"size\":10000,\"query\":{\"match\":{\"title\":\"table\"}},\"highlight\":{\"fields\":{\"title\":{}}}}";
+
+      RestResponse response = client.post("/listings/_search", search);
+
+      assertThat(response.status()).isEqualTo(429);
+      assertThat(response.body()).contains("timeout_exception", "1 ms");
     }
   }
 

@@ -34,8 +34,11 @@ import java.util.random.RandomGenerator;
  * take seconds under a costly mapping, so such writes have a second one.
  */
 public final class WriteCoordinator {
-  /** How long a write is retried unless the client says otherwise. */
-  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  /**
+   * How long a write is retried unless the client says otherwise. Below the 30 s after which the
+   * JavaScript client sends a request again.
+   */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(25);
 
   /**
    * A pending write exists as its source, which its request counts, and in encoded form. The chunk

@@ -104,14 +104,23 @@ final class Exchange {
                 || head.target().countPathCommas() > MAX_INLINE_PATH_COMMA_COUNT
             : body.getLength()
                 > (head.isGzip() ? MAX_INLINE_GZIP_WRITE_BYTES : MAX_INLINE_WRITE_BYTES);
-    CompletableFuture<RestResponse> future =
-        isLarge
-            ? offloadStep(() -> invokeHandler(/* isOffloaded= */ true))
-                .thenCompose(Function.identity())
-            : invokeHandler(/* isOffloaded= */ false);
-    future.whenComplete(
-        (response, failure) ->
-            finishRequest(failure == null ? response : describeFailure(failure)));
+    startHandler(isLarge)
+        .whenComplete(
+            (response, failure) ->
+                finishRequest(failure == null ? response : describeFailure(failure)));
+  }
+
+  private CompletableFuture<RestResponse> startHandler(boolean isLarge) {
+    if (!isLarge && !head.isAdministrative()) {
+      return invokeHandler(/* isOffloaded= */ false);
+    }
+    Supplier<CompletableFuture<RestResponse>> handler =
+        () -> invokeHandler(/* isOffloaded= */ true);
+    // An administrative request blocks on its audit line, and must not queue behind bulk requests.
+    return (isLarge
+            ? offloadStep(handler)
+            : CompletableFuture.supplyAsync(handler, server.adminExecutor()))
+        .thenCompose(Function.identity());
   }
 
   private CompletableFuture<RestResponse> invokeHandler(boolean isOffloaded) {

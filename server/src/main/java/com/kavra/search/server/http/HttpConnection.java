@@ -27,6 +27,9 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +97,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Whether the last request that this connection will answer has arrived. */
   private boolean isClosing;
 
+  private @Nullable Future<?> ageTimer;
+  private boolean isOld;
+  private boolean hasRecentRequest = true;
+
+  /** A client that pipelines may have sent a request that a closing response would lose. */
+  private boolean hasPipelined;
+
   HttpConnection(ServerContext server, Channel channel, RequestDecoder decoder) {
     this.decoder = decoder;
     this.decoderAccount = server.budget().openAccount();
@@ -104,6 +114,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    server.responseCounts().addOpenConnections(1);
+    long ageNanos = server.config().limits().connectionAge().toNanos();
+    long periodNanos = ThreadLocalRandom.current().nextLong(ageNanos, 2 * ageNanos);
+    ageTimer =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(this::checkAge, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
     updateReceiveTimer();
   }
 
@@ -141,8 +158,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == CLOSE_IF_IDLE && unanswered.isEmpty() && receiving == null) {
-      channel.writeAndFlush(channel.alloc().buffer(0)).addListener(ChannelFutureListener.CLOSE);
+    if (event == CLOSE_IF_IDLE) {
+      closeIfIdle();
     } else if (event == ABORT_REQUESTS) {
       abortRequests();
     }
@@ -150,6 +167,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    if (ageTimer != null) {
+      ageTimer.cancel(/* mayInterruptIfRunning= */ false);
+      server.responseCounts().addOpenConnections(-1);
+    }
     decoderAccount.close();
     isClosing = true;
     PendingRequest incomplete = receiving;
@@ -210,6 +231,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         : null;
   }
 
+  private void checkAge() {
+    if (!hasRecentRequest) {
+      closeIfIdle();
+    }
+    isOld = true;
+    hasRecentRequest = false;
+  }
+
+  private void closeIfIdle() {
+    if (unanswered.isEmpty() && receiving == null) {
+      channel.writeAndFlush(channel.alloc().buffer(0)).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
   private void reserveIncompleteHead() {
     long pendingBytes = decoder.estimatePendingBytes();
     decoderAccount.releaseAbove(pendingBytes);
@@ -231,6 +266,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     request.isHttp10 = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
     request.expectsContinue = HttpUtil.is100ContinueExpected(head);
     isClosing = !request.keepAlive;
+    hasRecentRequest = true;
+    hasPipelined |= !unanswered.isEmpty();
     receiving = request;
     unanswered.add(request);
     try {
@@ -411,9 +448,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void writeResponse(PendingRequest request, FullHttpResponse response) {
+    boolean shouldClose = server.isDraining().get() || (isOld && !hasPipelined);
     boolean isLast =
-        !request.keepAlive
-            || (server.isDraining().get() && unanswered.isEmpty() && receiving == null);
+        !request.keepAlive || (shouldClose && unanswered.isEmpty() && receiving == null);
     if (isLast) {
       isClosing = true;
       response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);

@@ -8,8 +8,11 @@ import java.time.Duration;
  * @param maxBodyBytes the largest body, before and after decompression; a larger one gets 413
  * @param maxConnectionCount further connections are closed at once
  * @param transferTimeout the longest time to receive one request or to send one response
+ * @param connectionAge after once to twice this long, a connection closes with its next response,
+ *     so that a load balancer can use a new node
  */
-public record HttpLimits(int maxBodyBytes, int maxConnectionCount, Duration transferTimeout) {
+public record HttpLimits(
+    int maxBodyBytes, int maxConnectionCount, Duration transferTimeout, Duration connectionAge) {
   private static final int MAX_BODY_BYTES = 100 << 20;
 
   /**
@@ -18,6 +21,9 @@ public record HttpLimits(int maxBodyBytes, int maxConnectionCount, Duration tran
   public static HttpLimits forHeap(long heapBytes) {
 
     return new HttpLimits(
-        (int) Math.min(MAX_BODY_BYTES, heapBytes / 16), 20_000, Duration.ofSeconds(60));
+        (int) Math.min(MAX_BODY_BYTES, heapBytes / 16),
+        20_000,
+        Duration.ofSeconds(60),
+        Duration.ofMinutes(5));
   }
 }

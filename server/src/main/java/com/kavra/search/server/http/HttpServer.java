@@ -48,6 +48,8 @@ public final class HttpServer implements AutoCloseable {
   private final ExecutorService monitoringExecutor =
       Executors.newSingleThreadExecutor(
           new DefaultThreadFactory("http-monitoring", /* daemon= */ true));
+  private final ExecutorService adminExecutor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-admin", /* daemon= */ true));
   private final ServerContext context;
   private final ChannelGroup connections;
   private final Channel listener;
@@ -78,6 +80,7 @@ public final class HttpServer implements AutoCloseable {
             largeWriteExecutor,
             slowWriteExecutor::executeOrRefuse,
             monitoringExecutor,
+            adminExecutor,
             new RequestAdmission(scheduler, largeWriteExecutor, responseCounts),
             new AtomicBoolean(),
             responseCounts);
@@ -121,6 +124,7 @@ public final class HttpServer implements AutoCloseable {
     largeWriteExecutor.close();
     slowWriteExecutor.close();
     monitoringExecutor.shutdownNow();
+    adminExecutor.shutdownNow();
   }
 
   private Channel bind(InetSocketAddress address) throws IOException {

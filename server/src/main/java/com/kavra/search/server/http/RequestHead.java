@@ -7,6 +7,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +29,11 @@ record RequestHead(
   private static final Set<String> COMMON_PARAMETERS =
       Set.of("pretty", "filter_path", "human", "error_trace");
 
+  private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?]+)/?(.*)");
+
   /** Authenticates, routes and validates {@code request}, or fails with a 4xx. */
   static RequestHead check(HttpRequest request, Router router, HttpServerConfig config) {
+    convertToOriginForm(request);
     Caller caller =
         router.isPublic(request.uri()) ? Caller.UNAUTHENTICATED : config.access().admit(request);
     Role role = caller.role();
@@ -67,6 +72,17 @@ record RequestHead(
 
   boolean isAdministrative() {
     return endpoint.route().role() == Role.ADMIN;
+  }
+
+  /** The authority of an absolute target replaces the {@code Host} header (RFC 9112, 3.2.2). */
+  private static void convertToOriginForm(HttpRequest request) {
+    if (request.uri().startsWith("/")) {
+      return;
+    }
+    Matcher matcher = ABSOLUTE_TARGET.matcher(request.uri());
+    if (matcher.matches()) {
+      request.setUri("/" + matcher.group(2)).headers().set(HttpHeaderNames.HOST, matcher.group(1));
+    }
   }
 
   private static String formatRole(Role role) {

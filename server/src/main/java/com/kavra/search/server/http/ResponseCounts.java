@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Counts the responses of a server by status code. Thread-safe. */
+/** Counts the responses of a server by status code, and its connections. Thread-safe. */
 public final class ResponseCounts {
   private static final int STATUS_LIMIT = 600;
 
@@ -16,6 +16,16 @@ public final class ResponseCounts {
       Stream.generate(LongAdder::new).limit(STATUS_LIMIT).toArray(LongAdder[]::new);
 
   private final LongAdder shedSearchCount = new LongAdder();
+
+  private final LongAdder openConnectionCount = new LongAdder();
+
+  void addOpenConnections(int delta) {
+    openConnectionCount.add(delta);
+  }
+
+  public long getOpenConnectionCount() {
+    return openConnectionCount.sum();
+  }
 
   void recordShedSearch() {
     shedSearchCount.increment();

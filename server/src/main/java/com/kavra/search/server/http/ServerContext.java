@@ -21,6 +21,7 @@ record ServerContext(
     Executor largeWriteExecutor,
     Executor slowWriteExecutor,
     Executor monitoringExecutor,
+    Executor adminExecutor,
     RequestAdmission admission,
     AtomicBoolean isDraining,
     ResponseCounts responseCounts) {}

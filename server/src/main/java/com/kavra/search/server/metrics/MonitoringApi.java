@@ -1,5 +1,8 @@
 package com.kavra.search.server.metrics;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import com.google.common.util.concurrent.MoreExecutors;
 import com.kavra.search.cluster.search.IndexingControl;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -8,6 +11,7 @@ import com.kavra.search.server.http.Router;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,15 +30,16 @@ public final class MonitoringApi {
   private MonitoringApi() {}
 
   public static void register(Router router, StatisticsCollector collector) {
+    // The collector asks the file system, which may hang.
+    Executor executor =
+        MoreExecutors.newSequentialExecutor(
+            collector.readiness().node().getEnvironment().fileExecutor());
     router.register(
         Route.of(Role.SEARCH, "GET", "/metrics").asMonitoring(),
-        _ -> {
-          byte[] text = PrometheusRenderer.render(collector.collectStatistics());
-          return RestResponse.ofBytes(200, PrometheusRenderer.CONTENT_TYPE, text).toFuture();
-        });
+        _ -> supplyAsync(() -> renderMetrics(collector), executor));
     router.register(
         Route.of(Role.SEARCH, "GET", "/_kavra/stats").asMonitoring(),
-        _ -> createResponse(collector.collectStatistics()).toFuture());
+        _ -> supplyAsync(() -> createResponse(collector.collectStatistics()), executor));
     ClusterStatistics cluster =
         new ClusterStatistics(collector.readiness().node().getEnvironment(), collector);
     router.register(
@@ -47,7 +52,7 @@ public final class MonitoringApi {
                         RestResponse.ofJson(200, json -> MAPPER.writeValue(json, report))
                             .asSlow()));
     router.register(
-        Route.of(Role.PUBLIC, "GET HEAD", "/_ready").asMonitoring(),
+        Route.of(Role.PUBLIC, "GET HEAD OPTIONS", "/_ready").asMonitoring(),
         _ -> renderReadiness(collector.readiness().getState()).toFuture());
     IndexingControl indexing = collector.searches().getIndexingControl();
     router.register(
@@ -61,6 +66,12 @@ public final class MonitoringApi {
     return indexing
         .setPaused(paused)
         .thenApply(nodes -> createResponse(new PauseResponse(nodes.isEmpty(), paused, nodes)));
+  }
+
+  private static RestResponse renderMetrics(StatisticsCollector collector) {
+    byte[] text =
+        PrometheusRenderer.render(collector.collectStatistics(), collector.collectResourceUsage());
+    return RestResponse.ofBytes(200, PrometheusRenderer.CONTENT_TYPE, text);
   }
 
   private static RestResponse renderReadiness(Readiness.State state) {

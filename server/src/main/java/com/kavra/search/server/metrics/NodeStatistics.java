@@ -1,5 +1,6 @@
 package com.kavra.search.server.metrics;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's counters and gauges at one moment. Counters are totals since the node started. The
@@ -71,11 +73,22 @@ record NodeStatistics(
       long demotedTasks,
       long deferredTasks) {}
 
-  /** {@code buckets} is not cumulative; bucket {@code i} ends at 2<sup>14+i</sup> nanoseconds. */
-  record Histogram(long count, long totalNanos, long[] buckets) {
+  /**
+   * {@code buckets} is not cumulative; bucket {@code i} ends at 2<sup>14+i</sup> nanoseconds.
+   *
+   * @param localBuckets those of {@link DurationHistogram}; null in another node's statistics
+   */
+  record Histogram(
+      long count, long totalNanos, long[] buckets, @JsonIgnore long @Nullable [] localBuckets) {
     static Histogram copyOf(DurationHistogram histogram) {
-      long[] buckets = histogram.getBucketCounts();
-      return new Histogram(LongStream.of(buckets).sum(), histogram.getTotalNanos(), buckets);
+      long[] localBuckets = histogram.getBucketCounts();
+      long[] buckets = new long[localBuckets.length - 1];
+      for (int index = 0; index < localBuckets.length; index++) {
+        buckets[index > DurationHistogram.TARGET_BUCKET_INDEX ? index - 1 : index] +=
+            localBuckets[index];
+      }
+      return new Histogram(
+          LongStream.of(buckets).sum(), histogram.getTotalNanos(), buckets, localBuckets);
     }
   }
 

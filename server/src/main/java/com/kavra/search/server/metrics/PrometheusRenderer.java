@@ -1,5 +1,7 @@
 package com.kavra.search.server.metrics;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.scheduler.DurationHistogram;
 import com.kavra.search.server.metrics.NodeStatistics.Cache;
 import com.kavra.search.server.metrics.NodeStatistics.Histogram;
@@ -19,6 +21,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,12 +43,13 @@ final class PrometheusRenderer {
 
   private PrometheusRenderer() {}
 
-  static byte[] render(NodeStatistics statistics) {
+  static byte[] render(NodeStatistics statistics, ResourceUsage resources) {
     PrometheusRenderer renderer = new PrometheusRenderer();
     renderer.addProcess(statistics.process());
     renderer.addSearchClasses(statistics.search().classes());
     renderer.addReads(statistics.search());
     renderer.addNode(statistics);
+    renderer.addResources(resources);
     renderer.addReplicas(statistics.replicas());
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
@@ -68,11 +72,20 @@ final class PrometheusRenderer {
         .addCounter("gc_seconds", "Time in garbage collection", usage -> usage.gcMillis() / 1e3);
   }
 
+  private void addResources(ResourceUsage resources) {
+    new Family<>("", Map.of(Labels.EMPTY, resources))
+        .addGauge("process_open_fds", "Open file descriptors", ResourceUsage::openFileCount)
+        .addGauge("process_max_fds", "Limit of file descriptors", ResourceUsage::maxFileCount)
+        .addGauge("kavra_http_connections", "Open connections", ResourceUsage::httpConnectionCount);
+    new Family<>("kavra_certificate_", labelValues("file", resources.certificateExpiries()))
+        .addGauge("expiry_timestamp_seconds", "End of validity", Instant::getEpochSecond);
+  }
+
   private void addSearchClasses(Map<String, SearchClassUsage> classes) {
     new Family<>("kavra_search_", labelValues("class", classes))
         .addHistogram("duration_seconds", "Latency of answered searches", usage -> usage.latency())
-        .addCounter("rejected", "Searches answered with 429", usage -> usage.rejected())
-        .addCounter("failed", "Searches answered with 5xx", usage -> usage.failed())
+        .addCounter("rejected", "Searches refused as busy", usage -> usage.rejected())
+        .addCounter("failed", "Searches with 5xx or a timeout", usage -> usage.failed())
         .addCounter("repeated", "Times that shards were searched again", usage -> usage.repeated())
         .addHistogram("queue_delay_seconds", "Wait for a worker", usage -> usage.queueDelay())
         .addCounter("cpu_seconds", "CPU time of shard tasks", usage -> usage.cpuNanos() / 1e9)
@@ -229,7 +242,8 @@ final class PrometheusRenderer {
                 HistogramDataPointSnapshot.builder()
                     .labels(labels)
                     .classicHistogramBuckets(
-                        ClassicHistogramBuckets.of(BUCKET_BOUNDS_SECONDS, histogram.buckets()))
+                        ClassicHistogramBuckets.of(
+                            BUCKET_BOUNDS_SECONDS, requireNonNull(histogram.localBuckets())))
                     .sum(histogram.totalNanos() / 1e9)
                     .build());
           });

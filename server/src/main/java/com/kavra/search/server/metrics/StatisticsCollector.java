@@ -22,7 +22,10 @@ import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.metrics.NodeStatistics.Replica;
 import com.kavra.search.server.metrics.NodeStatistics.SearchClassUsage;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -40,7 +43,17 @@ public record StatisticsCollector(
     ShardService shards,
     Readiness readiness,
     ResponseCounts responseCounts,
+    Map<String, Instant> certificateExpiries,
     Path dataDirectory) {
+
+  ResourceUsage collectResourceUsage() {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return new ResourceUsage(
+        responseCounts.getOpenConnectionCount(),
+        system.getOpenFileDescriptorCount(),
+        system.getMaxFileDescriptorCount(),
+        certificateExpiries);
+  }
 
   NodeStatistics collectStatistics() {
     ClusterMap map = mapSource.getMap();

@@ -184,7 +184,8 @@ final class NodeInstance implements Closeable {
       ClusterNode node,
       CoreScheduler scheduler,
       SearchCache cache,
-      ResponseCounts responseCounts) {
+      ResponseCounts responseCounts)
+      throws IOException {
     String nodeName = config.getNode().name();
     WriteMetrics writeMetrics = new WriteMetrics(node.getWriteCoordinator());
     Router router = new Router();
@@ -217,6 +218,7 @@ final class NodeInstance implements Closeable {
             node.getShardService(),
             new Readiness(node, HealthMonitor.start(node.getEnvironment(), node.getMapSource())),
             responseCounts,
+            config.security().readCertificateExpiries(),
             config.dataDirectory()));
     ConsoleRoutes.register(router);
     return router;

@@ -2,17 +2,29 @@ package com.kavra.search.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import com.kavra.search.server.http.AccessPolicy;
 import com.kavra.search.server.http.ApiKeys;
 import com.kavra.search.server.http.HttpServerConfig;
 import com.kavra.search.transport.TlsFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * How a node authenticates its peers and clients.
@@ -25,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SecurityConfig(
     @Nullable Path directory, boolean https, boolean trustedNetwork, List<String> allowedHosts) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SecurityConfig.class);
   private static final String CERTIFICATE_FILE_NAME = "node.crt";
   private static final String PRIVATE_KEY_FILE_NAME = "node.key";
 
@@ -52,6 +65,28 @@ public record SecurityConfig(
             directory.resolve("ca.crt"),
             directory.resolve(CERTIFICATE_FILE_NAME),
             directory.resolve(PRIVATE_KEY_FILE_NAME));
+  }
+
+  /** Returns when the first certificate in each PEM file expires, by file name. */
+  Map<String, Instant> readCertificateExpiries() throws IOException {
+    TlsFiles files = findTlsFiles();
+    Map<String, Instant> expiries = new HashMap<>();
+    for (Path file :
+        files == null ? List.<Path>of() : List.of(files.caCertificate(), files.certificate())) {
+      try (InputStream input = Files.newInputStream(file)) {
+        for (Certificate certificate :
+            CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+          expiries.merge(
+              file.getFileName().toString(),
+              ((X509Certificate) certificate).getNotAfter().toInstant(),
+              Comparators::min);
+        }
+      } catch (CertificateException e) {
+        // TLS also accepts a file that holds a key between its certificates.
+        LOGGER.warn("The metrics omit the expiry of {}: {}", file, e.getMessage());
+      }
+    }
+    return expiries;
   }
 
   /** Reads the API keys and, for HTTPS, the certificate. */

@@ -9,6 +9,7 @@ import com.kavra.search.server.rest.cluster.DocumentCounter;
 import com.kavra.search.server.rest.cluster.HealthEndpoint;
 import com.kavra.search.server.rest.cluster.IndexStatsEndpoint;
 import com.kavra.search.server.rest.cluster.InfoEndpoint;
+import com.kavra.search.server.rest.cluster.NodesEndpoint;
 import com.kavra.search.server.rest.document.GetEndpoints;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.index.AliasEndpoints;
@@ -30,6 +31,7 @@ public final class RestApi {
       WriteEndpoints writeEndpoints,
       SearchCoordinator searchCoordinator) {
     new InfoEndpoint(nodeName, mapSource).register(router);
+    new NodesEndpoint(mapSource).register(router);
     new HealthEndpoint(mapSource, admin).register(router);
     DocumentCounter counter = new DocumentCounter(searchCoordinator);
     new CatEndpoints(mapSource, admin, counter).register(router);

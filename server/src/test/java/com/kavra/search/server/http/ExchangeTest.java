@@ -70,7 +70,7 @@ class ExchangeTest {
           Route.of(role, "POST", "/_throw/" + role + "/{step}").withBody(),
           ExchangeTest::throwInStep);
     }
-    HttpLimits limits = new HttpLimits(1 << 20, 100, Duration.ofMinutes(1));
+    HttpLimits limits = new HttpLimits(1 << 20, 100, Duration.ofMinutes(1), Duration.ofHours(1));
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         HttpServer.start(

@@ -137,7 +137,7 @@ class HttpSecurityTest {
 
   @Test
   void connectionWithoutAValidKeyIsClosedAfterTheTimeout() throws IOException {
-    HttpLimits limits = new HttpLimits(1000, 10, Duration.ofMillis(100));
+    HttpLimits limits = new HttpLimits(1000, 10, Duration.ofMillis(100), Duration.ofHours(1));
     startServer(new HttpServerConfig(ADDRESS, WITH_KEYS, null, limits));
     try (RawConnection connection = new RawConnection(server)) {
       assertThat(connection.isClosedByServer()).isTrue();

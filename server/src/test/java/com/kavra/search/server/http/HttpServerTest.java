@@ -45,6 +45,10 @@ class HttpServerTest {
   }
 
   private void startServer(Duration transferTimeout) throws IOException {
+    startServer(transferTimeout, /* connectionAge= */ Duration.ofHours(1));
+  }
+
+  private void startServer(Duration transferTimeout, Duration connectionAge) throws IOException {
     Router router = new Router();
     router.register(
         Route.of(Role.WRITE, "POST", "/echo").withBody(),
@@ -61,7 +65,7 @@ class HttpServerTest {
         HttpServerTest::createZeros);
     router.register(Route.of(Role.SEARCH, "GET", "/read"), this::startDeferred);
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), this::startDeferred);
-    HttpLimits limits = new HttpLimits(MAX_BODY_BYTES, 100, transferTimeout);
+    HttpLimits limits = new HttpLimits(MAX_BODY_BYTES, 100, transferTimeout, connectionAge);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         HttpServer.start(
@@ -83,6 +87,39 @@ class HttpServerTest {
   void decodesEachPathSegmentSeparately() throws IOException {
     assertThat(connection.send(formatHead("GET /name/a%2Fb+%C3%A9ü")).readResponse().body())
         .isEqualTo("a/b+éü");
+  }
+
+  @Test
+  void absoluteTargetReplacesTheHostHeader() throws IOException {
+    assertThat(
+            connection
+                .send(formatHead("GET http://localhost:1/name/a?human"))
+                .readResponse()
+                .body())
+        .isEqualTo("a");
+    assertThat(connection.send(formatHead("GET http://other.test/name/a")).readResponse().status())
+        .isEqualTo(403);
+  }
+
+  @Test
+  void oldConnectionAnnouncesItsCloseAndAnIdleOneIsClosed() throws IOException {
+    stopServer();
+    startServer(Duration.ofMinutes(1), /* connectionAge= */ Duration.ofMillis(500));
+    try (RawConnection idleConnection = new RawConnection(server)) {
+      await()
+          .pollInterval(Duration.ofMillis(10))
+          .until(
+              () ->
+                  connection
+                      .send(formatHead("GET /name/a"))
+                      .readResponse()
+                      .headers()
+                      .get("connection"),
+              "close"::equals);
+
+      assertThat(connection.isClosedByServer()).isTrue();
+      assertThat(idleConnection.isClosedByServer()).isTrue();
+    }
   }
 
   @Test

@@ -309,6 +309,7 @@ final class FanOut<Q, R> {
     dispatcher.getMetrics().failovers().increment();
     claim.recordFailure(request.getPeer());
     lastFailure = failure;
+    scope.recordReplicaFailure();
   }
 
   /** Settles {@code claim}, and adds the requests that still carry it to {@code abandoned}. */

@@ -46,6 +46,7 @@ public final class ReadScope implements Executor {
   private final AtomicLong replyBytes = new AtomicLong();
   private final AtomicLong temporaryBytes = new AtomicLong();
   private volatile boolean expensive;
+  private volatile boolean hasReplicaFailed;
   private volatile boolean needsPromptRelease;
   private @Nullable Thread ownerThread;
 
@@ -204,10 +205,17 @@ public final class ReadScope implements Executor {
   /** Fails the read if its deadline has passed. */
   void failIfExpired() {
     if (getRemainingNanos(dispatcher.getNowNanos()) <= 0) {
+      String reason =
+          "the request did not finish within its timeout of " + timeout.toMillis() + " ms";
       result.completeExceptionally(
-          ErrorType.UNAVAILABLE.createException(
-              "the request did not finish within its timeout of %d ms", timeout.toMillis()));
+          hasReplicaFailed
+              ? new KavraException(ErrorType.UNAVAILABLE, reason)
+              : new ReadTimeoutException(reason));
     }
+  }
+
+  void recordReplicaFailure() {
+    hasReplicaFailed = true;
   }
 
   long getRemainingNanos(long nowNanos) {

@@ -12,8 +12,11 @@ import java.util.List;
 
 /** The message types that all kinds of read share. */
 public final class ReadMessages {
-  /** The deadline of a read that does not set its own. */
-  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  /**
+   * The deadline of a read that does not set its own. Below the 30 s after which the JavaScript
+   * client sends a request again.
+   */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(25);
 
   /** No read lives longer. */
   public static final Duration MAX_TIMEOUT = Duration.ofMinutes(2);

@@ -21,7 +21,7 @@ public final class InfoEndpoint {
   static final String CLUSTER_NAME = "kavra";
 
   /** The OpenSearch version whose API is served. Clients choose their requests by it. */
-  private static final String API_VERSION = "3.5.0";
+  static final String API_VERSION = "3.5.0";
 
   private final String nodeName;
   private final ClusterMapSource mapSource;

@@ -3,6 +3,7 @@ package com.kavra.search.server.rest.search;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.fanout.ReadTimeoutException;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -43,10 +44,20 @@ final class SearchSequence {
    */
   static Searcher createSearcher(SearchCoordinator coordinator, RestRequest request) {
     return (target, searchFactory) ->
-        request.startPart(
-            () ->
-                request.cancelOnDisconnect(
-                    coordinator.search(target, searchFactory.get(), request.getMemoryAccount())));
+        request
+            .startPart(
+                () ->
+                    request.cancelOnDisconnect(
+                        coordinator.search(
+                            target, searchFactory.get(), request.getMemoryAccount())))
+            .exceptionallyCompose(SearchSequence::translateTimeout);
+  }
+
+  private static CompletableFuture<SearchResponse> translateTimeout(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        KavraException.unwrap(failure) instanceof ReadTimeoutException timeout
+            ? new KavraException(ErrorType.SEARCH_TIMEOUT, timeout.getMessage())
+            : failure);
   }
 
   /** Runs {@code read}, and runs it again if an index is deleted between two of its searches. */
