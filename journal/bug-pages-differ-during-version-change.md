@@ -8,6 +8,38 @@
 
 **Fix.** While an older version serves, the builder first stages the new one on all reachable nodes, and then announces it. Nodes now differ for one message delay. The cost is a second version in memory, and up to 15 s of delay for each node that does not answer.
 
-That does not close the bug. Two pages on either side of the change still have different scores, even from one node. `from` and `search_after` carry nothing that names a version, so a node cannot know which one the previous page used. A scroll sorted by `_score` is not affected.
+## Pages on either side of the change
 
-**Test.** `VersionSwitchTest`. Its `pagesWithNoWriteBetweenThemHaveTheSameStatistics` is expected to fail.
+Staging left those with different scores, even from one node and with no write between them. That case is likely rather than rare, because the first page after a load is the search that requests the new version.
+
+| Option | Verdict |
+|---|---|
+| Keep the previous version, and let later pages name it | `from` and `search_after` carry no such name, so no existing client would gain. A client that can change its requests is better served by a view that also pins the documents. |
+| Each query keeps its statistics until it has been idle | A popular query is never idle, and nodes would have to share that state. |
+| Count exactly whenever a version is due | A busy index would pay the extra round for up to two minutes of every cycle. |
+| **A version takes effect at the next write** | Chosen. |
+
+After staging, the builder reads every shard's count of text changes, and sends it to all nodes as the `ActivationPoint`. No finished search has seen a later state. Every search reply already carries those counts, so a search that finds the point passed activates the version, and runs again with it. That costs one repeat of the searches in flight, for each version. The messages are new, so this starts with feature version 4.
+
+Three more ways to change a score without a write turned up:
+
+- A version that had missed the last few writes replaced exact counts. It now waits too, unless it describes exactly the current state.
+- Such a version also kept old weights within 0.5%. It keeps none if searches may be counting exactly.
+- A search of several indices that found one version misleading counted all its indices exactly, and its next page only that one.
+
+On three node processes, 60,000 documents were changed and then paged by score with `search_after`, 100 hits at a time. Each cell is one run.
+
+| Change before the first page | 0.3.0 | First attempt | Now |
+|---|---|---|---|
+| 1,500 new documents, three times | 100 hits repeated, each time | Exact | Exact |
+| Every document rewritten | 31 of 3,277 skipped | 100 repeated | Exact |
+
+The first attempt found the waiting version misleading, and still returned the scores of the older one.
+
+## What remains
+
+The write may never come, so waiting trades accuracy for stability. The old version serves on only while the size is within 10% and there have been fewer changes than documents. Past that, a wrong ranking for ever is worse than one shifted page, and the new version takes effect at once. In most such cases searches count exactly from the first page, so nothing shifts: for any index under a million documents whose size has changed, and for one that was rewritten between two searches.
+
+Scores can therefore still change without a write when a larger index has grown by 10%, an index was rewritten while it was searched, a shard was removed, or a node has just started. So can they if the last write to an index, and a page, fall within the one message delay of the activation point.
+
+**Test.** `VersionSwitchTest`. `pagesWithNoWriteBetweenThemHaveTheSameStatistics` passes unchanged. `nodesAgreeWhileANewVersionIsTransferred` required the opposite, a switch with no write, and now writes once before it checks that all nodes have switched.

@@ -41,6 +41,11 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private volatile @Nullable ReadScope startedScope;
   private volatile List<IndexMetadata> resolvedIndices = List.of();
 
+  /**
+   * How often the statistics proved wrong. The second repeat counts its own, and so is the last.
+   */
+  private int repeatCount;
+
   CoordinatedSearch(QueryService service, IndexTarget target, ParsedSearch search) {
     this.service = service;
     this.target = target;
@@ -53,16 +58,16 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   @Override
   public CompletableFuture<SearchResponse> start(ReadScope scope, ClusterMap map) {
     startedScope = scope;
+    repeatCount = 0;
     if (!target.needsLatestMap(map)) {
-      return runPhases(scope, map, /* mayUseVersion= */ true);
+      return runPhases(scope, map);
     }
     // No shard could tell that this map lacks an index which the target includes.
     return service
         .getEnvironment()
         .mapSource()
         .confirmLatestMap()
-        .thenComposeAsync(
-            latestMap -> runPhases(scope, latestMap, /* mayUseVersion= */ true), scope);
+        .thenComposeAsync(latestMap -> runPhases(scope, latestMap), scope);
   }
 
   SearchClass getSearchClass() {
@@ -80,18 +85,17 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     return trace.createTrace(scope == null ? 0 : scope.getRequestCount());
   }
 
-  private CompletableFuture<SearchResponse> runPhases(
-      ReadScope scope, ClusterMap map, boolean mayUseVersion) {
+  private CompletableFuture<SearchResponse> runPhases(ReadScope scope, ClusterMap map) {
     if (!map.getNameResolver().isSlowToResolve(target.expression())) {
-      return runPhases(scope, map, target.resolveIndices(map), mayUseVersion);
+      return runPhases(scope, map, target.resolveIndices(map));
     }
     return scope
         .submitTask(ResumableTask.fromStep(() -> target.resolveIndices(map)))
-        .thenCompose(metadata -> runPhases(scope, map, metadata, mayUseVersion));
+        .thenCompose(metadata -> runPhases(scope, map, metadata));
   }
 
   private CompletableFuture<SearchResponse> runPhases(
-      ReadScope scope, ClusterMap map, List<IndexMetadata> metadata, boolean mayUseVersion) {
+      ReadScope scope, ClusterMap map, List<IndexMetadata> metadata) {
     resolvedIndices = metadata;
     return service
         .getCompiler()
@@ -101,7 +105,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
               List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(compiled.size());
               for (int i = 0; i < compiled.size(); i++) {
                 ReadPlan plan = service.getDispatcher().getPlan(map, metadata.get(i));
-                pending.add(prepareIndex(scope, plan, compiled.get(i), mayUseVersion));
+                pending.add(prepareIndex(scope, plan, compiled.get(i)));
               }
               return Futures.collectUntilFailure(pending);
             })
@@ -111,11 +115,12 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   }
 
   private CompletableFuture<SearchedIndex> prepareIndex(
-      ReadScope scope, ReadPlan plan, CompiledSearch compiled, boolean mayUseVersion) {
+      ReadScope scope, ReadPlan plan, CompiledSearch compiled) {
     IndexMetadata index = plan.index();
     trace.enterPhase(Phase.STATISTICS);
     return statistics
-        .resolveKeys(scope, plan, compiled.getStatisticsKeys(), mayUseVersion)
+        .resolveKeys(
+            scope, plan, compiled.getStatisticsKeys(), /* mayUseVersion= */ repeatCount < 2)
         .thenApply(
             values -> {
               for (UsedStatistics pinned : target.pinnedStatistics()) {
@@ -162,13 +167,17 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                             new SuggestPhase(scope, statistics, indices)
                                 .addSuggestions(search.suggestions(), page));
               }
+              repeatCount++;
               context.recordRepeatedRequest();
               scope.discardAttempt();
-              return runPhases(scope, map, /* mayUseVersion= */ false);
+              return runPhases(scope, map);
             });
   }
 
-  /** Returns false if scores came from a version that no longer describes its index. */
+  /**
+   * Returns false if scores came from a version that no longer describes its index, or that the
+   * next page would not use.
+   */
   private boolean confirmStatistics(List<SearchedIndex> indices, List<NodeResult> results) {
     boolean areScoresValid = true;
     for (SearchedIndex index : indices) {
@@ -178,7 +187,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
           shards.addAll(result.getReply().body().shards());
         }
       }
-      statistics.recordDocumentCount(index.getIndexId(), shards);
+      statistics.recordProgress(index.getIndexId(), shards);
+      areScoresValid &=
+          repeatCount > 0
+              || !statistics.isSuperseded(index.getIndexId(), index.statistics(), shards);
       StatisticsVersion version = index.statistics().version();
       areScoresValid &= version == null || statistics.confirmVersion(version, shards);
     }

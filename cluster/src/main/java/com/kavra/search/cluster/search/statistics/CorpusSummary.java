@@ -73,7 +73,10 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
     return new CorpusSummary(
         documentCount,
         textChangeCounts,
-        documentCount < SMALL_INDEX_DOCUMENT_COUNT
+        // Searches may be counting their own terms, and this table must not change their scores.
+        Math.min(documentCount, previous.documentCount) < SMALL_INDEX_DOCUMENT_COUNT
+                || previous.hasMisleadingGrowth(documentCount)
+                || previous.isRewritten(textChangeCounts)
             ? table
             : table.retainSimilarValues(previous.counts, RETAINED_VALUE_TOLERANCE));
   }
@@ -119,7 +122,8 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
           ? Freshness.MISLEADING
           : Freshness.CURRENT;
     }
-    if (growth > MISLEADING_GROWTH_FRACTION * documentCount
+    if (documentCountKnown
+        && hasMisleadingGrowth(currentDocumentCount)
         && Math.min(documentCount, currentDocumentCount) < LARGE_INDEX_DOCUMENT_COUNT) {
       return Freshness.MISLEADING;
     }
@@ -129,19 +133,52 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
         : Freshness.CURRENT;
   }
 
+  /** Returns whether there have been as many changes as this summary has documents. */
+  boolean isRewritten(Map<ShardId, Long> currentChangeCounts) {
+    return countChanges(textChangeCounts, currentChangeCounts) >= documentCount;
+  }
+
+  /**
+   * Returns whether this summary is accurate enough to serve an index that stays at {@code next}.
+   */
+  boolean approximates(CorpusSummary next) {
+    return next.textChangeCounts.keySet().containsAll(textChangeCounts.keySet())
+        && !hasMisleadingGrowth(next.documentCount)
+        && !isRewritten(next.textChangeCounts);
+  }
+
+  private boolean hasMisleadingGrowth(long currentDocumentCount) {
+    return Math.abs(currentDocumentCount - documentCount)
+        > MISLEADING_GROWTH_FRACTION * documentCount;
+  }
+
+  private static long countChanges(Map<ShardId, Long> before, Map<ShardId, Long> after) {
+    return after.entrySet().stream()
+        .mapToLong(entry -> Math.max(0, entry.getValue() - before.getOrDefault(entry.getKey(), 0L)))
+        .sum();
+  }
+
   private static void write(BinaryWriter writer, CorpusSummary summary) {
-    writer.writeVarLong(summary.documentCount).writeVarInt(summary.textChangeCounts.size());
-    summary.textChangeCounts.forEach(
-        (shard, count) -> writer.writeVarInt(shard.value()).writeVarLong(count));
+    writeChangeCounts(writer.writeVarLong(summary.documentCount), summary.textChangeCounts);
     CountTable.CODEC.write(writer, summary.counts);
   }
 
   private static CorpusSummary read(BinaryReader reader) {
-    long documentCount = reader.readVarLong();
+    return new CorpusSummary(
+        reader.readVarLong(), readChangeCounts(reader), CountTable.CODEC.read(reader));
+  }
+
+  static void writeChangeCounts(BinaryWriter writer, Map<ShardId, Long> textChangeCounts) {
+    writer.writeVarInt(textChangeCounts.size());
+    textChangeCounts.forEach(
+        (shard, count) -> writer.writeVarInt(shard.value()).writeVarLong(count));
+  }
+
+  static Map<ShardId, Long> readChangeCounts(BinaryReader reader) {
     Map<ShardId, Long> textChangeCounts = new HashMap<>();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       textChangeCounts.put(new ShardId(reader.readVarInt()), reader.readVarLong());
     }
-    return new CorpusSummary(documentCount, textChangeCounts, CountTable.CODEC.read(reader));
+    return textChangeCounts;
   }
 }

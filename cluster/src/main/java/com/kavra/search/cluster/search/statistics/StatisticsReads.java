@@ -48,6 +48,16 @@ final class StatisticsReads {
       ReadMessages.createReadType(
           "statistics.summarize", Lane.BULK, Codec.ofRecord(Summarize.class), CorpusSummary.CODEC);
 
+  private static final MessageType<ReadRequest<ReadProgress>, ReadResponse<List<ShardProgress>>>
+      READ_PROGRESS =
+          ReadMessages.createReadType(
+              "statistics.read_progress",
+              Lane.INTERACTIVE,
+              Codec.of((_, _) -> {}, _ -> new ReadProgress()),
+              Codec.of(
+                  (writer, shards) -> writer.writeList(shards, ShardProgress.CODEC::write),
+                  reader -> reader.readList(ShardProgress.CODEC::read)));
+
   /** Bounds the memory of the node that receives the summaries of all shards. */
   private static final long MAX_BYTES_PER_READ = Runtime.getRuntime().maxMemory() / 16;
 
@@ -63,6 +73,8 @@ final class StatisticsReads {
    *     serves
    */
   record Summarize(long maxBytes, boolean isPaced) {}
+
+  record ReadProgress() {}
 
   private final ReadDispatcher dispatcher;
   private final SnapshotSearcher searcher;
@@ -83,6 +95,7 @@ final class StatisticsReads {
     this.executor = executor;
     server.register(COUNT_KEYS, this::serveCountKeys);
     server.register(SUMMARIZE, new SummarizeHandler());
+    server.register(READ_PROGRESS, new ProgressHandler());
   }
 
   /** Returns the exact value of each of {@code keys} over the partitions of {@code plan}. */
@@ -99,6 +112,19 @@ final class StatisticsReads {
         .thenCompose(
             replies ->
                 scope.submitTask(new TableSum(replies.stream().map(NodeReply::body).toList())));
+  }
+
+  /**
+   * Returns the progress of the shards of {@code plan}, which includes every acknowledged write.
+   */
+  CompletableFuture<List<ShardProgress>> readProgress(ReadPlan plan) {
+    return dispatcher.runRead(
+        ReadMessages.DEFAULT_TIMEOUT,
+        (scope, _) ->
+            scope
+                .readPartitions(plan, new ReadOperation<>(READ_PROGRESS, _ -> new ReadProgress()))
+                .thenApply(
+                    replies -> replies.stream().flatMap(reply -> reply.body().stream()).toList()));
   }
 
   /** Returns the summary of the partitions of {@code plan}, reading a few shards at a time. */
@@ -165,6 +191,21 @@ final class StatisticsReads {
             tables ->
                 read.submitTask(
                     read.getViews().getFirst(), SearchClass.SIMPLE, () -> new TableSum(tables)));
+  }
+
+  private static final class ProgressHandler
+      implements ReadHandler<ReadProgress, List<ShardProgress>> {
+    @Override
+    public CompletableFuture<List<ShardProgress>> executeRead(
+        ActiveRead read, ReadProgress request) {
+      return CompletableFuture.completedFuture(
+          read.getViews().stream().map(ShardProgress::of).toList());
+    }
+
+    @Override
+    public boolean isSheddable(ReadProgress request) {
+      return false;
+    }
   }
 
   private final class SummarizeHandler implements ReadHandler<Summarize, CorpusSummary> {

@@ -158,18 +158,48 @@ public final class StatisticsService {
   public boolean confirmVersion(StatisticsVersion version, List<ShardProgress> shards) {
     CorpusSummary.Freshness freshness =
         version.getSummary().assessFreshness(shards, version.hasHiddenChanges());
-    if (freshness == CorpusSummary.Freshness.MISLEADING) {
+    if (freshness == CorpusSummary.Freshness.CURRENT) {
+      return true;
+    }
+    // An index that was rewritten between two searches has little traffic to pay the extra round.
+    boolean isMisleading =
+        freshness == CorpusSummary.Freshness.MISLEADING
+            || (version.markDue()
+                && version.getSummary().isRewritten(ShardProgress.getTextChangeCounts(shards)));
+    if (isMisleading) {
       store.markUnusable(version);
     }
-    if (freshness != CorpusSummary.Freshness.CURRENT
-        && store.getVersionNumber(version.getIndexId()) == version.getNumber()) {
-      exchange.requestBuild(version.getIndexId());
+    IndexId indexId = version.getIndexId();
+    if (store.getVersionNumber(indexId) == version.getNumber()
+        && store.findActivationPoint(indexId) == null) {
+      exchange.requestBuild(indexId);
     }
-    return freshness != CorpusSummary.Freshness.MISLEADING;
+    return store.isUsable(version);
   }
 
-  /** Remembers the size of an index, for the cost estimates of later searches. */
-  public void recordDocumentCount(IndexId indexId, List<ShardProgress> shards) {
+  /**
+   * Returns whether a later search of the same state would use another version than {@code
+   * statistics} came from. Call {@link #recordProgress} first.
+   */
+  public boolean isSuperseded(
+      IndexId indexId, SearchStatistics statistics, List<ShardProgress> shards) {
+    StatisticsVersion used = statistics.version();
+    StatisticsVersion newest = store.findUsableVersion(indexId);
+    return statistics.values().length > 0
+        && newest != null
+        && (used == null || used.getNumber() != newest.getNumber())
+        && confirmVersion(newest, shards);
+  }
+
+  /**
+   * Takes the progress of all shards that a search has read. Activates a version that waited for a
+   * write, and remembers the size of the index for the cost estimates of later searches.
+   */
+  public void recordProgress(IndexId indexId, List<ShardProgress> shards) {
+    ActivationPoint point = store.findActivationPoint(indexId);
+    if (point != null && point.isPassed(shards)) {
+      exchange.activateVersion(indexId, point.versionNumber());
+    }
     long documentCount = 0;
     for (ShardProgress shard : shards) {
       documentCount += shard.documentCount();

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.codec.Codec;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The statistics of one index, as one node built them and every node holds them. Thread-safe. */
 public final class StatisticsVersion {
@@ -27,6 +28,7 @@ public final class StatisticsVersion {
   private final IndexId indexId;
   private final long number;
   private final CorpusSummary summary;
+  private final AtomicBoolean isDue = new AtomicBoolean();
   private volatile boolean hasHiddenChanges;
 
   StatisticsVersion(IndexId indexId, long number, CorpusSummary summary) {
@@ -56,6 +58,13 @@ public final class StatisticsVersion {
 
   boolean hasHiddenChanges() {
     return hasHiddenChanges;
+  }
+
+  /**
+   * Records that a search has found this version out of date, and returns whether it is the first.
+   */
+  boolean markDue() {
+    return !isDue.get() && isDue.compareAndSet(false, true);
   }
 
   IndexId getIndexId() {

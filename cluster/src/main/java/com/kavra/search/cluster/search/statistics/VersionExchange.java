@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.statistics;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -31,17 +32,20 @@ import org.slf4j.event.Level;
  *
  * <p>The builder of an index is the first responsive replica of its first shard. That is a
  * convention to save work, not an election: two builders produce two versions, and the higher
- * number wins everywhere. The builder sends a new version to all nodes. If an older one still
- * serves, they use the new one only once all have it. A node that missed it, or has just started,
+ * number wins everywhere. The builder stages a new version on all nodes. If it would change scores,
+ * they use it only after an {@link ActivationPoint}. A node that missed it, or has just started,
  * gets it by comparing numbers with one of those replicas every few seconds.
  *
- * <p>Confined to the executor, except for {@link #requestBuild}.
+ * <p>Confined to the executor, except for {@link #requestBuild} and {@link #activateVersion}.
  */
 final class VersionExchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(VersionExchange.class);
 
   private static final OneWayMessageType<Announcement> ANNOUNCE =
       new OneWayMessageType<>("statistics.announce", Codec.ofRecord(Announcement.class));
+
+  private static final OneWayMessageType<ActivationPoint> SCHEDULE =
+      new OneWayMessageType<>("statistics.schedule", ActivationPoint.CODEC);
 
   private static final MessageType<StatisticsVersion, Boolean> INSTALL =
       createTransferType("statistics.install");
@@ -100,6 +104,7 @@ final class VersionExchange {
     random = environment.random();
     transport.registerOneWay(
         ANNOUNCE, (sender, message) -> executor.execute(() -> handleAnnouncement(sender, message)));
+    transport.registerOneWay(SCHEDULE, (_, point) -> store.scheduleStagedVersion(point));
     transport.register(INSTALL, (_, version) -> receiveVersion(version, store::installVersion));
     transport.register(STAGE, (_, version) -> receiveVersion(version, store::stageVersion));
     environment.mapSource().addListener(_ -> executor.execute(this::startComparisons));
@@ -112,9 +117,24 @@ final class VersionExchange {
     }
     executor.schedule(BUILD_REQUEST_INTERVAL, () -> store.endBuildRequest(indexId));
     Announcement request = new Announcement(indexId, store.getVersionNumber(indexId), true);
-    NodeId builder =
-        getBuilderCandidates(indexId).stream().findFirst().orElse(transport.getLocalNodeId());
-    transport.sendOneWay(builder, ANNOUNCE, request);
+    transport.sendOneWay(getBuilder(indexId), ANNOUNCE, request);
+  }
+
+  /**
+   * Starts to use the version that has {@code number}, if this node holds it. The builder tells the
+   * nodes that have not searched since. Thread-safe.
+   */
+  void activateVersion(IndexId indexId, long number) {
+    if (store.activateVersion(indexId, number)) {
+      NodeId builder = getBuilder(indexId);
+      List<NodeId> recipients =
+          builder.equals(transport.getLocalNodeId()) ? listPeers() : List.of(builder);
+      recipients.forEach(peer -> announceVersion(indexId, peer));
+    }
+  }
+
+  private NodeId getBuilder(IndexId indexId) {
+    return getBuilderCandidates(indexId).stream().findFirst().orElse(transport.getLocalNodeId());
   }
 
   private List<NodeId> getBuilderCandidates(IndexId indexId) {
@@ -156,7 +176,7 @@ final class VersionExchange {
     if (getMap().findIndex(indexId) == null) {
       return;
     }
-    store.activateStagedVersion(indexId, announcement.versionNumber());
+    activateVersion(indexId, announcement.versionNumber());
     long localNumber = store.getVersionNumber(indexId);
     if (announcement.versionNumber() < localNumber) {
       queueInstallation(new Installation(indexId, sender));
@@ -226,34 +246,76 @@ final class VersionExchange {
 
   private void distributeVersion(StatisticsVersion version) {
     IndexId indexId = version.getIndexId();
-    List<NodeId> peers =
-        getMap().getNodes().stream()
-            .filter(node -> node.reachable() && !node.id().equals(transport.getLocalNodeId()))
-            .map(NodeInfo::id)
-            .toList();
-    if (store.findUsableVersion(indexId) == null
-        || version.getSummary().documentCount() < CorpusSummary.SMALL_INDEX_DOCUMENT_COUNT) {
-      // A node without the version counts the same values itself.
-      store.installVersion(version);
-      peers.forEach(peer -> queueInstallation(new Installation(indexId, peer)));
-      return;
-    }
     stagingIndices.add(indexId);
-    var _ =
-        Futures.collectWithConcurrency(
-                peers,
-                MAX_CONCURRENT_INSTALL_COUNT,
-                peer ->
-                    transport
-                        .send(peer, STAGE, version, INSTALL_TIMEOUT)
-                        .handleAsync((_, _) -> peer, executor))
-            .thenRunAsync(
-                () -> {
-                  stagingIndices.remove(indexId);
-                  store.installVersion(version);
-                  peers.forEach(peer -> announceVersion(indexId, peer));
-                },
-                executor);
+    store.stageVersion(version);
+    Futures.collectWithConcurrency(
+            listPeers(),
+            MAX_CONCURRENT_INSTALL_COUNT,
+            peer ->
+                transport
+                    .send(peer, STAGE, version, INSTALL_TIMEOUT)
+                    .handleAsync((_, _) -> peer, executor))
+        .thenComposeAsync(_ -> planActivation(version), executor)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              stagingIndices.remove(indexId);
+              if (failure != null) {
+                LOGGER.debug("Cannot activate statistics for index {}", indexId, failure);
+              }
+            },
+            executor);
+  }
+
+  /** Lets {@code version}, which every node has staged, take effect now or at the next write. */
+  private CompletableFuture<Void> planActivation(StatisticsVersion version) {
+    IndexId indexId = version.getIndexId();
+    ClusterMap map = getMap();
+    if (!map.getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+      activateAndAnnounce(version);
+      return CompletableFuture.completedFuture(null);
+    }
+    return reads
+        .readProgress(dispatcher.getPlan(map, map.getIndex(indexId)))
+        .thenAcceptAsync(
+            shards -> {
+              if (!shouldWaitForWrite(version, shards)) {
+                activateAndAnnounce(version);
+                return;
+              }
+              ActivationPoint point =
+                  new ActivationPoint(
+                      indexId, version.getNumber(), ShardProgress.getTextChangeCounts(shards));
+              store.scheduleStagedVersion(point);
+              listPeers().forEach(peer -> transport.sendOneWay(peer, SCHEDULE, point));
+            },
+            executor);
+  }
+
+  private boolean shouldWaitForWrite(StatisticsVersion version, List<ShardProgress> shards) {
+    StatisticsVersion previous = store.findUsableVersion(version.getIndexId());
+    if (previous == null
+        || previous.getSummary().assessFreshness(shards, previous.hasHiddenChanges())
+            == CorpusSummary.Freshness.MISLEADING) {
+      // Searches count their own terms, which gives the values of a version of the same state.
+      return !version
+          .getSummary()
+          .textChangeCounts()
+          .equals(ShardProgress.getTextChangeCounts(shards));
+    }
+    // The write may never come.
+    return !previous.hasHiddenChanges() && previous.getSummary().approximates(version.getSummary());
+  }
+
+  private void activateAndAnnounce(StatisticsVersion version) {
+    store.activateVersion(version.getIndexId(), version.getNumber());
+    listPeers().forEach(peer -> announceVersion(version.getIndexId(), peer));
+  }
+
+  private List<NodeId> listPeers() {
+    return getMap().getNodes().stream()
+        .filter(node -> node.reachable() && !node.id().equals(transport.getLocalNodeId()))
+        .map(NodeInfo::id)
+        .toList();
   }
 
   private static MessageType<StatisticsVersion, Boolean> createTransferType(String name) {

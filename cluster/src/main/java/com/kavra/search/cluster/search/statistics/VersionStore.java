@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.statistics;
 
+import com.google.common.collect.Streams;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import java.util.Map;
@@ -18,10 +19,13 @@ final class VersionStore {
   private final Map<IndexId, Entry> entries = new ConcurrentHashMap<>();
   private final LongAdder installedCount = new LongAdder();
 
+  private record ScheduledVersion(StatisticsVersion version, ActivationPoint point) {}
+
   private static final class Entry {
     final AtomicBoolean buildRequested = new AtomicBoolean();
     volatile @Nullable StatisticsVersion version;
     volatile @Nullable StatisticsVersion stagedVersion;
+    volatile @Nullable ScheduledVersion scheduledVersion;
     volatile long highestUnusableNumber;
     volatile long documentCount;
   }
@@ -67,6 +71,10 @@ final class VersionStore {
     if (version.getNumber() > getVersionNumber(version.getIndexId())) {
       Entry entry = getEntry(version.getIndexId());
       entry.version = version;
+      ScheduledVersion scheduled = entry.scheduledVersion;
+      if (scheduled != null && scheduled.version.getNumber() <= version.getNumber()) {
+        entry.scheduledVersion = null;
+      }
       entry.documentCount = version.getSummary().documentCount();
       installedCount.increment();
     }
@@ -77,9 +85,35 @@ final class VersionStore {
     getEntry(version.getIndexId()).stagedVersion = version;
   }
 
-  /** Installs the staged version if it has {@code numberInUse}, and drops it if it is older. */
-  synchronized void activateStagedVersion(IndexId indexId, long numberInUse) {
+  /** Lets the staged version take effect after {@code point}, if that is its point. */
+  synchronized void scheduleStagedVersion(ActivationPoint point) {
+    Entry entry = getEntry(point.indexId());
+    StatisticsVersion staged = entry.stagedVersion;
+    if (staged != null && staged.getNumber() == point.versionNumber()) {
+      entry.stagedVersion = null;
+      if (staged.getNumber() > getVersionNumber(point.indexId())) {
+        entry.scheduledVersion = new ScheduledVersion(staged, point);
+      }
+    }
+  }
+
+  /** Returns the point after which the next version takes effect, if there is such a version. */
+  @Nullable ActivationPoint findActivationPoint(IndexId indexId) {
+    ScheduledVersion scheduled = getEntry(indexId).scheduledVersion;
+    return scheduled == null ? null : scheduled.point;
+  }
+
+  /**
+   * Installs a staged or scheduled version that has {@code numberInUse}, and returns whether there
+   * was one. Drops an older staged version.
+   */
+  synchronized boolean activateVersion(IndexId indexId, long numberInUse) {
     Entry entry = getEntry(indexId);
+    long previousNumber = getVersionNumber(indexId);
+    ScheduledVersion scheduled = entry.scheduledVersion;
+    if (scheduled != null && scheduled.version.getNumber() == numberInUse) {
+      installVersion(scheduled.version);
+    }
     StatisticsVersion staged = entry.stagedVersion;
     if (staged != null && staged.getNumber() <= numberInUse) {
       entry.stagedVersion = null;
@@ -87,6 +121,12 @@ final class VersionStore {
         installVersion(staged);
       }
     }
+    return getVersionNumber(indexId) != previousNumber;
+  }
+
+  /** Returns false once a search has found {@code version}, or a newer one, misleading. */
+  boolean isUsable(StatisticsVersion version) {
+    return version.getNumber() > getEntry(version.getIndexId()).highestUnusableNumber;
   }
 
   synchronized void markUnusable(StatisticsVersion version) {
@@ -120,8 +160,10 @@ final class VersionStore {
     return entries.values().stream()
         .flatMap(
             entry ->
-                Stream.concat(
-                    Stream.ofNullable(entry.version), Stream.ofNullable(entry.stagedVersion)))
+                Streams.concat(
+                    Stream.ofNullable(entry.version),
+                    Stream.ofNullable(entry.stagedVersion),
+                    Stream.ofNullable(entry.scheduledVersion).map(ScheduledVersion::version)))
         .mapToLong(version -> version.getSummary().counts().getMemoryBytes())
         .sum();
   }

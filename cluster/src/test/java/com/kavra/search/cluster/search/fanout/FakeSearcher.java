@@ -41,6 +41,7 @@ final class FakeSearcher implements SnapshotSearcher {
       new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, "title", "");
 
   long tokenCount;
+  int statisticsScanCount;
 
   final List<SearchScope> searchedScopes = new ArrayList<>();
 
@@ -116,7 +117,9 @@ final class FakeSearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<CountTable> startStatistics(
       List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
-    return ResumableTask.fromStep(() -> CountTable.EMPTY);
+    CountTable.Builder table = new CountTable.Builder(1 << 20);
+    visitCounts(table::addCount);
+    return ResumableTask.fromStep(table::build);
   }
 
   @Override
@@ -125,6 +128,11 @@ final class FakeSearcher implements SnapshotSearcher {
       EngineSnapshot snapshot,
       Predicate<PartitionId> partitions,
       ObjLongConsumer<StatisticsKey> visitor) {
+    statisticsScanCount++;
+    visitCounts(visitor);
+  }
+
+  private void visitCounts(ObjLongConsumer<StatisticsKey> visitor) {
     visitor.accept(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, "title", ""), 1);
     visitor.accept(TOKEN_COUNT_KEY, tokenCount);
   }

@@ -34,6 +34,8 @@ final class FakeShard {
   /** The size that snapshots report, whatever they hold. */
   long documentCount;
 
+  long textChangeCount;
+
   /** The size of all values that have been overwritten. */
   long overwrittenBytes;
 
@@ -107,7 +109,7 @@ final class FakeShard {
 
     @Override
     public long getTextChangeCount() {
-      return 0;
+      return textChangeCount;
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.fanout;
 
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -56,6 +57,7 @@ final class ReadCluster {
     network.setMaxDelay(Duration.ofMillis(1));
     IndexMetadata index =
         IndexMetadata.create(INDEX_ID, "listings", 0, IndexSettings.DEFAULTS, Mapping.EMPTY);
+    changeMap(new MapChange.SetFeatureVersion(FeatureVersion.LATEST, FeatureVersion.LATEST));
     changeMap(new MapChange.PutIndex(index.asOpen(List.of())));
     List<NodeId> ids = IntStream.range(0, 7).mapToObj(NodeId::new).toList();
     for (NodeId id : ids) {

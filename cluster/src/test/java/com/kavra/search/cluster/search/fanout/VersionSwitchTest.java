@@ -13,6 +13,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replacement of the statistics of an index that is large enough for the old ones to serve. */
 final class VersionSwitchTest {
@@ -68,20 +68,69 @@ final class VersionSwitchTest {
     assertThat(lastTransfer.getHeldCount()).isEqualTo(1);
     assertThat(cluster.nodes.stream().map(this::resolveTokenCount)).containsOnly(300L);
     lastTransfer.release();
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    editDocuments(1);
+    runSearch(lastNode);
     cluster.simulator.runFor(Duration.ofMillis(10));
     assertThat(cluster.nodes.stream().map(this::resolveTokenCount)).containsOnly(600L);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a search does not name the statistics version of its previous page",
-      withExceptions = AssertionError.class)
   void pagesWithNoWriteBetweenThemHaveTheSameStatistics() {
     long firstPageValue = resolveTokenCount(lastNode);
 
     requestNextVersion();
 
     assertThat(resolveTokenCount(lastNode)).isEqualTo(firstPageValue);
+  }
+
+  @Test
+  void versionTakesEffectAtTheNextWriteOnEveryNode() {
+    editDocuments(90_000);
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(300L);
+    int scanCount = searcher.statisticsScanCount;
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(300L);
+
+    editDocuments(1);
+
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(600L);
+    assertThat(searcher.statisticsScanCount).isEqualTo(scanCount);
+  }
+
+  @Test
+  void rewrittenIndexHasItsNewStatisticsFromTheFirstPage() {
+    editDocuments(100_000);
+
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(600L);
+    assertThat(resolveStatistics(lastNode).version()).isNotNull();
+  }
+
+  @Test
+  void rewriteEndsBothTheVersionInUseAndTheOneThatWaited() {
+    editDocuments(90_000);
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(300L);
+
+    editDocuments(100_000);
+    searcher.tokenCount = 300;
+
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(900L);
+  }
+
+  @Test
+  void versionThatMissedTheLastWriteDoesNotReplaceExactCounts() {
+    editDocuments(100_000);
+    Hold transfers =
+        cluster.network.holdMessages(message -> message.body() instanceof StatisticsVersion);
+    cluster.nodes.forEach(this::runSearch);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    editDocuments(1);
+    searcher.tokenCount = 201;
+    assertThat(runSearch(lastNode)).isEqualTo(603);
+
+    transfers.release();
+
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(603L);
+    assertThat(resolveStatistics(lastNode).version()).isNotNull();
   }
 
   /** Shard 1 keeps other partitions. Shard 3 is in neither the version nor the later search. */
@@ -103,6 +152,38 @@ final class VersionSwitchTest {
         .containsOnly(expectedTokenCount);
   }
 
+  private void editDocuments(long countPerShard) {
+    cluster.shards.forEach(shard -> shard.textChangeCount += countPerShard);
+  }
+
+  private List<Long> searchOnAllNodesFor10Seconds() {
+    List<Long> tokenCounts = new ArrayList<>();
+    for (int round = 0; round < 20; round++) {
+      cluster.nodes.forEach(node -> tokenCounts.add(runSearch(node)));
+      cluster.simulator.runFor(Duration.ofMillis(500));
+    }
+    return tokenCounts;
+  }
+
+  /** Calls the service as a search does, and returns the token count of its response. */
+  private long runSearch(ReadNode node) {
+    StatisticsService service = services.get(node);
+    SearchStatistics statistics = resolveStatistics(node);
+    List<ShardProgress> shards = createProgress(cluster.shards.getFirst().textChangeCount);
+    service.recordProgress(ReadCluster.INDEX_ID, shards);
+    boolean isValid =
+        !service.isSuperseded(ReadCluster.INDEX_ID, statistics, shards)
+            && (statistics.version() == null
+                || service.confirmVersion(statistics.version(), shards));
+    return isValid ? statistics.values()[0] : runSearch(node);
+  }
+
+  private static List<ShardProgress> createProgress(long textChangeCount) {
+    return IntStream.range(0, 3)
+        .mapToObj(shard -> new ShardProgress(new ShardId(shard), textChangeCount, 100_000, true))
+        .toList();
+  }
+
   /** Does what a search does that finds most documents edited. */
   private void requestNextVersion() {
     confirmVersion(/* textChangeCount= */ 90_000);
@@ -111,12 +192,7 @@ final class VersionSwitchTest {
   private void confirmVersion(long textChangeCount) {
     services
         .get(lastNode)
-        .confirmVersion(
-            resolveStatistics(lastNode).version(),
-            IntStream.range(0, 3)
-                .mapToObj(
-                    shard -> new ShardProgress(new ShardId(shard), textChangeCount, 100_000, true))
-                .toList());
+        .confirmVersion(resolveStatistics(lastNode).version(), createProgress(textChangeCount));
     cluster.simulator.runFor(Duration.ofSeconds(1));
   }
 
