@@ -140,7 +140,7 @@ class ConnectorRequestsIT {
     "available>prices[avg], desc, a b c",
     "available>prices.count, asc, c b a",
     "available>cheap>total.value, desc, b a c",
-    "available>cheap>_count, asc, c a b"
+    "available>cheap.doc_count, asc, c a b"
   })
   void termsAreOrderedByAMetricBelowFilters(String path, String direction, String expectedKeys) {
     sendRequest(

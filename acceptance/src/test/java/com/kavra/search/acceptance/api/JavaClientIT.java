@@ -47,6 +47,7 @@ import org.opensearch.client.opensearch.core.bulk.BulkResponseItem;
 import org.opensearch.client.opensearch.core.search.Hit;
 import org.opensearch.client.opensearch.indices.add_block.IndicesBlockOptions;
 import org.opensearch.client.opensearch.indices.analyze.AnalyzeToken;
+import org.opensearch.client.opensearch.nodes.info.NodesInfoMetric;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
@@ -171,6 +172,10 @@ class JavaClientIT implements JavaClientSearchCases, JavaClientTransferCases {
   @Test
   void describesTheCluster() throws IOException {
     assertThat(client.ping().value()).isTrue();
+    assertThat(client.indices().existsIndexTemplate(t -> t.name("absent")).value()).isFalse();
+    assertThat(client.nodes().info(n -> n.metric(NodesInfoMetric.Http)).nodes().values())
+        .hasSize(3)
+        .allMatch(node -> node.http().publishAddress().startsWith("127.0.0.1:"));
     assertThat(client.info().version().number()).startsWith("3.");
     var health =
         client

@@ -21,7 +21,8 @@ public final class RouteCoverage {
           .collect(toCollection(ConcurrentSkipListSet::new));
 
   public void recordResponse(String method, String uri, int status) {
-    if (status < 300) {
+    // No template can exist, so 404 is the only answer of that route.
+    if (status < 300 || (status == 404 && uri.startsWith("/_index_template/"))) {
       Route route = router.resolve(method, RequestTarget.parse(uri)).route();
       missingCalls.remove(describeCall(route, method));
     }

@@ -5,6 +5,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.server.http.HttpLimits;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Route;
@@ -22,6 +23,8 @@ public record NodesEndpoint(ClusterMapSource mapSource) {
 
   private RestResponse describeNodes() {
     ObjectNode body = Json.MAPPER.createObjectNode().put("cluster_name", InfoEndpoint.CLUSTER_NAME);
+    // Clients require this field. The cluster map lacks it, so each entry has this node's limit.
+    int maxBodyBytes = HttpLimits.forHeap(Runtime.getRuntime().maxMemory()).maxBodyBytes();
     ObjectNode descriptions = body.putObject("nodes");
     for (NodeInfo node : mapSource.getMap().getNodes()) {
       if (node.reachable() && node.state() == NodeState.ACTIVE) {
@@ -31,11 +34,14 @@ public record NodesEndpoint(ClusterMapSource mapSource) {
                 .putObject(node.id().toString())
                 .put("name", node.name())
                 .put("host", node.host())
-                .put("version", InfoEndpoint.API_VERSION);
+                .put("version", InfoEndpoint.API_VERSION)
+                .put("build_type", "tar")
+                .put("build_hash", "unknown");
         description.putArray("roles").add("data");
         description
             .putObject("http")
             .put("publish_address", address)
+            .put("max_content_length_in_bytes", maxBodyBytes)
             .putArray("bound_address")
             .add(address);
       }
