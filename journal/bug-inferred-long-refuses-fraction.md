@@ -35,7 +35,8 @@ and every column its source, also in each restored backup.
 
 ## Limits
 
-- The writer pauses while it re-encodes; this was not measured on a large shard. The column grows from 4 to 8 bytes a document.
+- The writer pauses while it re-encodes. On one shard of 4M documents, the first fraction of three fields took 208, 200 and 123 ms. The column grows from 4 to 8 bytes a document.
+- A new field that has a fraction in its first request is an ordinary `double`, as before, and rounds large integers.
 - A backup rounds a large integer in its column if that was deleted, and the field widened, between the captures of two shards.
 - An inferred `float` is not widened, because its column has lost digits that a `double` would need.
 

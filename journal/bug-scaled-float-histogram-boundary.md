@@ -18,5 +18,5 @@ Buckets are still computed with doubles: as in OpenSearch, a scaled 0.15 is in b
 With every cent from -5 to 5 on a node, 30 of 200 buckets of 0.05 had another count than the `range` of their bounds, and 16 of 100 buckets of 0.1. OpenSearch 3.5 gave
 the same figures. A shopper who selects such a bucket gets other listings than it counted.
 
-From feature version 4 on, the interval and the offset are converted to the field's units by a decimal multiplication, so the division is one of integers.
+From feature version 4 on, the interval and the offset are converted to the field's units by a decimal multiplication, so the division is one of integers. Both counts fell to 0.
 A bound between two units can still differ, because `range` rounds it like a stored value. The test has the cases 0.15 and 0.3.

@@ -18,3 +18,8 @@ Read only the extension and the header to find the dialect. Where two readings r
 | `38,40` | A number, a list, or stop | A number after semicolons, which is how locales with decimal commas save files; else stop |
 | A `Total` row | Reject, warn or import | Import. `Total` is also a brand of engine oil, and any rule is a guess. The cost: a real row of totals becomes a document. |
 | A text column whose first cell is a date | Reorder the rows, or map the field | Map it as text before sending. Four senders run at once, so the order of rows decides nothing. |
+
+## The field limit
+
+The Icecat catalogue has 5,366 distinct fields, and the quick start stored 9,816 of its 19,406 rows. On three nodes that shared three cores, `"dynamic": false` stored
+all in 11 s, but leaves attributes unsearchable. A higher limit stored all in 46 s. The importer now raises the limit of an index that it creates, and says so.
