@@ -22,4 +22,4 @@
 
 `HEAD` still gets 400 for a malformed request, an alias of several indices, and `preference=_shards:`, which names shards that clients cannot address here.
 
-**Test.** `ConnectorRequestsIT`. Every case fails on 0.3.0 and passes on OpenSearch 3.5. One was left out: OpenSearch answers 200 to `HEAD /absent?expand_wildcards=none`, and we answer 404.
+**Test.** `ConnectorRequestsIT`. Each of these cases fails on 0.3.0 and passes on OpenSearch 3.5. One was left out: OpenSearch answers 200 to `HEAD /absent?expand_wildcards=none`, and we answer 404.

@@ -45,9 +45,11 @@ after(() => client.close());
 
 test('describes the cluster', async () => {
   assert.equal((await client.ping()).body, true);
+  assert.equal((await client.indices.existsIndexTemplate({ name: 'absent' })).body, false);
   assert.match((await client.info()).body.version.number, /^3\./);
   const health = await client.cluster.health({ wait_for_status: 'yellow', wait_for_nodes: '>=1', wait_for_no_relocating_shards: true });
   assert.equal((await client.cat.nodes({ format: 'json' })).body.length, health.body.number_of_nodes);
+  assert.equal(Object.keys((await client.nodes.info({ node_id: '_all', metric: 'http' })).body.nodes).length, health.body.number_of_nodes);
   assert.match((await client.cat.indices({ index, v: true, h: 'index,docs.count' })).body, /^index +docs.count\nlistings +3\n$/);
   assert.equal((await client.cat.shards({ index, format: 'json', s: 'prirep' })).body[0].prirep, 'p');
 });
