@@ -151,6 +151,13 @@ public interface ShardEngine extends AutoCloseable {
    */
   CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories);
 
+  /**
+   * Exports the current documents of {@code partition} with its counter at {@code
+   * nextSequenceNumber}, so that the changes from that number on can be applied to them again.
+   */
+  CompletableFuture<Void> exportForReplay(
+      PartitionId partition, long nextSequenceNumber, Path directory);
+
   /** Makes the next periodic checks verify every file, because one may be damaged. */
   default void requestVerification() {}
 

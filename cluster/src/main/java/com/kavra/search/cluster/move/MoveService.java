@@ -43,6 +43,7 @@ public final class MoveService {
     shardService.addOpenListener(service::addReplica);
     transport.register(ShardMessages.CONTROL_MOVE, (_, request) -> service.controlMove(request));
     transport.register(StageMessage.TYPE, service::stageExport);
+    transport.register(RepeatedExport.TYPE, (_, request) -> service.repeatExport(request));
     transport.register(
         TargetLinkMonitor.PROBE_TARGETS,
         (_, targets) -> TargetLinkMonitor.probeTargets(transport, targets));
@@ -81,6 +82,15 @@ public final class MoveService {
     return CompletableFuture.supplyAsync(
         () -> getMoves(replica).getDownloader().stageExport(sender, request),
         replica.getWriterExecutor());
+  }
+
+  private CompletableFuture<Boolean> repeatExport(RepeatedExport.Request request) {
+    ShardReplica replica = shardService.findReplica(request.sourceId());
+    if (replica == null) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "the replica of shard %s is not open", request.sourceId());
+    }
+    return replica.getWriterExecutor().submit(() -> getMoves(replica).pollRepeatedExport(request));
   }
 
   private ReplicaMoves getMoves(ShardReplica replica) {

@@ -95,17 +95,20 @@ final class PartitionExport {
     this.id = id;
     this.uploads = uploads;
 
-    // A failed attempt with the same id may still be deleting its directory.
-    directory =
-        source
-            .getDirectory()
-            .getExportsDirectory()
-            .resolve(id + "_" + executor.getMonotonicNanos());
+    directory = createDirectoryPath(source, id);
     schema = source.getStateMachine().getMetadata().getSchema();
     filesShared =
         filesWritten
             .thenApplyAsync(_ -> ShardDirectory.listNames(directory), context.fileExecutor())
             .thenAcceptAsync(this::shareFiles, executor);
+  }
+
+  /** Returns a new path, since a failed attempt with the same id may still be deleting its own. */
+  static Path createDirectoryPath(ShardReplica source, ExportId id) {
+    return source
+        .getDirectory()
+        .getExportsDirectory()
+        .resolve(id + "_" + source.getWriterExecutor().getMonotonicNanos());
   }
 
   PartitionId getPartition() {

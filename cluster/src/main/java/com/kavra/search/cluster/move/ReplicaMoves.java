@@ -14,6 +14,7 @@ import com.kavra.search.cluster.shard.protocol.ShardMessages.MoveRequest;
 import com.kavra.search.cluster.shard.state.OutgoingMove;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.files.AsyncSemaphore;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ final class ReplicaMoves {
   private final TargetLinkMonitor linkMonitor;
   private final AsyncSemaphore uploads = new AsyncSemaphore(1);
   private final Map<MoveId, MoveDriver> drivers = new LinkedHashMap<>();
+  private final Map<RepeatedExport.Request, CompletableFuture<Void>> repeatedExports =
+      new HashMap<>();
 
   ReplicaMoves(ShardReplica replica, MoveContext context) {
     this.replica = replica;
@@ -46,6 +49,18 @@ final class ReplicaMoves {
 
   ImportDownloader getDownloader() {
     return downloader;
+  }
+
+  /** Answers {@link RepeatedExport#TYPE}. Each outcome is reported once. */
+  CompletableFuture<Boolean> pollRepeatedExport(RepeatedExport.Request request) {
+    CompletableFuture<Void> copy =
+        repeatedExports.computeIfAbsent(
+            request, _ -> new RepeatedExport(replica, context, request).copyFiles());
+    if (!copy.isDone()) {
+      return completedFuture(false);
+    }
+    repeatedExports.remove(request);
+    return copy.thenApply(_ -> true);
   }
 
   /** Starts and stops drivers and downloads to match the log and the leadership. */

@@ -183,6 +183,11 @@ record GroupRecovery(
     return result;
   }
 
+  CompletableFuture<Void> awaitAll(Stream<CompletableFuture<?>> steps) {
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
+        .thenRunAsync(() -> {}, environment.executor());
+  }
+
   <Q, R> CompletableFuture<R> sendRequest(NodeId nodeId, MessageType<Q, R> type, Q request) {
     return environment.askNode(mapSource.getMap(), nodeId, type, request, STEP_TIMEOUT);
   }

@@ -35,8 +35,8 @@ import java.util.stream.Stream;
  * Recovers the shards of one index. Used once, on the control executor.
  *
  * <ol>
- *   <li>The survivor of each lost shard applies its whole log, and is suspended: it serves no
- *       request and takes part in no move.
+ *   <li>{@link ShardSuspension} suspends the survivor of each lost shard: it then serves no request
+ *       and takes part in no move.
  *   <li>Moves into shards without a copy or without their files are reclaimed, and {@link
  *       MapRepair} corrects the map.
  *   <li>{@link DuplicateRemoval} removes the revived ids that a later generation holds.
@@ -77,7 +77,9 @@ final class IndexRecovery {
 
   /** Runs the first step. */
   CompletableFuture<Void> suspendShards() {
-    return awaitAll(lostGroups.keySet().stream().map(this::suspendShard));
+    return new ShardSuspension(groups, shardClient, lostGroups)
+        .suspendShards()
+        .thenAccept(survivors::putAll);
   }
 
   /** Call it after {@link #suspendShards}. */
@@ -90,47 +92,23 @@ final class IndexRecovery {
     return groups
         .retryWhileUnavailable(this::skipNumbersOfFencedSources)
         .thenCompose(_ -> groups.retryWhileUnavailable(this::repairIndex))
-        .thenCompose(_ -> awaitAll(survivors.keySet().stream().map(this::resumeShard)))
+        .thenCompose(_ -> groups.awaitAll(survivors.keySet().stream().map(this::resumeShard)))
         .thenCompose(_ -> groups.retryWhileUnavailable(this::suspendIncompleteOwners))
         .thenApply(_ -> hasIncompleteImport || !incompleteOwners.isEmpty());
   }
 
   /** The next plan lists these shards as lost, and so gives them the partitions of the map. */
   private CompletableFuture<Void> suspendIncompleteOwners() {
-    return awaitAll(
+    return groups.awaitAll(
         groups.mapSource().getMap().getShards(indexId).stream()
             .filter(shard -> incompleteOwners.contains(shard.id()))
             .map(shardClient::markIndexDeleted));
   }
 
-  private CompletableFuture<?> suspendShard(ShardId shardId) {
-    LostGroup group = requireNonNull(lostGroups.get(shardId));
-    if (group.candidates().isEmpty() || !groups.plan().canForceVoters()) {
-      return completedFuture(false);
-    }
-    return groups
-        .selectSurvivor(group)
-        .thenCompose(
-            survivor -> {
-              if (survivor.isEmpty()) {
-                return completedFuture(false);
-              }
-              return groups
-                  .closeOmittedReplicas(survivor.get())
-                  .thenCompose(_ -> groups.closeMajorityOfPeers(survivor.get()))
-                  .thenCompose(
-                      remaining -> {
-                        survivors.put(shardId, remaining);
-                        return groups.forceCommands(
-                            remaining, List.of(new ShardCommand.DeleteIndex()));
-                      });
-            });
-  }
-
   /** The target of a move may have taken over, and numbered writes, in entries that it has lost. */
   private CompletableFuture<Void> skipNumbersOfFencedSources() {
     ClusterMap map = groups.mapSource().getMap();
-    return awaitAll(
+    return groups.awaitAll(
         map.getMoves().stream()
             .filter(
                 move ->
@@ -163,7 +141,8 @@ final class IndexRecovery {
     List<IndexSurvey.Copy> secondOwners = survey.listSecondOwners();
 
     if (!moves.isEmpty() || !secondOwners.isEmpty()) {
-      return awaitAll(
+      return groups
+          .awaitAll(
               Stream.concat(
                   moves.stream().map(move -> reclaimMove(survey.map(), move)),
                   secondOwners.stream().map(copy -> disownPartition(survey.map(), copy))))
@@ -192,7 +171,7 @@ final class IndexRecovery {
   }
 
   private CompletableFuture<Void> reclaimMoves(ClusterMap map) {
-    return awaitAll(
+    return groups.awaitAll(
         map.getMoves().stream()
             .filter(move -> hasNoCopy(move.target()) && IndexSurvey.canReclaim(map, move))
             .map(move -> reclaimMove(map, move)));
@@ -217,7 +196,8 @@ final class IndexRecovery {
 
   private CompletableFuture<IndexSurvey> surveyShards(ClusterMap map) {
     SortedMap<ShardId, ShardContent> contents = new TreeMap<>();
-    return awaitAll(
+    return groups
+        .awaitAll(
             map.getShards(indexId).stream()
                 .filter(
                     shard ->
@@ -284,10 +264,5 @@ final class IndexRecovery {
 
   private boolean hasNoCopy(ShardId shardId) {
     return lostGroups.containsKey(shardId) && !survivors.containsKey(shardId);
-  }
-
-  private CompletableFuture<Void> awaitAll(Stream<CompletableFuture<?>> steps) {
-    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
-        .thenRunAsync(() -> {}, groups.environment().executor());
   }
 }

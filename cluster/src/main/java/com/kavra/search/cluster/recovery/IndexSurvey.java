@@ -257,10 +257,12 @@ record IndexSurvey(
 
   /** Returns whether a shard has no copy, but files on a member that may become readable. */
   boolean mayReopen(ShardId shardId) {
+    return hasNoCopy(shardId) && hasRemainingHost(map, shardId);
+  }
+
+  static boolean hasRemainingHost(ClusterMap map, ShardId shardId) {
     ShardInfo shard = map.findShard(shardId);
-    return shard != null
-        && hasNoCopy(shardId)
-        && !map.getExpelledNodes().containsAll(shard.membership().getHosts());
+    return shard != null && !map.getExpelledNodes().containsAll(shard.membership().getHosts());
   }
 
   boolean hasMajority(ShardId shardId) {

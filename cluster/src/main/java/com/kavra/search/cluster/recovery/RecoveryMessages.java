@@ -23,6 +23,10 @@ final class RecoveryMessages {
   static final MessageType<GroupId, ReplicaPosition> GET_POSITION =
       MessageType.ofRecords("recovery.get_position", GroupId.class, ReplicaPosition.class);
 
+  /** Since feature version 4. */
+  static final MessageType<ShardId, MissingImports> LIST_MISSING_IMPORTS =
+      MessageType.ofRecords("recovery.list_missing_imports", ShardId.class, MissingImports.class);
+
   static final MessageType<ForceRequest, Boolean> FORCE_SOLE_VOTER =
       MessageType.ofRecords("recovery.force_sole_voter", ForceRequest.class, Boolean.class);
 
@@ -106,6 +110,8 @@ final class RecoveryMessages {
       List<byte[]> commands,
       List<NodeId> peers,
       long lastIndexOfPeers) {}
+
+  record MissingImports(List<MissingImport> imports) {}
 
   record CloseRequest(GroupId groupId, long changeNumber, NodeId survivor) {}
 

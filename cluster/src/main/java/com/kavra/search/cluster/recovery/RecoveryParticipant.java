@@ -93,6 +93,9 @@ public record RecoveryParticipant(
                     listClosedCopies())));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(RecoveryMessages.GET_POSITION, (_, groupId) -> readPosition(groupId));
+    registerHandler(
+        RecoveryMessages.LIST_MISSING_IMPORTS,
+        (_, shardId) -> listMissingImports(getReplica(shardId)));
     Map<DuplicateCheck, CompletableFuture<Boolean>> removals = new HashMap<>();
     registerHandler(RecoveryMessages.REMOVE_DUPLICATES, (_, check) -> pollRemoval(removals, check));
     registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
@@ -187,6 +190,13 @@ public record RecoveryParticipant(
                 group,
                 replica.getStateMachine().getImports().countPreparedImports(),
                 PendingImport.listImports(replica)),
+        replica.getWriterExecutor());
+  }
+
+  private static CompletableFuture<RecoveryMessages.MissingImports> listMissingImports(
+      ShardReplica replica) {
+    return CompletableFuture.supplyAsync(
+        () -> new RecoveryMessages.MissingImports(MissingImport.listImports(replica)),
         replica.getWriterExecutor());
   }
 

@@ -31,6 +31,8 @@ final class MainTextField {
         leaves.stream()
             .flatMapToInt(leaf -> Arrays.stream(leaf.getInvertedFields()))
             .distinct()
+            // ShardEngine.exportForReplay may supply a field before it is mapped.
+            .filter(ordinal -> ordinal < mapping.getFields().size())
             .filter(
                 ordinal -> !mapping.getLevels().isInNestedLevel(mapping.getFields().get(ordinal)))
             .sorted()

@@ -320,16 +320,30 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories) {
-    LeafSnapshot snapshot = createSnapshot();
     List<ExportWriter.Request> requests = new ArrayList<>();
     directories.forEach(
         (partition, path) ->
-            requests.add(
-                new ExportWriter.Request(
-                    totals.getOrCreate(partition.toOrdinal()).copyForExport(store.getMapping()),
-                    path)));
+            requests.add(new ExportWriter.Request(copyCountersForExport(partition), path)));
+    return writeExports(requests);
+  }
+
+  @Override
+  public CompletableFuture<Void> exportForReplay(
+      PartitionId partition, long nextSequenceNumber, Path directory) {
+    PartitionCounters counters =
+        copyCountersForExport(partition).withNextSequenceNumber(nextSequenceNumber);
+    return writeExports(List.of(new ExportWriter.Request(counters, directory)));
+  }
+
+  private PartitionCounters copyCountersForExport(PartitionId partition) {
+    return totals.getOrCreate(partition.toOrdinal()).copyForExport(store.getMapping());
+  }
+
+  private CompletableFuture<Void> writeExports(List<ExportWriter.Request> requests) {
     CompletableFuture<Void> completion =
-        write(new ExportWriter(context, requests, mergeScheduler.findSharedDictionary()), snapshot);
+        write(
+            new ExportWriter(context, requests, mergeScheduler.findSharedDictionary()),
+            createSnapshot());
     mergeScheduler.getWorkloadDetector().recordExport(completion);
     return completion;
   }

@@ -270,6 +270,15 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
+  public CompletableFuture<Void> exportForReplay(
+      PartitionId partition, long nextSequenceNumber, Path directory) {
+    var exported =
+        new MemoryPartition(partition, getPartition(partition).states(), nextSequenceNumber);
+    return CompletableFuture.runAsync(
+        () -> new Content(new byte[0], List.of(exported)).write(directory), fileExecutor);
+  }
+
+  @Override
   public CompletableFuture<PreparedImport> prepareImport(Path directory) {
     return CompletableFuture.supplyAsync(
         () -> {

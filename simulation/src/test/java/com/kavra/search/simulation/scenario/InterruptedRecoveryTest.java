@@ -34,7 +34,6 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A recovery keeps every remaining document, also if it is interrupted at any step and repeated.
@@ -221,9 +220,6 @@ final class InterruptedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the survivor replays an update without its document",
-      withExceptions = AssertionError.class)
   void updatesOfATargetWithoutFilesSurviveTheMerge() {
     RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
     WriteRequest[] updates =

@@ -340,6 +340,28 @@ final class RecoveryFixture {
     abandonSource(survivor);
   }
 
+  /** Like {@link #abandonFencedSourceAfter}, with the slot's next generation on the target. */
+  void abandonFencedSourceOfSealedPartitionAfter(Consumer<NodeClient> writes) {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    simulator.waitFor(client.getAdmin().rollOverIndex(INDEX));
+    cluster.waitUntilSettled();
+    simulator.waitFor(client.getAdmin().startMove(INDEX, PARTITION.getSuccessor(), target));
+    simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
+    SimulatedNode survivor = selectTargetSurvivor();
+    writeBeforeDrop(survivor, () -> writes.accept(client));
+    abandonSource(survivor);
+  }
+
+  /** Like {@link #abandonFencedSourceAfter}, but {@code sourceHostCount} logs stay readable. */
+  void loseTargetAfter(int sourceHostCount, Consumer<NodeClient> writes) {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    SimulatedNode survivor = selectTargetSurvivor();
+    writeBeforeDrop(survivor, () -> writes.accept(client));
+    startNodes(
+        Stream.concat(Stream.of(survivor), listHosts(source).stream().limit(sourceHostCount))
+            .toList());
+  }
+
   /** The target has deleted documents that were then created again in the next generation. */
   void abandonFencedSourceOfSealedPartition() {
     startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);

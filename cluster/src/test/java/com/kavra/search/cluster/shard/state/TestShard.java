@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,7 @@ final class TestShard implements AutoCloseable {
   private final List<byte[]> log = new ArrayList<>();
   private final long sessionId;
   private ShardStateMachine machine;
+  private IndexSchema writeSchema = SCHEMA;
   private int checkpointIndex;
   private int truncatedEntryCount;
   private long nextSequenceNumber;
@@ -99,6 +101,11 @@ final class TestShard implements AutoCloseable {
     return machine.getEngine().getDocumentState(partition, documentId);
   }
 
+  /** Sets the schema under which later batches are created. */
+  void setWriteSchema(IndexSchema schema) {
+    writeSchema = schema;
+  }
+
   CommandResult applyCommand(ShardCommand command) {
     return (CommandResult) applyEntry(new ShardEntry.Command(command, FeatureVersion.LATEST));
   }
@@ -123,7 +130,7 @@ final class TestShard implements AutoCloseable {
                 documentId,
                 update,
                 WriteCondition.NONE,
-                DocumentParser.parse(SCHEMA.mapping(), update.patch()))
+                DocumentParser.parse(writeSchema.mapping(), update.patch()))
             : WriteOperation.create(documentId, action, WriteCondition.NONE);
     BinaryWriter writer = new BinaryWriter().writeVarInt(firstPartition.toOrdinal());
     WriteOperation.CODEC.write(writer, operation);
@@ -131,7 +138,7 @@ final class TestShard implements AutoCloseable {
         sessionId,
         nextSequenceNumber++,
         0,
-        SCHEMA.epoch(),
+        writeSchema.epoch(),
         operation.isColumnUpdate(),
         1,
         writer.toByteArray());
@@ -144,18 +151,21 @@ final class TestShard implements AutoCloseable {
   /** Exports the partition of {@code move} straight into the import store of {@code target}. */
   ShardCommand.Import stageExport(MoveId move, TestShard target) {
     ExportId export = new ExportId(move, 1, log.size());
+    stageFiles(
+        export,
+        target,
+        path -> machine.getEngine().exportPartitions(Map.of(move.partition(), path)));
+    return new ShardCommand.Import(export, List.of(), SCHEMA);
+  }
+
+  void stageFiles(
+      ExportId export, TestShard target, Function<Path, CompletableFuture<Void>> writeFiles) {
     awaitResult(
         target
             .machine
             .getImports()
-            .stageExport(
-                export,
-                path ->
-                    completedFuture(
-                        awaitResult(
-                            machine.getEngine().exportPartitions(Map.of(move.partition(), path))))),
+            .stageExport(export, path -> completedFuture(awaitResult(writeFiles.apply(path)))),
         target);
-    return new ShardCommand.Import(export, List.of(), SCHEMA);
   }
 
   /** Returns the changes of a moving partition that {@code target} lacks. */

@@ -111,6 +111,12 @@ public final class PartitionCounters {
     return copy;
   }
 
+  public PartitionCounters withNextSequenceNumber(long sequenceNumber) {
+    PartitionCounters copy = copy();
+    copy.nextSequenceNumber = sequenceNumber;
+    return copy;
+  }
+
   public void writeTo(DataOutput output) throws IOException {
     output.writeVInt(partitionOrdinal);
     fieldTotals.writeTo(output);

@@ -1,0 +1,109 @@
+package com.kavra.search.cluster.shard.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.protocol.ChangeBatch;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.MappingParser;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A target on the real engine replays its log on an export that the source made after its fence.
+ */
+final class ReplayedImportTest {
+  private static final PartitionId PARTITION = new PartitionId(0, 3);
+  private static final MoveId MOVE = new MoveId(PARTITION, 5);
+  private static final List<String> IDS = List.of("unchanged", "updated", "deleted", "added");
+  private static final IndexSchema NEW_SCHEMA =
+      new IndexSchema(
+          2,
+          MappingParser.parse(
+              Json.MAPPER.readTree(
+                  """
+          {"properties": {"title": {"type": "text"}, "price": {"type": "long"},
+                          "weight": {"type": "long"}, "zone": {"type": "text"}}}
+          """)),
+          AnalysisSettings.EMPTY);
+
+  @Test
+  void targetsWithTheOriginalAndTheLaterExportAreEqual(@TempDir Path directory) {
+    try (TestShard source = new TestShard(directory, 1);
+        TestShard original = new TestShard(directory, 2);
+        TestShard replayed = new TestShard(directory, 3)) {
+      source.applyCommand(new ShardCommand.CreatePartitions(List.of(PARTITION)));
+      IDS.subList(0, 3)
+          .forEach(id -> source.applyWrite(PARTITION, id, TestShard.createIndexAction(1)));
+      source.applyCommand(new ShardCommand.BeginMove(MOVE, original.getLocation()));
+      ShardCommand.Import importCommand = source.stageExport(MOVE, original);
+      original.applyCommand(importCommand);
+      source.applyWrite(PARTITION, "updated", TestShard.createPriceUpdate(2));
+      source.applyWrite(PARTITION, "deleted", TestShard.createPriceUpdate(2));
+      var changes = new ShardCommand.ApplyChanges(MOVE, source.collectChanges(MOVE, original));
+      original.applyCommand(changes);
+      ShardCommand activation = changeSchemaAndFence(source, original);
+      original.applyCommand(activation);
+
+      source.stageFiles(
+          importCommand.export(),
+          replayed,
+          path ->
+              source
+                  .getStateMachine()
+                  .getEngine()
+                  .exportForReplay(PARTITION, changes.changes().firstSequenceNumber(), path));
+      List.of(importCommand, changes).forEach(replayed::applyCommand);
+      replayed.writeCheckpoint();
+      replayed.restart();
+      replayed.applyCommand(activation);
+
+      assertThat(replayed.getState(PARTITION).phase()).isEqualTo(PartitionPhase.ACTIVE);
+      List.of(original, replayed).forEach(target -> target.setWriteSchema(NEW_SCHEMA));
+      for (String id : IDS) {
+        assertThat(replayed.applyWrite(PARTITION, id, TestShard.createPriceUpdate(9)))
+            .hasToString(
+                original.applyWrite(PARTITION, id, TestShard.createPriceUpdate(9)).toString());
+        assertThat(replayed.getDocument(PARTITION, id))
+            .usingRecursiveComparison()
+            .isEqualTo(original.getDocument(PARTITION, id));
+      }
+      assertThat(replayed.getDocument(PARTITION, "updated").version()).isEqualTo(5);
+    }
+  }
+
+  /** The later export then has fields that the target maps only at the returned activation. */
+  private static ShardCommand changeSchemaAndFence(TestShard source, TestShard target) {
+    source.applyCommand(new ShardCommand.ChangeSchema(NEW_SCHEMA));
+    source.setWriteSchema(NEW_SCHEMA);
+    WriteAction action =
+        new WriteAction.Index(
+            "{\"title\":\"lamp\",\"price\":3,\"weight\":1,\"zone\":\"a\"}".getBytes(UTF_8));
+    source.applyWrite(PARTITION, "updated", action);
+    source.applyWrite(
+        PARTITION,
+        "updated",
+        new WriteAction.Update("{\"weight\":2}".getBytes(UTF_8), null, false));
+    source.applyWrite(PARTITION, "added", action);
+    source.applyWrite(PARTITION, "deleted", new WriteAction.Delete());
+    source.applyCommand(new ShardCommand.Fence(MOVE));
+    ChangeBatch batch = source.collectChanges(MOVE, target);
+    return new ShardCommand.Activate(
+        MOVE,
+        new ChangeBatch(
+            batch.firstSequenceNumber(),
+            batch.endSequenceNumber(),
+            batch.encodedStates(),
+            NEW_SCHEMA),
+        null);
+  }
+}

@@ -1,0 +1,95 @@
+package com.kavra.search.simulation.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The writes of a move's target keep their outcomes if its survivor lacks the moved files. */
+final class TargetWithoutFilesRecoveryTest {
+  private static final String INDEX = SimulatedCluster.INDEX_NAME;
+  private static final int DOCUMENT_COUNT = 20;
+
+  private final RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void readableSourceSuppliesTheFiles(int sourceHostCount) {
+    fixture.loseTargetAfter(
+        sourceHostCount, TargetWithoutFilesRecoveryTest::createAndUpdateDocuments);
+
+    fixture.getClient().runRecovery();
+
+    assertOnlyUpdatesWereApplied();
+  }
+
+  @Test
+  void refusedCreateOfASealedPartitionDoesNotReachTheNextGeneration() {
+    fixture.abandonFencedSourceOfSealedPartitionAfter(
+        TargetWithoutFilesRecoveryTest::createAndUpdateDocuments);
+
+    fixture.getClient().runRecovery();
+
+    assertOnlyUpdatesWereApplied();
+  }
+
+  @Test
+  void failedCopyLeavesTheTargetForAnotherRecovery() {
+    fixture.loseTargetAfter(
+        /* sourceHostCount= */ 3, TargetWithoutFilesRecoveryTest::createAndUpdateDocuments);
+    NodeClient client = fixture.getClient();
+    client.cluster().getNetwork().refuseRequests(message -> message.typeName().startsWith("file"));
+    assertThat(client.awaitStatus(client.startRecovery())).isEqualTo(503);
+    client.cluster().getNetwork().refuseRequests(_ -> false);
+
+    client.runRecovery();
+
+    assertOnlyUpdatesWereApplied();
+  }
+
+  private static void createAndUpdateDocuments(NodeClient client) {
+    WriteAction creation = new WriteAction.Create("{\"value\":9}".getBytes(UTF_8));
+    assertThat(
+            client.executeBulk(
+                createRequests(id -> new WriteRequest(INDEX, id, creation, WriteCondition.NONE))))
+        .containsOnly(409);
+    assertThat(
+            client.executeBulk(
+                createRequests(
+                    id ->
+                        NodeClient.createUpdateRequest(
+                            INDEX, id, "{'value':7}", WriteCondition.NONE))))
+        .containsOnly(200);
+  }
+
+  private void assertOnlyUpdatesWereApplied() {
+    NodeClient client = fixture.getClient();
+    assertThat(client.countDocuments(INDEX)).isEqualTo(DOCUMENT_COUNT);
+    assertThat(
+            client
+                .cluster()
+                .getSimulator()
+                .waitFor(
+                    client.startBulk(
+                        createRequests(id -> NodeClient.createDeleteRequest(INDEX, id)))))
+        .map(outcome -> ((WriteOutcome.Success) outcome).version())
+        .as("versions after the creation, the update and a deletion")
+        .containsOnly(3L);
+    assertThat(client.countDocuments(INDEX)).isZero();
+  }
+
+  private static WriteRequest[] createRequests(Function<String, WriteRequest> createRequest) {
+    return IntStream.range(0, DOCUMENT_COUNT)
+        .mapToObj(number -> createRequest.apply("id-" + number))
+        .toArray(WriteRequest[]::new);
+  }
+}
