@@ -117,6 +117,9 @@ public interface ReplicatedGroup<R> {
   /** Returns whether this replica cannot apply its next entry without a peer's checkpoint. */
   boolean needsCheckpoint();
 
+  /** Returns whether this replica has no leader, and lacks an entry that a peer has applied. */
+  boolean isWaitingForNewerLog();
+
   /**
    * Returns whether this replica is a founder or has caught up as a joiner or learner, also before
    * a restart. Needs the built-in log.

@@ -58,7 +58,8 @@ final class RecoveryMessages {
    * @param damagedCheckpoints the groups whose checkpoint is damaged there
    * @param ledGroups the groups of several voters that it leads
    * @param caughtUpGroups the groups whose replica there has caught up since it was opened
-   * @param blockedGroups the groups whose replica there lacks the files of its next entry
+   * @param blockedGroups the groups whose replica there lacks the files of its next entry, or waits
+   *     for a voter with a newer log
    * @param suspendedGroups the shards that it leads, and that a recovery or deletion has suspended
    * @param soleVoterGroups the groups that have one voter according to the replica there
    */

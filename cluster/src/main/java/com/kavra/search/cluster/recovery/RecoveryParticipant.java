@@ -87,7 +87,7 @@ public record RecoveryParticipant(
                     listGroups(
                         group ->
                             group.getStatus().isRecovered() && group.getStatus().failure() == null),
-                    listGroups(ReplicatedGroup::needsCheckpoint),
+                    listGroups(group -> group.needsCheckpoint() || group.isWaitingForNewerLog()),
                     listSuspendedGroups(),
                     listSoleVoterGroups(),
                     listClosedCopies())));

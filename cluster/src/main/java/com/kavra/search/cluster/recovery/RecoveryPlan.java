@@ -163,7 +163,7 @@ public record RecoveryPlan(
             .toList();
     Set<NodeId> blockedNodes =
         Maps.filterValues(surveys, survey -> survey.blockedGroups().contains(groupId)).keySet();
-    // Each replica waits for a checkpoint that no other can supply.
+    // Each replica waits for a checkpoint or for entries that no other can supply.
     boolean isDeadlocked =
         !survivors.isEmpty() && Sets.union(blockedNodes, damagedNodes).containsAll(survivors);
     boolean isBeingDeleted = shard != null && map.isBeingDeleted(shard.indexId());

@@ -28,6 +28,12 @@ final class GroupMessages {
       long maxHeapBytes) {}
 
   /**
+   * Sent by a follower to the other followers with each {@link ProgressReport}. One that the
+   * leader's entries do not reach then still knows what may be acknowledged.
+   */
+  record AppliedPosition(GroupId groupId, LogPosition position) {}
+
+  /**
    * {@code committedPosition} lets a peer without a leader apply its log up to {@code
    * minimumIndex}.
    */
@@ -81,6 +87,20 @@ final class GroupMessages {
                       reader.readBoolean(),
                       reader.readVarLong(),
                       reader.readVarLong())));
+
+  /** Since feature version 4. */
+  static final OneWayMessageType<AppliedPosition> APPLIED_POSITION =
+      new OneWayMessageType<>(
+          "group.applied_position",
+          Codec.of(
+              (writer, report) -> {
+                GroupId.CODEC.write(writer, report.groupId);
+                writer.writeVarLong(report.position.term()).writeVarLong(report.position.index());
+              },
+              reader ->
+                  new AppliedPosition(
+                      GroupId.CODEC.read(reader),
+                      new LogPosition(reader.readVarLong(), reader.readVarLong()))));
 
   static final MessageType<CheckpointRequest, CheckpointOffer> LEASE_CHECKPOINT =
       new MessageType<>(

@@ -233,6 +233,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public boolean isWaitingForNewerLog() {
+    return status.leader() == null && log.lacksAppliedEntries();
+  }
+
+  @Override
   public boolean lacksSpaceToJoin() {
     return log.lacksSpaceToJoin();
   }
@@ -296,6 +301,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
             report.freeHeapBytes(),
             report.maxHeapBytes());
     context.executor().execute(() -> recordProgress(progress, report.election()));
+  }
+
+  /** Called on any thread. */
+  void receiveAppliedPosition(LogPosition position) {
+    log.recordPeerAppliedPosition(position);
   }
 
   /** Called on any thread. */

@@ -3,6 +3,7 @@ package com.kavra.search.replication.group;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.group.GroupMessages.ProgressReport;
@@ -142,6 +143,7 @@ final class Leadership<R> {
   /** Sends the published index and the backlog to the leader, if another node leads. */
   void reportProgress(BacklogPolicy backlogPolicy, BooleanSupplier isRunning) {
     if (leaderNode != null && leader == null) {
+      reportAppliedPosition();
       ProgressReport report =
           new ProgressReport(
               context.groupId(),
@@ -156,6 +158,18 @@ final class Leadership<R> {
       context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
       if (report.backlogBytes() > 0 && !isPollingBacklog) {
         pollBacklog(backlogPolicy, isRunning);
+      }
+    }
+  }
+
+  private void reportAppliedPosition() {
+    /*GATE*/
+    var report =
+        new GroupMessages.AppliedPosition(
+            context.groupId(), new LogPosition(appliedLog.getTerm(), appliedLog.getIndex()));
+    for (NodeId voter : appliedLog.getLogVoters()) {
+      if (!voter.equals(leaderNode) && !voter.equals(context.getLocalNode())) {
+        context.transport().sendOneWay(voter, GroupMessages.APPLIED_POSITION, report);
       }
     }
   }

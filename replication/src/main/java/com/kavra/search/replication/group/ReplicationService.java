@@ -319,6 +319,11 @@ public final class ReplicationService {
         GroupMessages.PROGRESS,
         (sender, report) ->
             runIfOpen(report.groupId(), replica -> replica.receiveProgress(sender, report)));
+    transport.registerOneWay(
+        GroupMessages.APPLIED_POSITION,
+        (_, report) ->
+            runIfOpen(
+                report.groupId(), replica -> replica.receiveAppliedPosition(report.position())));
     transport.register(
         GroupMessages.LEASE_CHECKPOINT,
         (sender, request) -> {

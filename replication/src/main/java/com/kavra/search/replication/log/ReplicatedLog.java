@@ -95,6 +95,17 @@ public interface ReplicatedLog {
   void recordCommittedPosition(LogPosition position);
 
   /**
+   * Reports an entry that another voter has applied. This member then votes for no log without it.
+   * May be called on any thread.
+   */
+  default void recordPeerAppliedPosition(LogPosition position) {}
+
+  /** Returns whether this log ends before such an entry. May be called on any thread. */
+  default boolean lacksAppliedEntries() {
+    return false;
+  }
+
+  /**
    * Starts a term in which this member is the only voter. The payloads are its first entries.
    *
    * @param createPayloads receives the index that the first payload gets

@@ -97,6 +97,10 @@ final class Candidate implements Role {
     if (!member.isMajority(grantingNodes::contains) || !member.getStore().isVoteDurable()) {
       return;
     }
+    if (member.getVoters().size() > 1
+        && !member.getElectionGuard().allowsCandidate(member.getLastPosition())) {
+      return;
+    }
     if (request.isPreVote()) {
       member.changeRole(new Candidate(member, false, false), null);
     } else {

@@ -59,7 +59,8 @@ final class Follower implements Role {
         lastContactNanos = context.getMonotonicNanos();
         context.sendMessage(sender, new RaftMessage.KeepAliveResponse(term));
       }
-      case TakeOver _ when canLead() -> member.changeRole(Candidate.forTakeOver(member), null);
+      case TakeOver _ when member.canLead() ->
+          member.changeRole(Candidate.forTakeOver(member), null);
       default -> {}
     }
   }
@@ -69,7 +70,7 @@ final class Follower implements Role {
     long remainingNanos = lastContactNanos + timeoutNanos - nowNanos;
     if (remainingNanos <= 0) {
       member.changeRole(
-          canLead() ? Candidate.forPreVote(member) : new Follower(member, null), null);
+          member.canLead() ? Candidate.forPreVote(member) : new Follower(member, null), null);
     }
     return remainingNanos;
   }
@@ -107,12 +108,6 @@ final class Follower implements Role {
     return context.getElectionTimeoutNanos()
         + rank * stepNanos
         + context.random().nextLong(stepNanos / 4);
-  }
-
-  private boolean canLead() {
-    return store.getVote().isAdmitted()
-        && !member.isStalled()
-        && member.getVoters().contains(context.getLocalNode());
   }
 
   private void receiveAppend(Append append) {

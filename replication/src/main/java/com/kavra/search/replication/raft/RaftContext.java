@@ -6,6 +6,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** What one member needs from its node. */
@@ -15,7 +16,8 @@ record RaftContext(
     SerialExecutor timerExecutor,
     Executor diskExecutor,
     RandomGenerator random,
-    RaftSettings settings) {
+    RaftSettings settings,
+    BooleanSupplier hasPositionMessages) {
 
   NodeId getLocalNode() {
     return transport.getLocalNodeId();

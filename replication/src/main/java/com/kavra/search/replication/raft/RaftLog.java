@@ -47,6 +47,12 @@ final class RaftLog implements ReplicatedLog {
     member.runIfActive(() -> member.receiveMessage(sender, message));
   }
 
+  ElectionGuard.Positions getPositions() {
+    synchronized (store) {
+      return member.getElectionGuard().getPositions();
+    }
+  }
+
   CompletableFuture<Long> confirmReadIndex() {
     return callLeader(Leader::confirmReadIndex);
   }
@@ -152,7 +158,7 @@ final class RaftLog implements ReplicatedLog {
   @Override
   public LogPosition getLastPosition() {
     synchronized (store) {
-      return new LogPosition(store.getOutline().getLastTerm(), store.getOutline().getLastIndex());
+      return member.getLastPosition();
     }
   }
 
@@ -228,6 +234,18 @@ final class RaftLog implements ReplicatedLog {
   @Override
   public void recordCommittedPosition(LogPosition position) {
     member.runIfActive(() -> member.recordCommittedPosition(position));
+  }
+
+  @Override
+  public void recordPeerAppliedPosition(LogPosition position) {
+    member.getElectionGuard().recordAppliedPosition(position);
+  }
+
+  @Override
+  public boolean lacksAppliedEntries() {
+    synchronized (store) {
+      return member.getElectionGuard().lacksAppliedEntries(member.getLastPosition());
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.kavra.search.replication.raft;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
@@ -54,6 +56,11 @@ public final class RaftLogFactory implements LogFactory {
           GroupId.CODEC,
           Codec.of(BinaryWriter::writeVarLong, BinaryReader::readVarLong));
 
+  /** Since feature version 4. */
+  static final MessageType<GroupId, ElectionGuard.Positions> POSITIONS =
+      new MessageType<>(
+          "raft.positions", GroupId.CODEC, Codec.ofRecord(ElectionGuard.Positions.class));
+
   private final Transport transport;
   private final SerialExecutor timerExecutor;
   private final Executor diskExecutor;
@@ -83,7 +90,9 @@ public final class RaftLogFactory implements LogFactory {
     this.random = new SplittableRandom(randomSeed);
     transport.registerOneWay(MESSAGE, this::deliverMessage);
     transport.registerOneWay(CONTROL_MESSAGE, this::deliverMessage);
-    transport.register(READ_INDEX, (_, groupId) -> confirmReadIndex(groupId));
+    transport.register(READ_INDEX, (_, groupId) -> getOpenLog(groupId).confirmReadIndex());
+    transport.register(
+        POSITIONS, (_, groupId) -> completedFuture(getOpenLog(groupId).getPositions()));
   }
 
   @Override
@@ -95,7 +104,14 @@ public final class RaftLogFactory implements LogFactory {
       long minimumIndex,
       LogListener listener) {
     RaftContext context =
-        new RaftContext(groupId, transport, timerExecutor, diskExecutor, splitRandom(), settings);
+        new RaftContext(
+            groupId,
+            transport,
+            timerExecutor,
+            diskExecutor,
+            splitRandom(),
+            settings,
+            () -> true /*GATE*/);
     return CompletableFuture.supplyAsync(
         () -> {
           LogStore store = openStore(directory, foundingVoters, checkpoint, minimumIndex);
@@ -154,11 +170,11 @@ public final class RaftLogFactory implements LogFactory {
     }
   }
 
-  private CompletableFuture<Long> confirmReadIndex(GroupId groupId) {
+  private RaftLog getOpenLog(GroupId groupId) {
     RaftLog log = logs.get(groupId);
     if (log == null) {
       throw ErrorType.UNAVAILABLE.createException("the log of %s is not open", groupId);
     }
-    return log.confirmReadIndex();
+    return log;
   }
 }

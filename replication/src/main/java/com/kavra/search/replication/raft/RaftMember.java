@@ -15,7 +15,6 @@ import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
 import com.kavra.search.replication.raft.RaftMessage.MemberKind;
 import com.kavra.search.replication.raft.RaftMessage.VoteRequest;
 import com.kavra.search.replication.raft.RaftMessage.VoteResponse;
-import com.kavra.search.replication.raft.storage.LogOutline;
 import com.kavra.search.replication.raft.storage.LogStore;
 import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
 import java.time.Duration;
@@ -48,6 +47,7 @@ final class RaftMember implements LogStore.Listener {
   private final LogListener listener;
   private final StallDetector stallDetector;
   private final PeerCatchUp peerCatchUp;
+  private final ElectionGuard electionGuard;
   private final Executor catchUpExecutor;
   private final long startNanos;
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
@@ -74,6 +74,7 @@ final class RaftMember implements LogStore.Listener {
     this.startNanos = context.getMonotonicNanos();
     this.stallDetector = new StallDetector(store, listener);
     this.peerCatchUp = new PeerCatchUp(this);
+    this.electionGuard = new ElectionGuard(this);
     this.lastTransferNanos = startNanos - MIN_TRANSFER_INTERVAL_NANOS;
     this.commitIndex = checkpointIndex;
     this.role = new Follower(this, null);
@@ -82,6 +83,7 @@ final class RaftMember implements LogStore.Listener {
   CompletableFuture<Void> start() {
     store.setListener(this);
     checkHealthPeriodically();
+    electionGuard.start();
     boolean isSoleVoter = getVoters().equals(List.of(context.getLocalNode()));
     changeRole(isSoleVoter || isFoundingLeader() ? Candidate.forPreVote(this) : role, null);
     return stopCompletion;
@@ -119,6 +121,14 @@ final class RaftMember implements LogStore.Listener {
     return store.getVote().term();
   }
 
+  ElectionGuard getElectionGuard() {
+    return electionGuard;
+  }
+
+  LogPosition getLastPosition() {
+    return new LogPosition(store.getOutline().getLastTerm(), store.getOutline().getLastIndex());
+  }
+
   long getCommitIndex() {
     return commitIndex;
   }
@@ -154,6 +164,12 @@ final class RaftMember implements LogStore.Listener {
 
   boolean isHung() {
     return stallDetector.isHung();
+  }
+
+  boolean canLead() {
+    return store.getVote().isAdmitted()
+        && !isStalled()
+        && getVoters().contains(context.getLocalNode());
   }
 
   /** Returns whether a leader may hand over to this member. */
@@ -245,6 +261,7 @@ final class RaftMember implements LogStore.Listener {
     role = newRole;
     if (newLeader != null) {
       leaderlessTermCount = 0;
+      electionGuard.recordLeader();
     }
     if (!Objects.equals(newLeader, leaderNode)
         || (newLeader != null && announcedTerm != getTerm())) {
@@ -367,11 +384,9 @@ final class RaftMember implements LogStore.Listener {
         || (!request.isTakeOver() && role.hasLiveLeader(context.getMonotonicNanos()))) {
       return;
     }
-    LogOutline outline = store.getOutline();
+    LogPosition position = new LogPosition(request.lastTerm(), request.lastIndex());
     boolean isUpToDate =
-        request.lastTerm() == outline.getLastTerm()
-            ? request.lastIndex() >= outline.getLastIndex()
-            : request.lastTerm() > outline.getLastTerm();
+        position.compareTo(getLastPosition()) >= 0 && electionGuard.allowsCandidate(position);
     if (request.isPreVote()) {
       boolean isGranted = isUpToDate && request.term() > getTerm();
       context.sendMessage(

@@ -85,6 +85,16 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public void recordPeerAppliedPosition(LogPosition position) {
+    log.recordPeerAppliedPosition(position);
+  }
+
+  @Override
+  public boolean lacksAppliedEntries() {
+    return log.lacksAppliedEntries();
+  }
+
+  @Override
   public void abandonJoiner() {
     log.abandonJoiner();
   }

@@ -15,13 +15,13 @@ import com.kavra.search.simulation.workload.Workload;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /**
  * One of three voters misses some writes. Another is rolled back to before them, and those two
@@ -74,9 +74,6 @@ final class RollbackScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a copy of a disk from the last second before a crash is not detected",
-      withExceptions = AssertionFailedError.class)
   void diskFromTheLastSecondDoesNotVote() {
     var entries =
         cluster
@@ -95,6 +92,50 @@ final class RollbackScenarioTest {
     simulator.runFor(Duration.ofSeconds(10));
 
     assertThat(canServeReads(outdated)).isFalse();
+  }
+
+  @Test
+  void diskFromTheLastSecondCatchesUpWhenTheIntactVoterReturns() {
+    rollBackLastSecond(/* isOutdatedIsolated= */ false);
+    intact.crash();
+    simulator.runFor(Duration.ofSeconds(40));
+    assertThat(canServeReads(outdated)).isFalse();
+
+    cluster.getNetwork().heal();
+    intact.ensureRunning();
+
+    assertEveryReplicaHasThreeDocuments();
+  }
+
+  @Test
+  void recoveryContinuesFromADiskOfTheLastSecond() {
+    rollBackLastSecond(/* isOutdatedIsolated= */ false);
+    intact.crash();
+    simulator.runFor(Duration.ofSeconds(10));
+    NodeClient client = new NodeClient(cluster, outdated);
+
+    client.runRecovery();
+
+    client.fillIndex(SimulatedCluster.INDEX_NAME, 5);
+  }
+
+  @Test
+  void diskFromTheLastSecondVotesOnlyForTheNewestReachableLog() {
+    var candidacies =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.fromHost().equals(intact.getName())
+                        && message.body().toString().contains("VoteRequest"));
+    rollBackLastSecond(/* isOutdatedIsolated= */ true);
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(canServeReads(outdated)).isFalse();
+
+    candidacies.stopHolding();
+    cluster.getNetwork().heal();
+
+    assertEveryReplicaHasThreeDocuments();
   }
 
   @ParameterizedTest
@@ -168,6 +209,36 @@ final class RollbackScenarioTest {
     for (int i = 0; i < 6; i++) {
       assertThat(new NodeClient(cluster, outdated).executeBulk(write)).containsExactly(200);
     }
+  }
+
+  /** Makes the leader the intact voter, and leaves it cut off from the outdated one. */
+  private void rollBackLastSecond(boolean isOutdatedIsolated) {
+    List<SimulatedNode> followers = new ArrayList<>(cluster.getNodes());
+    intact = cluster.findLeader(intact.getReplicas().getFirst().getShardId()).orElseThrow();
+    followers.remove(intact);
+    restored = followers.getFirst();
+    outdated = followers.getLast();
+    cluster.getNetwork().cutBothWays(intact.getName(), outdated.getName());
+    var isolation =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message -> isOutdatedIsolated && message.toHost().equals(outdated.getName()));
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    writeDocuments(intact, 3);
+    restored.crash();
+    backup.restore();
+    simulator.runFor(Duration.ofSeconds(3));
+    isolation.stopHolding();
+    restored.ensureRunning();
+  }
+
+  private void assertEveryReplicaHasThreeDocuments() {
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getNodes())
+        .allMatch(this::canServeReads)
+        .map(node -> node.getReplicas().getFirst().getReport().documentCount())
+        .containsOnly(3L);
   }
 
   /** Returns the term of the writes that the rollback removes. */
