@@ -3,7 +3,9 @@ package com.kavra.search.replication.group;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.log.ReplicatedLog;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The group's own state as of the last applied entry.
@@ -49,6 +51,14 @@ final class AppliedLog {
   /** Returns an index at or past that configuration, which changes only with it. */
   long getLogVotersIndex() {
     return logVotersIndex;
+  }
+
+  /**
+   * Returns the newest voters of {@code log}, which a blocked replica cannot apply, and the applied
+   * ones.
+   */
+  Stream<NodeId> streamKnownVoters(ReplicatedLog log) {
+    return Stream.concat(log.getNewestVoters().stream(), logVoters.stream()).distinct();
   }
 
   PublishedState getPublishedState() {

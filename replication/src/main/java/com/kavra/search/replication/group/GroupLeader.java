@@ -146,7 +146,7 @@ final class GroupLeader<R> {
   private void yieldLeadership(Predicate<FollowerProgress> isEligible) {
     tracker.getFollowerProgress().stream()
         .filter(isEligible)
-        .filter(progress -> appliedLog.getLogVoters().contains(progress.node()))
+        .filter(progress -> appliedLog.streamKnownVoters(log).anyMatch(progress.node()::equals))
         .filter(progress -> progress.appliedIndex() >= appliedLog.getIndex())
         .max(Comparator.comparingLong(FollowerProgress::appliedIndex))
         .ifPresent(progress -> log.transferLeadership(progress.node()));

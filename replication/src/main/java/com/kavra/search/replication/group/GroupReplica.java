@@ -405,7 +405,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   @Override
   public List<NodeId> getPeers() {
     return Stream.concat(
-            Stream.ofNullable(leadership.getLeaderNode()), appliedLog.getLogVoters().stream())
+            Stream.ofNullable(leadership.getLeaderNode()), appliedLog.streamKnownVoters(log))
         .filter(node -> !node.equals(context.getLocalNode()))
         .distinct()
         .toList();

@@ -71,6 +71,13 @@ public interface ReplicatedLog {
 
   LogPosition getLastPosition();
 
+  /**
+   * Returns the voters of the newest stored configuration, which may be unapplied or uncommitted.
+   */
+  default List<NodeId> getNewestVoters() {
+    return List.of();
+  }
+
   /** Returns whether this member is a founder, or has ever caught up as a joiner or learner. */
   boolean hasCaughtUp();
 

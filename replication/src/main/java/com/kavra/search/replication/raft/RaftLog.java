@@ -249,6 +249,13 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public List<NodeId> getNewestVoters() {
+    synchronized (store) {
+      return member.getVoters();
+    }
+  }
+
+  @Override
   public void abandonJoiner() {
     member.runIfActive(member::abandonJoiner);
   }

@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted scenarios on three founders and a spare node. Node 0 leads at first. */
 final class GroupReplicaTest {
@@ -295,9 +294,6 @@ final class GroupReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the leader asks only the voters of its applied configuration",
-      withExceptions = AssertionError.class)
   void blockedLeaderCopiesFromAVoterThatWasAddedAfterItsBlockedEntry() {
     var leases =
         group.network.holdMessages(

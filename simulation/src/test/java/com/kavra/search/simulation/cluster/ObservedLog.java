@@ -95,6 +95,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public List<NodeId> getNewestVoters() {
+    return log.getNewestVoters();
+  }
+
+  @Override
   public void abandonJoiner() {
     log.abandonJoiner();
   }
