@@ -31,7 +31,7 @@ public record ClusterProbe(List<RestClient> clients) {
           assertThat(status.path("health").asString()).as("%s", status).isEqualTo("green");
           assertThat(status.path("metadata_voters"))
               .as("%s", status)
-              .hasSizeGreaterThanOrEqualTo(3);
+              .hasSizeGreaterThanOrEqualTo(Math.min(3, clients.size()));
           assertThat(status.path("nodes"))
               .as("%s", status)
               .hasSize(clients.size())

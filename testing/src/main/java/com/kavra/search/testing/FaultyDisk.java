@@ -1,9 +1,10 @@
 package com.kavra.search.testing;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,6 +14,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * A directory of a real file system whose writes can fail, hang, or be lost in a power failure.
  * Hard links and read-only memory maps work as usual. Thread-safe.
  *
- * <p>File content is durable only after a successful fsync. Creations, renames, deletions and
- * truncations are durable at once.
+ * <p>File content is durable only after a successful fsync of the file, and a creation, rename or
+ * deletion only after one of its directory. Truncations are durable at once.
  */
 public final class FaultyDisk {
   private final Path realRoot;
@@ -30,6 +32,9 @@ public final class FaultyDisk {
   private final AtomicReference<@Nullable Predicate<Path>> writeFault = new AtomicReference<>();
   private final AtomicInteger injectedErrorCount = new AtomicInteger();
   private final Map<Object, UnsyncedPages> pagesByInode = new ConcurrentHashMap<>();
+
+  /** Its lock is held during each change of a directory. */
+  private final DurableEntries durableEntries;
 
   /** Each modification holds the read lock, and a power loss the write lock. */
   private final ReadWriteLock powerLock = new ReentrantReadWriteLock();
@@ -40,6 +45,11 @@ public final class FaultyDisk {
 
   public FaultyDisk(Path directory) {
     realRoot = directory.toAbsolutePath();
+    try {
+      durableEntries = new DurableEntries(realRoot);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     provider = new FaultyFileSystemProvider(directory.getFileSystem(), this);
   }
 
@@ -83,7 +93,9 @@ public final class FaultyDisk {
     resumption.complete(null);
   }
 
-  /** Reverts every file to its durable content. The code under test must have stopped. */
+  /**
+   * Reverts every file and directory to its durable content. The code under test must have stopped.
+   */
   public void losePower() throws IOException {
     losePower(() -> {});
   }
@@ -91,13 +103,21 @@ public final class FaultyDisk {
   /** Reverts the files, and runs {@code haltAction} before any further modification. */
   void losePower(Runnable haltAction) throws IOException {
     powerLock.writeLock().lock();
-    try (Stream<Path> paths = Files.walk(realRoot)) {
-      for (Path file : paths.filter(Files::isRegularFile).toList()) {
-        UnsyncedPages pages = pagesByInode.remove(readInode(file));
-        if (pages != null) {
-          pages.revertFile(file);
+    try {
+      Map<Path, Object> inodesByFile = new HashMap<>();
+      try (Stream<Path> paths = Files.walk(realRoot)) {
+        for (Path file : paths.filter(Files::isRegularFile).toList()) {
+          inodesByFile.put(file, DurableEntries.readInode(file));
         }
       }
+      inodesByFile.putAll(durableEntries.revertTree());
+      for (Map.Entry<Path, Object> file : inodesByFile.entrySet()) {
+        UnsyncedPages pages = pagesByInode.get(file.getValue());
+        if (pages != null && Files.isRegularFile(file.getKey())) {
+          pages.revertFile(file.getKey());
+        }
+      }
+      pagesByInode.clear();
       haltAction.run();
     } finally {
       powerLock.writeLock().unlock();
@@ -124,11 +144,26 @@ public final class FaultyDisk {
     }
   }
 
+  /**
+   * Like {@link #runModification}, for one that adds, removes or syncs the entries of a directory.
+   */
+  <T> T runDirectoryModification(Path realPath, IOFunction<DurableEntries, T> modification)
+      throws IOException {
+    return runModification(
+        realPath,
+        () -> {
+          synchronized (durableEntries) {
+            return modification.apply(durableEntries);
+          }
+        });
+  }
+
   /** Returns the state of a file that was just opened. An empty file may reuse an inode. */
   UnsyncedPages trackFile(Path realFile) throws IOException {
     long sizeBytes = Files.size(realFile);
     UnsyncedPages pages =
-        pagesByInode.computeIfAbsent(readInode(realFile), _ -> new UnsyncedPages(sizeBytes));
+        pagesByInode.computeIfAbsent(
+            DurableEntries.readInode(realFile), _ -> new UnsyncedPages(sizeBytes));
     if (sizeBytes == 0) {
       pages.recordTruncation(0);
     }
@@ -150,9 +185,5 @@ public final class FaultyDisk {
       injectedErrorCount.incrementAndGet();
       throw new IOException("injected input/output error on " + realPath);
     }
-  }
-
-  private static Object readInode(Path realFile) throws IOException {
-    return Files.readAttributes(realFile, BasicFileAttributes.class).fileKey();
   }
 }

@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.lucene.tests.mockfile.FilterFileChannel;
 import org.apache.lucene.util.IOSupplier;
@@ -55,6 +56,17 @@ final class FaultyFileChannel extends FilterFileChannel {
 
   @Override
   public void force(boolean metaData) throws IOException {
+    if (Files.isDirectory(realPath)) {
+      disk.runDirectoryModification(
+          realPath,
+          entries -> {
+            disk.injectSyncError(realPath);
+            entries.recordSync(realPath);
+            return this;
+          });
+      delegate.force(metaData);
+      return;
+    }
     disk.runModification(
         realPath,
         () -> {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.lucene.tests.mockfile.FilterFileSystemProvider;
 import org.apache.lucene.tests.mockfile.FilterPath;
-import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 
 /** Passes the modifications of a file system through a {@link FaultyDisk}. */
@@ -79,7 +79,7 @@ public final class FaultyFileSystemProvider extends FilterFileSystemProvider {
             new FaultyFileChannel(
                 super.newFileChannel(path, readableOptions, attributes), disk, realPath);
     return options.contains(StandardOpenOption.WRITE)
-        ? disk.runModification(realPath, open)
+        ? disk.runDirectoryModification(realPath, _ -> open.get())
         : open.get();
   }
 
@@ -102,34 +102,53 @@ public final class FaultyFileSystemProvider extends FilterFileSystemProvider {
 
   @Override
   public boolean deleteIfExists(Path path) throws IOException {
-    return disk.runModification(toDelegate(path), () -> super.deleteIfExists(path));
+    return disk.runDirectoryModification(
+        toDelegate(path),
+        entries -> {
+          entries.recordDeletion(toDelegate(path));
+          return super.deleteIfExists(path);
+        });
   }
 
   @Override
   public void delete(Path path) throws IOException {
-    runModification(path, () -> super.delete(path));
+    runModification(
+        path,
+        entries -> {
+          entries.recordDeletion(toDelegate(path));
+          super.delete(path);
+        });
   }
 
   @Override
   public void createDirectory(Path directory, FileAttribute<?>... attributes) throws IOException {
-    runModification(directory, () -> super.createDirectory(directory, attributes));
+    runModification(directory, _ -> super.createDirectory(directory, attributes));
   }
 
   @Override
   public void createLink(Path link, Path existing) throws IOException {
-    runModification(link, () -> super.createLink(link, existing));
+    runModification(link, _ -> super.createLink(link, existing));
   }
 
   @Override
   public void move(Path source, Path target, CopyOption... options) throws IOException {
-    runModification(target, () -> super.move(source, target, options));
+    runModification(
+        target,
+        entries -> {
+          super.move(source, target, options);
+          if (disk.containsPath(toDelegate(target))) {
+            entries.recordRename(
+                toDelegate(source).toAbsolutePath(), toDelegate(target).toAbsolutePath());
+          }
+        });
   }
 
-  private void runModification(Path path, IORunnable modification) throws IOException {
-    disk.runModification(
+  private void runModification(Path path, IOConsumer<DurableEntries> modification)
+      throws IOException {
+    disk.runDirectoryModification(
         toDelegate(path),
-        () -> {
-          modification.run();
+        entries -> {
+          modification.accept(entries);
           return path;
         });
   }

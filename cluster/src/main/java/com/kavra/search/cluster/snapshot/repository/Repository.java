@@ -243,11 +243,13 @@ public record Repository(Path directory, StallDetector stallDetector) {
 
   /** Turns the pending directory into the marker by one rename, which needs no free space. */
   private void abortSnapshot(String snapshotId) throws IOException {
-    Path marker = Files.createDirectories(getAbortedDirectory()).resolve(snapshotId);
+    DurableFiles.createDirectories(getAbortedDirectory());
+    Path marker = getAbortedDirectory().resolve(snapshotId);
     if (Files.exists(marker)) {
       discardEntry(getPendingDirectory(), snapshotId);
     } else {
       moveEntryIfPresent(getPendingDirectory(), snapshotId, marker);
+      DurableFiles.syncDirectory(getAbortedDirectory());
     }
     for (String name : listNamesIfPresent(marker)) {
       deleteTree(marker.resolve(name));
