@@ -249,7 +249,7 @@ final class SchemaChangePlanner {
         : Optional.of(
             new SchemaChange(
                 map.getNextOperationId(),
-                List.copyOf(updatedIndices.values()),
+                EpochCompatibility.markCompatibleIndices(map, updatedIndices.values()),
                 List.copyOf(deletedIndices)));
   }
 

@@ -3,10 +3,12 @@ package com.kavra.search.model.mapping;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.kavra.search.model.ErrorType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -46,6 +48,11 @@ public record IndexSettings(
           "index\\.(uuid|history\\.uuid|provided_name|creation_date(_string)?|replication\\.type"
               + "|routing_partition_size|verified_before_close|blocks\\.read_only_allow_delete"
               + "|(version|resize|remote_store|routing\\.allocation\\.initial_recovery)\\..+)");
+
+  /** The settings that only the controller reads. */
+  private static final Pattern PLACEMENT_KEY =
+      Pattern.compile(
+          "index\\.(number_of_(replicas|shards)|max_voters|partition_max_(docs|bytes))");
 
   public static final String WRITE_BLOCK_KEY = "index.blocks.write";
 
@@ -156,6 +163,16 @@ public record IndexSettings(
   /** Returns the duration from which a search is logged as slow, or nothing if none is. */
   public Optional<Duration> findSlowLogThreshold() {
     return parseSlowLogThreshold(values.getOrDefault(SLOW_LOG_KEY, List.of()));
+  }
+
+  /** Returns whether every read and write has the same outcome under {@code other}. */
+  public boolean hasSameRequestRules(IndexSettings other) {
+    return Sets.union(values.keySet(), other.values.keySet()).stream()
+        .allMatch(
+            key ->
+                Objects.equals(values.get(key), other.values.get(key))
+                    || INEFFECTIVE_KEY.matcher(key).matches()
+                    || PLACEMENT_KEY.matcher(key).matches());
   }
 
   public AnalysisSettings getAnalysis() {

@@ -72,14 +72,37 @@ final class SchemaStallScenarioTest {
   @ParameterizedTest
   @EnumSource
   void requestsSucceedForAsLongAsADynamicFieldIsStalled(Step step) {
-    Hold stall = stallChange(() -> startChange(Kind.DYNAMIC_FIELD), step);
-    scenario.workload.start(Duration.ofMillis(50));
-    simulator.runFor(Duration.ofSeconds(8));
-    scenario.workload.stop();
+    assertRequestsSucceedDuringStall(() -> startChange(Kind.DYNAMIC_FIELD), step);
+  }
 
-    assertThat(scenario.workload.getFailures()).isEmpty();
-    stall.release();
-    scenario.assertInvariantsAndNoClientError();
+  @Test
+  void requestsSucceedWhileANewAliasIsNotPublished() {
+    assertRequestsSucceedDuringStall(() -> startChange(Kind.ALIAS), Step.PUBLICATION);
+  }
+
+  @Test
+  void requestsSucceedWhileAPlacementSettingIsNotPublished() {
+    assertRequestsSucceedDuringStall(
+        () ->
+            controller
+                .getAdmin()
+                .updateSettings(INDEX, parseJson("{'partition_max_docs': 5000000}")),
+        Step.PUBLICATION);
+  }
+
+  @Test
+  @ExpectedToFail("a shard that has applied the removal cannot know whether it is published")
+  void searchSucceedsWhileAnAliasRemovalIsStalled() {
+    startChange(Kind.ALIAS);
+    simulator.runFor(Duration.ofSeconds(2));
+    stallChange(
+        () ->
+            controller
+                .getAdmin()
+                .updateAliases(List.of(new AliasAction(AliasAction.Type.REMOVE, INDEX, "live"))),
+        Step.APPLYING_ON_THE_LAST_SHARD);
+
+    assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
   }
 
   @ParameterizedTest
@@ -123,11 +146,21 @@ final class SchemaStallScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("shards that have applied the change refuse the published epoch")
   void searchSucceedsWhileAnAliasChangeIsStalled() {
     stallChange(() -> startChange(Kind.ALIAS), Step.APPLYING_ON_THE_LAST_SHARD);
 
     assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
+  }
+
+  private void assertRequestsSucceedDuringStall(Runnable change, Step step) {
+    Hold stall = stallChange(change, step);
+    scenario.workload.start(Duration.ofMillis(50));
+    simulator.runFor(Duration.ofSeconds(8));
+    scenario.workload.stop();
+
+    assertThat(scenario.workload.getFailures()).isEmpty();
+    stall.release();
+    scenario.assertInvariantsAndNoClientError();
   }
 
   /** Starts {@code change}, and returns the hold that keeps it from finishing {@code step}. */
