@@ -13,19 +13,25 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.fault.DiskImage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Tag;
@@ -339,6 +345,72 @@ final class InterruptedRecoveryTest {
         .flatMap(restartsEveryNode -> createTests(seed, /* stepInterval= */ 1, restartsEveryNode));
   }
 
+  @Tag("long")
+  @TestFactory
+  Stream<DynamicTest> recoveryIsRepeatedWhileVoteFilesAreDamagedAndRepaired() {
+    long firstSeed = Long.getLong("kavra.first.seed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seeds", 300))
+        .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> checkDamagedVotes(seed)));
+  }
+
+  /**
+   * Interrupts up to three runs. After each, some votes of the lost shard are unreadable until the
+   * next.
+   */
+  private static void checkDamagedVotes(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<RecoveryCase> cases =
+        List.of(
+            RecoveryCase.LOST_MAJORITY_DURING_A_MOVE,
+            RecoveryCase.DAMAGED_LOGS,
+            RecoveryCase.DAMAGED_IMPORTS,
+            RecoveryCase.RESTARTED_JOINER_AND_DAMAGED_VOTER,
+            RecoveryCase.REOPENED_SOURCE_AND_WRITES_WITHOUT_FILES);
+    RecoveryCase recoveryCase = cases.get((int) (seed % cases.size()));
+    NodeClient client = recoveryCase.startCluster(/* seed= */ 1);
+    Simulator simulator = client.cluster().getSimulator();
+    GroupId groupId = ShardService.toGroupId(client.planRecovery().groups().getLast().shard().id());
+    Map<SimulatedNode, List<DiskImage>> intactVotes = new LinkedHashMap<>();
+    for (int remaining = random.nextInt(1, 4); remaining >= 0; remaining--) {
+      CompletableFuture<?> recovery =
+          runSteps(
+              client,
+              random.nextInt(3) == 0 ? Integer.MAX_VALUE : random.nextInt(4, 30),
+              new AtomicInteger());
+      boolean isClientRestarted = false;
+      intactVotes.forEach(
+          (node, images) -> {
+            if (RecoveryFixture.hasLog(node, groupId)
+                && node.getClusterNode().findGroup(groupId) == null) {
+              images.forEach(DiskImage::restore);
+            }
+          });
+      intactVotes.clear();
+      for (SimulatedNode node : client.cluster().getNodes()) {
+        boolean isDamaged =
+            remaining > 0 && random.nextBoolean() && RecoveryFixture.hasLog(node, groupId);
+        if (node.isRunning() && (isDamaged || random.nextBoolean())) {
+          isClientRestarted |= node.equals(client.node());
+          node.crash();
+          if (isDamaged) {
+            intactVotes.put(node, RecoveryFixture.damageLogs(List.of(node), groupId));
+          }
+          node.ensureRunning();
+        }
+      }
+      if (!isClientRestarted) {
+        simulator.runUntil(recovery::isDone, Duration.ofMinutes(11));
+      }
+      simulator.runFor(Duration.ofSeconds(random.nextInt(2, 20)));
+    }
+    simulator.runFor(Duration.ofSeconds(15));
+    if (!client.planRecovery().isEmpty()) {
+      client.runRecovery();
+    }
+
+    assertRecovered(client, recoveryCase);
+  }
+
   private static Stream<DynamicTest> createTests(
       long seed, int stepInterval, boolean restartsEveryNode) {
     return Stream.of(RecoveryCase.values())
@@ -380,8 +452,14 @@ final class InterruptedRecoveryTest {
    * Runs a recovery until it ends or has reached {@code maxStepCount}, and returns its step count.
    */
   private static int runSteps(NodeClient client, int maxStepCount) {
-    String code = client.planRecovery().computeConfirmationCode();
     AtomicInteger stepCount = new AtomicInteger();
+    runSteps(client, maxStepCount, stepCount);
+    return stepCount.get();
+  }
+
+  private static CompletableFuture<?> runSteps(
+      NodeClient client, int maxStepCount, AtomicInteger stepCount) {
+    String code = client.planRecovery().computeConfirmationCode();
     client
         .cluster()
         .getNetwork()
@@ -398,7 +476,7 @@ final class InterruptedRecoveryTest {
         .cluster()
         .getSimulator()
         .waitUntil(() -> recovery.isDone() || stepCount.get() >= maxStepCount);
-    return stepCount.get();
+    return recovery;
   }
 
   /**

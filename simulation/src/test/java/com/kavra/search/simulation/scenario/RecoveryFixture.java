@@ -27,6 +27,7 @@ import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.fault.DiskImage;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -554,6 +555,10 @@ final class RecoveryFixture {
     List<DiskImage> intactVotes = votes.stream().map(DiskImage::capture).toList();
     votes.forEach(vote -> DiskImage.capture(vote).damageFiles("").restore());
     return intactVotes;
+  }
+
+  static boolean hasLog(SimulatedNode node, GroupId groupId) {
+    return Files.exists(getDirectory(node, groupId).resolve("log/log/vote"));
   }
 
   private static Path getDirectory(SimulatedNode node, GroupId groupId) {
