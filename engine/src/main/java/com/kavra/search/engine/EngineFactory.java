@@ -10,6 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** Opens the engines of a node's replicas. */
 public interface EngineFactory {
   /**
+   * Returns the heap of columns and segments from which this node's shards refuse new documents.
+   */
+  long getColumnLimitBytes();
+
+  /** Returns the heap that counts against that limit now. */
+  long getLimitedColumnBytes();
+
+  /**
    * Returns the state that was passed to {@link ShardEngine#writeCheckpoint}. Blocks on file I/O.
    *
    * @throws IOException if it cannot be read or fails its checksum

@@ -45,6 +45,7 @@ final class LoadReports implements ReplicaStates {
   private final Map<Replica, Integer> failedJoiners = new HashMap<>();
 
   private final Set<NodeId> nodesWithFailingDisk = new HashSet<>();
+  private final MemoryReports memoryReports = new MemoryReports();
 
   /** For each node that lacks the disk reserve, the number of poll intervals since it had it. */
   private final Map<NodeId, Integer> fullDiskIntervalCounts = new HashMap<>();
@@ -84,6 +85,7 @@ final class LoadReports implements ReplicaStates {
     unusableReplicasByNode.put(nodeId, nodeReport.unusableReplicas());
     maxReplicaCounts.put(nodeId, nodeReport.maxReplicaCount());
     spareDiskBytesByNode.put(nodeId, nodeReport.spareDiskBytes());
+    memoryReports.putReport(nodeId, nodeReport.columnMemory());
     if (nodeReport.hasFailingDisk()) {
       nodesWithFailingDisk.add(nodeId);
     } else {
@@ -105,6 +107,7 @@ final class LoadReports implements ReplicaStates {
     unusableReplicasByNode.remove(nodeId);
     maxReplicaCounts.remove(nodeId);
     spareDiskBytesByNode.remove(nodeId);
+    memoryReports.putReport(nodeId, null);
     failedJoiners.keySet().removeIf(joiner -> joiner.nodeId().equals(nodeId));
     fullDiskIntervalCounts.remove(nodeId);
     nodesWithFailingDisk.remove(nodeId);
@@ -199,6 +202,11 @@ final class LoadReports implements ReplicaStates {
   }
 
   @Override
+  public boolean shouldFreeMemory(NodeId nodeId, GroupId groupId) {
+    return memoryReports.shouldFreeMemory(nodeId, groupId);
+  }
+
+  @Override
   public long getSpareDiskBytes(NodeId nodeId) {
     return spareDiskBytesByNode.getOrDefault(nodeId, Long.MAX_VALUE);
   }
@@ -211,18 +219,21 @@ final class LoadReports implements ReplicaStates {
   @Override
   public boolean hasFailedToJoin(NodeId nodeId, GroupId groupId) {
     return fullDiskIntervalCounts.containsKey(nodeId)
+        || memoryReports.lacksRoomFor(nodeId, groupId)
         || failedJoiners.containsKey(new Replica(nodeId, groupId));
   }
 
   @Override
   public boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId) {
     return fullDiskIntervalCounts.containsKey(nodeId)
+        || memoryReports.lacksRoomFor(nodeId, groupId)
         || failedJoiners.getOrDefault(new Replica(nodeId, groupId), JOIN_RETRY_INTERVALS)
             < JOIN_RETRY_INTERVALS;
   }
 
   /** Called at the start of each poll interval. */
   void ageJoinFailures() {
+    memoryReports.startPollInterval();
     fullDiskIntervalCounts.replaceAll((_, intervalCount) -> intervalCount + 1);
     failedJoiners.replaceAll(
         (_, intervalCount) -> Math.min(intervalCount + 1, JOIN_RETRY_INTERVALS));

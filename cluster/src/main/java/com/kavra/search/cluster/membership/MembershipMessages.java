@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.membership;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.MapUpdate;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -7,6 +8,7 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between a member and the controller. */
 public final class MembershipMessages {
@@ -41,6 +43,7 @@ public final class MembershipMessages {
    * @param lacksDiskReserve true from when it loses the disk reserve until twice that is free
    * @param spareDiskBytes its free disk space less 1.25 times the reserve; may be negative
    * @param reachesController false if its own requests to the sender of the poll fail
+   * @param columnMemory null before feature version 4
    */
   public record NodeReport(
       long mapVersion,
@@ -50,7 +53,8 @@ public final class MembershipMessages {
       boolean hasFailingDisk,
       boolean lacksDiskReserve,
       long spareDiskBytes,
-      boolean reachesController) {}
+      boolean reachesController,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ColumnMemory columnMemory) {}
 
   /**
    * Asks to add or update {@code node}.

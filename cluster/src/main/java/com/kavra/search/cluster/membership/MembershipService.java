@@ -40,7 +40,7 @@ public final class MembershipService {
   private final LocalClusterMap localMap;
   private final MapExchange mapExchange;
   private final NodeInfo localNode;
-  private final int maxReplicaCount;
+  private final ReplicaHost host;
   private final long diskReserveBytes;
   private final ClusterJoiner joiner;
   private final DiskEpochMonitor epochMonitor;
@@ -67,7 +67,7 @@ public final class MembershipService {
     this.localMap = localMap;
     this.mapExchange = mapExchange;
     this.localNode = localNode;
-    maxReplicaCount = host.getMaxReplicaCount();
+    this.host = host;
     diskReserveBytes = host.getDiskReserveBytes();
     checkIdentityUnchanged(directory.getInitialMap().findNode(localNode.id()), localNode);
     joiner =
@@ -182,11 +182,12 @@ public final class MembershipService {
         localMap.getMap().getVersion(),
         reports,
         reconciler.getUnusableReplicas(),
-        maxReplicaCount,
+        host.getMaxReplicaCount(),
         epochMonitor.isDiskFailing(),
         lacksDiskReserve,
         directory.getFreeBytes() - diskReserveBytes * 5 / 4,
-        outboundCheck.checkLink(controller));
+        outboundCheck.checkLink(controller),
+        true /*GATE*/ ? host.measureColumnMemory() : null);
   }
 
   private void checkPeriodically() {

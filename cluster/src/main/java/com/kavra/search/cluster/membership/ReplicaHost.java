@@ -38,5 +38,7 @@ public interface ReplicaHost {
   /** Returns the free disk space without which this node cannot join a group. */
   long getDiskReserveBytes();
 
+  ColumnMemory measureColumnMemory();
+
   DurableIndexes getDurableIndexes();
 }

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.node;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.membership.ColumnMemory;
 import com.kavra.search.cluster.membership.ReplicaHost;
 import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
@@ -11,6 +12,7 @@ import com.kavra.search.cluster.planner.CreationPacing;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardReport;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -131,6 +133,21 @@ final class LocalReplicas implements ReplicaHost {
   public @Nullable Throwable findFailure(GroupId groupId) {
     ReplicatedGroup<?> group = findGroup(groupId);
     return group == null ? null : group.getStatus().failure();
+  }
+
+  @Override
+  public ColumnMemory measureColumnMemory() {
+    EngineFactory engines = shardService.getEngineFactory();
+    return new ColumnMemory(
+        engines.getColumnLimitBytes(),
+        engines.getLimitedColumnBytes(),
+        shardService.getReplicas().stream()
+            .map(
+                replica ->
+                    new ColumnMemory.ReplicaBytes(
+                        ShardService.toGroupId(replica.getShardId()),
+                        replica.getStateMachine().getEngine().getStatistics().columnBytes()))
+            .toList());
   }
 
   @Override

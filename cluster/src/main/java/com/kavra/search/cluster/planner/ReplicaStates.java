@@ -29,12 +29,15 @@ public interface ReplicaStates {
    */
   boolean hasLastingFullDisk(NodeId nodeId);
 
+  /** Returns whether the node stays at its column limit, and this replica should leave it. */
+  boolean shouldFreeMemory(NodeId nodeId, GroupId groupId);
+
   /**
    * Returns whether the last attempt to make the node a voter of the group was abandoned, or the
-   * node lacks the disk reserve that an attempt needs.
+   * node lacks the disk reserve or the memory that an attempt needs.
    */
   boolean hasFailedToJoin(NodeId nodeId, GroupId groupId);
 
-  /** Returns whether that was in the last few seconds, or the node lacks the disk reserve. */
+  /** Returns whether that was in the last few seconds, or the node lacks either. */
   boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId);
 }

@@ -220,8 +220,18 @@ public final class VoterPlanner {
             !voters.contains(nodeId)
                 || (map.isReachable(nodeId) && states.isUsable(nodeId, groupId));
     Optional<NodeId> damagedVoter = voters.stream().filter(needsReplacement).findFirst();
+    // An empty copy stays current on a full disk, but can download no partition.
+    boolean isMoveBlockedByOneDisk =
+        voters.stream().filter(states::hasLastingFullDisk).count() == 1
+            && isMoveTarget(map, groupId);
     Optional<NodeId> fullVoter =
-        voters.stream().filter(states::hasLastingFullDisk).filter(canVote.negate()).findFirst();
+        voters.stream()
+            .filter(
+                nodeId ->
+                    states.shouldFreeMemory(nodeId, groupId)
+                        || (states.hasLastingFullDisk(nodeId)
+                            && (!canVote.test(nodeId) || isMoveBlockedByOneDisk)))
+            .findFirst();
     if (membership.isChanging()
         || (voters.equals(plannedVoters) && damagedVoter.isEmpty() && fullVoter.isEmpty())
         || !isMajority(voters, canVote)) {
@@ -339,6 +349,11 @@ public final class VoterPlanner {
                 rotateJoiners(nodes.stream(), membership)
                     .filter(canJoin.and(canRetry))
                     .findFirst());
+  }
+
+  private static boolean isMoveTarget(ClusterMap map, GroupId groupId) {
+    return map.getMoves().stream()
+        .anyMatch(move -> ShardService.toGroupId(move.target()).equals(groupId));
   }
 
   private static boolean isActive(ClusterMap map, NodeId nodeId) {

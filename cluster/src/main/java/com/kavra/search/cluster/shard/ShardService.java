@@ -71,6 +71,10 @@ public final class ShardService {
     return List.copyOf(replicas.values());
   }
 
+  public EngineFactory getEngineFactory() {
+    return engineFactory;
+  }
+
   /** Returns the report of each open replica, in shard order. */
   public List<ShardReport> getReports() {
     return replicas.values().stream().map(ShardReplica::getReport).toList();

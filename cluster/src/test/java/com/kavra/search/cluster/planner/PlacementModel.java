@@ -79,6 +79,11 @@ final class PlacementModel implements ReplicaStates {
   }
 
   @Override
+  public boolean shouldFreeMemory(NodeId nodeId, GroupId groupId) {
+    return false;
+  }
+
+  @Override
   public long getSpareDiskBytes(NodeId nodeId) {
     return spareDiskBytes;
   }

@@ -85,6 +85,16 @@ public final class LeafEngineFactory implements EngineFactory {
     return memory.getTotalBytes() + DocumentMemory.getParsingBytes();
   }
 
+  @Override
+  public long getColumnLimitBytes() {
+    return memory.getColumnLimitBytes();
+  }
+
+  @Override
+  public long getLimitedColumnBytes() {
+    return memory.getLimitedColumnBytes();
+  }
+
   /** See {@link EngineMemory#setDefinitionBytes}. */
   public void setDefinitionBytes(long byteCount) {
     memory.setDefinitionBytes(byteCount);

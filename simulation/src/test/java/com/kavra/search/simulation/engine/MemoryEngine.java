@@ -51,6 +51,7 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   private final ShardId shard;
+  private final MemoryEngineFactory.NodeColumns columns;
   private final Executor fileExecutor;
   private final EngineObserver observer;
   private final Map<PartitionId, MemoryPartition> partitions = new TreeMap<>();
@@ -63,9 +64,12 @@ public final class MemoryEngine implements ShardEngine {
   MemoryEngine(
       ShardId shard,
       List<MemoryPartition> content,
+      MemoryEngineFactory.NodeColumns columns,
       Executor fileExecutor,
       EngineObserver observer) {
     this.shard = shard;
+    this.columns = columns;
+    columns.openEngines.add(this);
     this.fileExecutor = fileExecutor;
     this.observer = observer;
     content.forEach(this::putPartition);
@@ -196,7 +200,8 @@ public final class MemoryEngine implements ShardEngine {
 
   @Override
   public EngineStatistics getStatistics() {
-    return isBufferFull ? new EngineStatistics(1, 1, 0, 0, 0, 0, 0) : EngineStatistics.EMPTY;
+    int bufferedCount = isBufferFull ? 1 : 0;
+    return new EngineStatistics(bufferedCount, bufferedCount, 0, 0, 0, countDocuments(), 0);
   }
 
   @Override
@@ -211,6 +216,7 @@ public final class MemoryEngine implements ShardEngine {
   /** Makes the columns overrun their limit while more documents than this are live. */
   public void setMaxDocumentCount(long documentCount) {
     maxDocumentCount = documentCount;
+    columns.limitBytes = documentCount;
   }
 
   public void setMetadataShareBytes(long byteCount) {
@@ -246,11 +252,7 @@ public final class MemoryEngine implements ShardEngine {
 
   @Override
   public boolean isColumnLimitOverrun() {
-    return maxDocumentCount != Long.MAX_VALUE
-        && partitions.keySet().stream()
-                .mapToLong(id -> getPartitionStatistics(id).documentCount())
-                .sum()
-            > maxDocumentCount;
+    return maxDocumentCount != Long.MAX_VALUE && countDocuments() > maxDocumentCount;
   }
 
   @Override
@@ -359,7 +361,15 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    columns.openEngines.remove(this);
+  }
+
+  private long countDocuments() {
+    return partitions.keySet().stream()
+        .mapToLong(id -> getPartitionStatistics(id).documentCount())
+        .sum();
+  }
 
   private MemoryPartition getPartition(PartitionId id) {
     MemoryPartition partition = partitions.get(id);

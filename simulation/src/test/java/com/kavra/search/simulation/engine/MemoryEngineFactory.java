@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -48,12 +49,31 @@ public final class MemoryEngineFactory implements EngineFactory {
     }
   }
 
+  /** The column memory that the engines of a node share. A document takes one byte. */
+  static final class NodeColumns {
+    final List<MemoryEngine> openEngines = new ArrayList<>();
+    long limitBytes = Long.MAX_VALUE;
+  }
+
   private final Executor fileExecutor;
   private final EngineObserver observer;
+  private final NodeColumns columns = new NodeColumns();
 
   public MemoryEngineFactory(Executor fileExecutor, EngineObserver observer) {
     this.fileExecutor = fileExecutor;
     this.observer = observer;
+  }
+
+  @Override
+  public long getColumnLimitBytes() {
+    return columns.limitBytes;
+  }
+
+  @Override
+  public long getLimitedColumnBytes() {
+    return columns.openEngines.stream()
+        .mapToLong(engine -> engine.getStatistics().columnBytes())
+        .sum();
   }
 
   @Override
@@ -81,7 +101,8 @@ public final class MemoryEngineFactory implements EngineFactory {
       throws IOException {
     List<MemoryPartition> partitions =
         checkpointDirectory == null ? List.of() : Content.read(checkpointDirectory).partitions();
-    return new MemoryEngine(findShard(workingDirectory), partitions, fileExecutor, observer);
+    return new MemoryEngine(
+        findShard(workingDirectory), partitions, columns, fileExecutor, observer);
   }
 
   private static ShardId findShard(Path directory) {

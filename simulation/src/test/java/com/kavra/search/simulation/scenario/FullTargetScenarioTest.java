@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A move to a shard with a replica whose disk is too small for the partition. */
 final class FullTargetScenarioTest {
@@ -123,9 +122,6 @@ final class FullTargetScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the full node founds a new shard, and the move waits for its download",
-      withExceptions = AssertionError.class)
   void moveOfADrainEndsWhileAJoinerIsFull() {
     Scenario scenario = new Scenario(/* seed= */ 1);
     addFullJoinerToTarget(scenario);

@@ -226,9 +226,13 @@ public final class EngineMemory {
 
   /** Returns whether columns and segments have reached {@code ratio} times their limit. */
   public boolean hasReachedColumnLimit(double ratio) {
+    return (double) getLimitedColumnBytes() >= ratio * (double) columnLimitBytes;
+  }
+
+  /** Returns the heap that counts against the column limit. */
+  public long getLimitedColumnBytes() {
     double widenedBytes = (double) (getColumnBytes() + wideningBytes.get());
-    return Math.max((double) getColumnBytes(), widenedBytes / MAX_WIDENED_COLUMN_RATIO)
-        >= ratio * (double) columnLimitBytes;
+    return Math.max(getColumnBytes(), (long) (widenedBytes / MAX_WIDENED_COLUMN_RATIO));
   }
 
   public boolean isTombstoneLimitReached() {
