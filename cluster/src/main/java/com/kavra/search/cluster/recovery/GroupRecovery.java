@@ -99,7 +99,9 @@ record GroupRecovery(
     GroupId groupId = survivor.group().getId();
     String nodeName = mapSource.getMap().getNodeName(survivor.nodeId());
     Stream<NodeId> hosts =
-        survivor.lacksFiles() ? findOmittedHosts(survivor.group()) : Stream.empty();
+        survivor.lacksFiles()
+            ? findOmittedHosts(survivor.group(), survivor.group().candidates())
+            : Stream.empty();
     return Futures.collectAll(
             hosts.map(host -> sendRequest(host, RecoveryMessages.SURVEY, true)).toList())
         .thenApply(
@@ -212,12 +214,18 @@ record GroupRecovery(
    * could elect a second leader, or rejoin with their old logs.
    */
   CompletableFuture<List<Boolean>> closeOmittedReplicas(Survivor survivor) {
-    return closeReplicas(survivor, findOmittedHosts(survivor.group()));
+    return closeReplicas(
+        survivor,
+        findOmittedHosts(
+            survivor.group(),
+            Stream.concat(Stream.of(survivor.position()), survivor.peers().stream())
+                .map(ReplicaPosition::nodeId)
+                .toList()));
   }
 
-  private Stream<NodeId> findOmittedHosts(LostGroup group) {
+  private Stream<NodeId> findOmittedHosts(LostGroup group, List<NodeId> includedHosts) {
     return group.membership().getHosts().stream()
-        .filter(host -> !group.candidates().contains(host) && !plan.expelledNodes().contains(host));
+        .filter(host -> !includedHosts.contains(host) && !plan.expelledNodes().contains(host));
   }
 
   private CompletableFuture<List<Boolean>> closeReplicas(Survivor survivor, Stream<NodeId> hosts) {

@@ -19,6 +19,9 @@ import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.fault.DiskImage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +32,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -276,7 +280,7 @@ final class InterruptedRecoveryTest {
   @Test
   void restartedSearchReplicaSurvivesBeforeTheMapListsItAsServing() {
     RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
-    fixture.restartUnlistedSearchReplica();
+    fixture.restartUnlistedSearchReplicas(/* count= */ 1);
     NodeClient client = fixture.getClient();
 
     client.runRecovery();
@@ -284,6 +288,47 @@ final class InterruptedRecoveryTest {
 
     assertThat(client.planRecovery().groups()).as("the groups that are still lost").isEmpty();
     assertThat(client.countDocuments(INDEX)).isEqualTo(20);
+  }
+
+  /** The second run learns only after its plan that the vote of the first survivor is damaged. */
+  @Test
+  void candidateThatGivesNoPositionDoesNotReturnAsASecondSoleVoter() throws IOException {
+    RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+    fixture.restartUnlistedSearchReplicas(/* count= */ 2);
+    SimulatedCluster cluster = fixture.getClient().cluster();
+    Simulator simulator = cluster.getSimulator();
+    ShardId shard = fixture.getClient().planRecovery().groups().getLast().shard().id();
+    List<SimulatedNode> nodes =
+        cluster.getNodes().stream().filter(SimulatedNode::isRunning).toList();
+
+    fixture.getClient().startRecovery();
+    Predicate<SimulatedNode> isLeader =
+        node ->
+            node.findReplica(shard) != null
+                && node.findReplica(shard).getGroup().getStatus().isLeader();
+    simulator.waitUntil(() -> nodes.stream().anyMatch(isLeader));
+    SimulatedNode first = nodes.stream().filter(isLeader).findFirst().orElseThrow();
+    NodeClient client = new NodeClient(cluster, nodes.get(1 - nodes.indexOf(first)));
+    nodes.forEach(SimulatedNode::crash);
+    Path vote = RecoveryFixture.getVoteFile(first, ShardService.toGroupId(shard));
+    DiskImage intactVote = DiskImage.capture(vote);
+    SingleShardScenario.replaceWithDirectory(vote);
+    nodes.forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofMillis(500));
+    client.startRecovery();
+    simulator.waitUntil(() -> isLeader.test(client.node()));
+    nodes.forEach(SimulatedNode::crash);
+    Files.delete(vote);
+    intactVote.restore();
+    nodes.forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(15));
+    assertThat(nodes)
+        .filteredOn(node -> node.findReplica(shard) != null)
+        .containsExactly(client.node());
+
+    client.runRecovery();
+
+    assertRecovered(client, RecoveryCase.DAMAGED_LOGS);
   }
 
   /** The closed copies are no candidates, because the survivor may have acknowledged writes. */

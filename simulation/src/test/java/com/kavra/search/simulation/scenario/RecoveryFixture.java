@@ -177,14 +177,16 @@ final class RecoveryFixture {
         cluster.getNodes().stream().filter(node -> isVoterRunning || !node.equals(voter)).toList());
   }
 
-  /** Every voter is lost. The search replica has caught up, but the map does not show that. */
-  void restartUnlistedSearchReplica() {
-    startCluster(/* nodeCount= */ 4, "{'max_voters': 3, 'partitions_per_generation': 1}");
+  /** Every voter is lost. The search replicas have caught up, but the map does not show that. */
+  void restartUnlistedSearchReplicas(int count) {
+    startCluster(/* nodeCount= */ 3 + count, "{'max_voters': 3, 'partitions_per_generation': 1}");
     List<SimulatedNode> otherNodes =
         cluster.getNodes().stream().filter(node -> node.findReplica(source) == null).toList();
-    client.getAdmin().updateSettings(INDEX, parseJson("{'number_of_replicas': 3}"));
+    client
+        .getAdmin()
+        .updateSettings(INDEX, parseJson("{'number_of_replicas': %d}".formatted(2 + count)));
     simulator.waitUntil(
-        () -> otherNodes.stream().anyMatch(node -> node.findReplica(source) != null));
+        () -> otherNodes.stream().allMatch(node -> node.findReplica(source) != null));
     Hold polls =
         cluster.getNetwork().holdMessages(message -> message.typeName().equals("membership.poll"));
     simulator.runFor(Duration.ofSeconds(2));
@@ -550,15 +552,18 @@ final class RecoveryFixture {
 
   /** Returns the intact images of the damaged files. */
   static List<DiskImage> damageLogs(List<SimulatedNode> nodes, GroupId groupId) {
-    List<Path> votes =
-        nodes.stream().map(node -> getDirectory(node, groupId).resolve("log/log/vote")).toList();
+    List<Path> votes = nodes.stream().map(node -> getVoteFile(node, groupId)).toList();
     List<DiskImage> intactVotes = votes.stream().map(DiskImage::capture).toList();
     votes.forEach(vote -> DiskImage.capture(vote).damageFiles("").restore());
     return intactVotes;
   }
 
   static boolean hasLog(SimulatedNode node, GroupId groupId) {
-    return Files.exists(getDirectory(node, groupId).resolve("log/log/vote"));
+    return Files.exists(getVoteFile(node, groupId));
+  }
+
+  static Path getVoteFile(SimulatedNode node, GroupId groupId) {
+    return getDirectory(node, groupId).resolve("log/log/vote");
   }
 
   private static Path getDirectory(SimulatedNode node, GroupId groupId) {
