@@ -24,10 +24,10 @@ So the plan keeps the node, and `rebalancing` stays true until it has space or i
 **Cost.** One more flag in each replica's and each node's report, and one read of the free space per second. A node that has the reserve, but
 no space for the copy, is still retried every 10 s. It refuses before it downloads.
 
-**Open.** A developer (a model) found in the simulator that a drain's layout can make the full node a founding voter of a new shard. It gets no
-substitute there, probably because its empty copy counts as current. The move into that shard still waited for its download after seven minutes.
-Draining the full node ends the wait. No fix was tried, and it was not run on real nodes.
-`FullTargetScenarioTest.moveOfADrainEndsWhileAJoinerIsFull` is expected to fail.
+**A full founder.** A drain's layout can make the full node a founding voter of a new shard. Its empty copy counts as current, so it got no substitute, and
+the move into that shard still waited for its download after seven minutes. Such a copy is now replaced while its shard is a move's target. A first version
+also replaced the voters of a target whose disks are all full, which failed three tests that expect such a move to wait and report its failure. It now applies
+to a single full voter. `FullTargetScenarioTest.moveOfADrainEndsWhileAJoinerIsFull` shows it, in the simulation only.
 
 **Test.** `FullTargetScenarioTest.requestedMoveEndsWhileAJoinerOfItsTargetIsFull` and `moveOfADrainStartsWhileAJoinerIsFull`,
 `LastingFaultTest.writesSucceedWhileALeaderLosesItsDiskReserve` and `drainEndsIfTheTargetOfItsMoveHasASubstituteForAFullNode`,

@@ -1,6 +1,6 @@
 # A leader without files asks only former voters for a checkpoint
 
-Open. An independent tester (a model) saw it in the logs of a run after `kavra recover`.
+An independent tester (a model) saw it in the logs of a run after `kavra recover`.
 
 ## Symptom
 
@@ -15,8 +15,12 @@ has not applied the later ones, so it neither copies from a newer voter nor tran
 ## Failed attempt
 
 Adding every follower with a higher applied index to `getPeers` passed the test below, but failed
-`oneReplicaWaivesAnOptionalCheckpointOnlyOnceItsSourceIsLost` with a learner. Using the log's newest voters is untried.
+`oneReplicaWaivesAnOptionalCheckpointOnlyOnceItsSourceIsLost` with a learner.
+
+## Fix
+
+Both also use the voters of the newest configuration that the log has stored.
 
 ## Test
 
-`GroupReplicaTest.blockedLeaderCopiesFromAVoterThatWasAddedAfterItsBlockedEntry`, which is expected to fail.
+`GroupReplicaTest.blockedLeaderCopiesFromAVoterThatWasAddedAfterItsBlockedEntry`.

@@ -1,4 +1,4 @@
-# Balancing fills a node with a small heap (open)
+# Balancing fills a node with a small heap
 
 **Found by** a developer (a model).
 
@@ -6,9 +6,13 @@
 
 **Cause.** The planner does not know heaps or column sizes.
 
-**Fix.** None was tried. Substitutes, as for [a full disk](bug-almost-full-node-stalls-changes.md), do not suffice: the node has room again once its
-copy has left, so the copy would move back and forth, and it could take the substitute's other shards past their limit. The layout would have to weigh nodes by heap.
+**Fix.** Since feature version 4, each node reports its column limit, its use of it, and each replica's share. After 30 polls at the limit, its largest replica
+that fits another node gets a substitute, as for [a full disk](bug-almost-full-node-stalls-changes.md). Substitutes alone would move the copy back and forth,
+since the node has room once it has left. So a node counts as unable to join a shard that would take it past 90% of its limit. That also keeps a substitute from filling its own node.
 
-**Cost.** None.
+**Not done.** The layout still gives every node an equal share, so a small node ends with whole shards fewer, or none, and `rebalancing` stays true. New documents get
+429 for those 30 s and the copy. Search replicas are not replaced. Weighing nodes by heap would avoid all that, but needs the weights in the map's layout.
 
-**Test.** `ColumnLimitPlacementTest.copyLeavesANodeAtItsColumnLimit` is expected to fail.
+**Cost.** About 30 bytes for each replica in each poll, by estimate.
+
+**Test.** `ColumnLimitPlacementTest`, in the simulation, whose engines now share a node's limit as the real ones do.

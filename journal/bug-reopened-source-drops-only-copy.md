@@ -15,8 +15,8 @@ again, a second recovery reopened it. The index then had 13 of 20 documents. A s
 2. The reopened source gets `INCOMPLETE`, sends each id for which the target has neither a document nor a tombstone, and then drops its copy.
 3. The same command recovers the target again, which removes the ids that a later generation holds and activates the partition.
 
-**Still open.** The survivor replays its writes without the imported documents. A partial update of such a document is lost, and a `create` or an upsert
-replaces it. `updatesOfATargetWithoutFilesSurviveTheMerge` is expected to fail.
+**Left open by that fix.** The survivor replayed its writes without the imported documents. A partial update of such a document was lost, and a `create` or
+an upsert replaced it. If the source was readable, it reclaimed the partition, and every write that the target had acknowledged for it was lost.
 
 **Failed attempt.** The survivor kept the partition's operations and tombstone expiries in its checkpointed metadata, undid them at `HidePartition`, and
 applied them again at the activation, with `_seq_no`s and `if_seq_no` conditions shifted by one offset. That passed the test above, and a test of refused
@@ -28,9 +28,35 @@ creates and conditional updates across restarts. It was not merged:
   simulation's 64 MiB file system. Whether the larger checkpoints caused that was not determined.
 - By reading: write budgets count other work without the documents, and the second replay has the newest mapping, so a write can be skipped or applied twice.
 
-An exact fix must keep the shard's checkpoint and log until the source is readable, with the whole shard unavailable. That was not tried.
-
 **Cost.** The partition is unavailable until the source is reopened or its nodes are expelled. One new command in format 3.
 
 **Test.** In `InterruptedRecoveryTest`: `reopenedSourceKeepsAPartitionThatItsTargetActivatedWithoutFiles`,
 `hiddenPartitionIsServedOnceItsSourceIsExpelled` and the cases `REOPENED_SOURCE_AND_*_WITHOUT_FILES`.
+
+## The exact fix, since feature version 4
+
+The survivor is not forced while its log activates an import without files whose source may have them. If the source is unreadable, the target is abandoned
+beside it, with its checkpoint and log. Otherwise the source repeats the export, and the log is replayed once, by the ordinary rules. Expelling the source's
+nodes accepts the loss.
+
+The original files no longer exist, because the source has changed since. But a fenced source holds exactly the state at the activation.
+
+| Option | Verdict |
+|---|---|
+| Replay without files, and swap in the source's files at the activation | Rejected on paper. It needs a new log rule, and a peer that copies a checkpoint from before the swap would differ. |
+| Send the documents, not files | Rejected on paper. A whole partition passes through the write buffer within one entry, and is analysed under another mapping. |
+| Export the current documents under the original export's id and `_seq_no` counter | Chosen. The logged changes overwrite each document that differs, and end in its final state. No entry, file or rule changes. The counter is the first number of the first logged batch. |
+
+I had assumed that the engine needs no change. The simulation agreed, but the real engine threw `IndexOutOfBoundsException` when the source had gained a
+field during the move: an early batch compared its document with the later one, whose field the target had not mapped yet. Such a document is now replaced
+without the comparison.
+
+**Limits, by reading.** Two lost shards that each lack the other's files are suspended in id order, and the first gets its files only if the second has already
+applied the start of that move. After a mapping change during the move, the set of documents with late fields can differ from the original's. It counts against
+an entry's budget, so a write at the very limit of that budget could be deferred on one side only.
+
+**Cost.** The target's other partitions are unavailable while the source is. The steps with `HidePartition` remain for a cluster that is not finalized, and
+for partitions that release 0.3.0 has hidden.
+
+**Test.** `InterruptedRecoveryTest.updatesOfATargetWithoutFilesSurviveTheMerge`, `TargetWithoutFilesRecoveryTest`, which includes the sealed partition that
+defeated the failed attempt, and `ReplayedImportTest` on the real engine. It has not run on real processes.

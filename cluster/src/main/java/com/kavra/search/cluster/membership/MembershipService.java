@@ -7,6 +7,7 @@ import com.kavra.search.cluster.membership.MembershipMessages.NodeReport;
 import com.kavra.search.cluster.membership.MembershipMessages.Poll;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -187,7 +188,9 @@ public final class MembershipService {
         lacksDiskReserve,
         directory.getFreeBytes() - diskReserveBytes * 5 / 4,
         outboundCheck.checkLink(controller),
-        true /*GATE*/ ? host.measureColumnMemory() : null);
+        localMap.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)
+            ? host.measureColumnMemory()
+            : null);
   }
 
   private void checkPeriodically() {

@@ -92,6 +92,8 @@ public final class ClusterNode {
 
     LocalClusterMap localMap =
         new LocalClusterMap(directory.getInitialMap(), environment.executor());
+    replication.setFeatureVersion(localMap.getMap().getFeatureVersion());
+    localMap.addListener(map -> replication.setFeatureVersion(map.getFeatureVersion()));
     MetadataReplica metadataReplica = new MetadataReplica(environment, replication, localMap);
     seedCheck = new SeedCheck(environment, localMap, settings.seeds());
     mapSource = new MapExchange(environment, localMap, metadataReplica, seedCheck);

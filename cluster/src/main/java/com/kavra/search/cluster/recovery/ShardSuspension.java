@@ -12,6 +12,7 @@ import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -88,7 +89,7 @@ final class ShardSuspension {
 
   private CompletableFuture<List<IncomingMove>> listIncomingMoves(
       ShardInfo shard, Survivor survivor) {
-    if (!survivor.lacksFiles() /*GATE*/) {
+    if (!survivor.lacksFiles() || !getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
       return completedFuture(List.of());
     }
     return groups

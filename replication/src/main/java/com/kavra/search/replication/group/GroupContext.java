@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicationSettings;
@@ -8,6 +9,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** What every part of one replica needs from its node. */
 record GroupContext(
@@ -18,7 +20,8 @@ record GroupContext(
     Executor fileExecutor,
     FileTransfer fileTransfer,
     ApplyBudget applyBudget,
-    ReplicationSettings settings) {
+    ReplicationSettings settings,
+    Supplier<FeatureVersion> featureVersion) {
 
   NodeId getLocalNode() {
     return transport.getLocalNodeId();

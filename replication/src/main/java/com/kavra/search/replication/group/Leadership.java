@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
@@ -163,7 +164,9 @@ final class Leadership<R> {
   }
 
   private void reportAppliedPosition() {
-    /*GATE*/
+    if (!context.featureVersion().get().isAtLeast(FeatureVersion.V4)) {
+      return;
+    }
     var report =
         new GroupMessages.AppliedPosition(
             context.groupId(), new LogPosition(appliedLog.getTerm(), appliedLog.getIndex()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupConfig;
@@ -50,6 +51,7 @@ public final class ReplicationService {
   private final DurableIndexes durableIndexes = new DurableIndexes();
   private final ApplyBudget applyBudget = new ApplyBudget(Runtime.getRuntime().maxMemory() / 128);
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
+  private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
 
   /** {@code uncommittedFiles} is set if the entry at the minimum index may be uncommitted. */
   private record RestoreRequirement(
@@ -97,6 +99,12 @@ public final class ReplicationService {
     return logFactory.getDiskReserveBytes();
   }
 
+  /** Sets the cluster's feature version, which selects the messages between replicas. */
+  public void setFeatureVersion(FeatureVersion version) {
+    featureVersion = version;
+    logFactory.setFeatureVersion(version);
+  }
+
   public DurableIndexes getDurableIndexes() {
     return durableIndexes;
   }
@@ -127,7 +135,8 @@ public final class ReplicationService {
             fileExecutor,
             fileTransfer,
             applyBudget,
-            settings);
+            settings,
+            () -> featureVersion);
     return executor.submit(
         () -> {
           GroupCheckpoint checkpoint = GroupCheckpoint.decode(config.checkpointState());
@@ -214,7 +223,8 @@ public final class ReplicationService {
             fileExecutor,
             fileTransfer,
             applyBudget,
-            settings);
+            settings,
+            () -> featureVersion);
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
     return planRestore(context, stateMachine, peers, /* endIndex= */ Long.MAX_VALUE)

@@ -1,5 +1,6 @@
 package com.kavra.search.replication.log;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
@@ -57,6 +58,9 @@ public interface LogFactory {
         });
     return Optional.ofNullable(position.get());
   }
+
+  /** Selects the messages of the logs that are opened later. */
+  default void setFeatureVersion(FeatureVersion version) {}
 
   /** Returns how many open logs the memory of this node holds. */
   default int getMaxLogCount() {

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.raft;
 
 import com.google.common.collect.Comparators;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.LogPosition;
 import java.time.Duration;
@@ -57,7 +58,8 @@ final class ElectionGuard {
   }
 
   void start() {
-    if (context.hasPositionMessages().getAsBoolean() && member.getLastPosition().index() > 0) {
+    if (context.featureVersionAtOpening().isAtLeast(FeatureVersion.V4)
+        && member.getLastPosition().index() > 0) {
       for (NodeId voter : member.getVoters()) {
         if (!voter.equals(context.getLocalNode())) {
           pendingVoters.add(voter);

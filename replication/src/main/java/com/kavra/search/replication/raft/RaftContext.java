@@ -1,12 +1,12 @@
 package com.kavra.search.replication.raft;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** What one member needs from its node. */
@@ -17,7 +17,7 @@ record RaftContext(
     Executor diskExecutor,
     RandomGenerator random,
     RaftSettings settings,
-    BooleanSupplier hasPositionMessages) {
+    FeatureVersion featureVersionAtOpening) {
 
   NodeId getLocalNode() {
     return transport.getLocalNodeId();

@@ -3,6 +3,7 @@ package com.kavra.search.replication.raft;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -68,6 +69,7 @@ public final class RaftLogFactory implements LogFactory {
   private final SplittableRandom random;
   private final LogMemory memory = new LogMemory(Runtime.getRuntime().maxMemory() / 16);
   private final Map<GroupId, RaftLog> logs = new ConcurrentHashMap<>();
+  private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
 
   /**
    * Registers the message handlers.
@@ -111,7 +113,7 @@ public final class RaftLogFactory implements LogFactory {
             diskExecutor,
             splitRandom(),
             settings,
-            () -> true /*GATE*/);
+            featureVersion);
     return CompletableFuture.supplyAsync(
         () -> {
           LogStore store = openStore(directory, foundingVoters, checkpoint, minimumIndex);
@@ -131,6 +133,11 @@ public final class RaftLogFactory implements LogFactory {
   @Override
   public void forEachEntry(Path directory, Consumer<LogEntry> consumer) throws IOException {
     LogStore.forEachEntry(directory, consumer);
+  }
+
+  @Override
+  public void setFeatureVersion(FeatureVersion version) {
+    featureVersion = version;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.LogPosition;
@@ -34,6 +35,11 @@ record CapturingLogFactory(LogFactory delegate, Consumer<ReplicatedLog> logConsu
               logConsumer.accept(log);
               return log;
             });
+  }
+
+  @Override
+  public void setFeatureVersion(FeatureVersion version) {
+    delegate.setFeatureVersion(version);
   }
 
   @Override

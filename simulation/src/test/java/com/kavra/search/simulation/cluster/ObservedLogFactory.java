@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.cluster;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.LogPosition;
@@ -37,6 +38,11 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
                           .getObservers()
                           .forEach(it -> it.onConfigurationCommitted(groupId, entry)));
             });
+  }
+
+  @Override
+  public void setFeatureVersion(FeatureVersion version) {
+    factory.setFeatureVersion(version);
   }
 
   @Override

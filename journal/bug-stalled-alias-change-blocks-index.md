@@ -1,0 +1,20 @@
+# A stalled change of aliases or settings blocked the index's healthy shards
+
+**Found by** the project's own records.
+
+**Cause.** A shard that has applied a change refuses the previous schema epoch, and coordinators learn the new one only when every shard has it.
+
+**Fix.** Shards already [serve two epochs](bug-k17-healthy-shard-blocked-by-new-field.md) after a dynamic field. `EpochCompatibility` asks for the same
+wherever a coordinator with the previous definition gives no wrong answer: the index only gains aliases, or changes settings that affect no request. Release
+0.3.0 understands that mark, so it needs no feature version.
+
+**Open.** An alias swap or removal, a write block, a limit and an explicit mapping still block. A shard cannot tell a stalled change from a published one that the
+coordinator has missed, and serving the latter is wrong.
+
+| Option for those, none built | Verdict |
+|---|---|
+| Serve both epochs until a third phase fences the old one | For a time, two nodes resolve one alias to different indices. |
+| Treat an explicit mapping that only appends like a dynamic one | It can add a sub-field to a column, which an update in place under the previous epoch may not index. |
+| A refused coordinator confirms with the metadata group that the change is still pending, and repeats its read under the pending epoch | Correct for reads while that group has a majority, at one more round trip each. Not for writes, which could pass a block that is published meanwhile. |
+
+**Test.** `SchemaStallScenarioTest`. Its `searchSucceedsWhileAnAliasRemovalIsStalled` is expected to fail.
