@@ -49,7 +49,7 @@ The original files no longer exist, because the source has changed since. But a 
 
 I had assumed that the engine needs no change. The simulation agreed, but the real engine threw `IndexOutOfBoundsException` when the source had gained a
 field during the move: an early batch compared its document with the later one, whose field the target had not mapped yet. Such a document is now replaced
-without the comparison.
+without the comparison. A column that the source has widened to `double` since is narrowed again when it is attached, or the target would widen it twice.
 
 **Limits, by reading.** Two lost shards that each lack the other's files are suspended in id order, and the first gets its files only if the second has already
 applied the start of that move. After a mapping change during the move, the set of documents with late fields can differ from the original's. It counts against

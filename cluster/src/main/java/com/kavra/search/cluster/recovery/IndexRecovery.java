@@ -79,7 +79,7 @@ final class IndexRecovery {
   CompletableFuture<Void> suspendShards() {
     return new ShardSuspension(groups, shardClient, lostGroups)
         .suspendShards()
-        .thenAccept(survivors::putAll);
+        .thenAccept(suspended -> survivors.putAll(suspended));
   }
 
   /** Call it after {@link #suspendShards}. */

@@ -112,7 +112,7 @@ final class LeafShardEngine implements ShardEngine {
     context.featureVersion().set(schema.featureVersion());
     List<Integer> widenedOrdinals = LongWidening.listWidenedOrdinals(store.getMapping());
     store.setSchema(schema);
-    if (widenColumns(leaves.getLeaves(), widenedOrdinals)) {
+    if (reencodeColumns(leaves.getLeaves(), widenedOrdinals)) {
       onLayoutChange();
     }
   }
@@ -515,25 +515,24 @@ final class LeafShardEngine implements ShardEngine {
   private void addContent(LoadedContent content) {
     // A leaf is added before those that rank equal, so this keeps the order of buffer chunks.
     content.leaves().reversed().forEach(leaves::add);
-    widenColumns(content.leaves(), content.widenedOrdinals());
+    reencodeColumns(content.leaves(), content.widenedOrdinals());
     content.partitions().forEach(totals::add);
     meter.measure();
     content.markAttached();
   }
 
   /**
-   * Re-encodes the widened fields of the mapping, except those with {@code widenedOrdinals}, and
+   * Re-encodes the fields on whose widening the mapping and {@code widenedOrdinals} disagree, and
    * returns whether there are any.
    */
-  private boolean widenColumns(List<OpenLeaf> candidates, List<Integer> widenedOrdinals) {
+  private boolean reencodeColumns(List<OpenLeaf> candidates, List<Integer> widenedOrdinals) {
     Mapping mapping = store.getMapping();
     List<FieldMapping> fields =
         mapping.getFields().stream()
             .filter(
-                field ->
-                    LongWidening.isWidened(field) && !widenedOrdinals.contains(field.ordinal()))
+                field -> LongWidening.isWidened(field) != widenedOrdinals.contains(field.ordinal()))
             .toList();
-    leaves.widenColumns(candidates, mapping, fields);
+    leaves.reencodeColumns(candidates, mapping, fields);
     return !fields.isEmpty();
   }
 

@@ -93,6 +93,11 @@ public record FieldMapping(
     return NumericEncoding.encodeDouble(value);
   }
 
+  /** Inverts {@link #encodeDouble}. */
+  public static double decodeDouble(long encoded) {
+    return NumericEncoding.decodeDouble(encoded);
+  }
+
   /**
    * Returns the encoded values that a range query matches. A null bound is open, and a term query
    * is the inclusive range from its value to itself.

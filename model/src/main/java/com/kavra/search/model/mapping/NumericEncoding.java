@@ -57,6 +57,10 @@ final class NumericEncoding {
     return flipNegativeBits(Double.doubleToLongBits(value));
   }
 
+  static double decodeDouble(long encoded) {
+    return Double.longBitsToDouble(flipNegativeBits(encoded));
+  }
+
   private static long encodeRounded(FieldMapping field, String text) {
     return switch (field.type()) {
       case LONG -> parseIntegral(text, Long.MIN_VALUE, Long.MAX_VALUE);
@@ -74,7 +78,7 @@ final class NumericEncoding {
 
   static double decodeValue(FieldMapping field, long encoded) {
     return switch (field.type()) {
-      case DOUBLE -> Double.longBitsToDouble(flipNegativeBits(encoded));
+      case DOUBLE -> decodeDouble(encoded);
       case FLOAT -> Float.intBitsToFloat(flipNegativeBits((int) encoded));
       case SCALED_FLOAT -> encoded / field.getScalingFactor();
       default -> (double) encoded;

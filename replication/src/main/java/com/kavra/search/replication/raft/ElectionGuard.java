@@ -1,5 +1,7 @@
 package com.kavra.search.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
@@ -84,12 +86,13 @@ final class ElectionGuard {
 
   Positions getPositions() {
     return new Positions(
-        member.canLead() ? member.getLastPosition() : LogPosition.START, appliedPosition.get());
+        member.canLead() ? member.getLastPosition() : LogPosition.START,
+        requireNonNull(appliedPosition.get()));
   }
 
   /** Returns whether a peer has applied an entry that a log ending at {@code position} lacks. */
   boolean lacksAppliedEntries(LogPosition position) {
-    return position.compareTo(appliedPosition.get()) < 0;
+    return position.compareTo(requireNonNull(appliedPosition.get())) < 0;
   }
 
   /** Returns whether this member may vote for a log that ends at {@code position}. */

@@ -3,15 +3,19 @@ package com.kavra.search.cluster.shard.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.protocol.ChangeBatch;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.LongWidening;
+import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,6 +83,44 @@ final class ReplayedImportTest {
       }
       assertThat(replayed.getDocument(PARTITION, "updated").version()).isEqualTo(5);
     }
+  }
+
+  @Test
+  void columnThatTheSourceWidenedLaterKeepsItsValues(@TempDir Path directory) {
+    Mapping longMapping = inferMapping(TestShard.SCHEMA.mapping(), "{\"weight\":1}");
+    var longSchema = new IndexSchema(2, longMapping, AnalysisSettings.EMPTY);
+    var widening =
+        new ShardCommand.ChangeSchema(
+            new IndexSchema(
+                3, inferMapping(longMapping, "{\"weight\":1.5}"), AnalysisSettings.EMPTY));
+    assertThat(LongWidening.listWidenedOrdinals(widening.schema().mapping())).hasSize(1);
+    try (TestShard source = new TestShard(directory, 1);
+        TestShard target = new TestShard(directory, 2)) {
+      source.applyCommand(new ShardCommand.CreatePartitions(List.of(PARTITION)));
+      source.applyCommand(new ShardCommand.ChangeSchema(longSchema));
+      source.setWriteSchema(longSchema);
+      source.applyWrite(PARTITION, "a", new WriteAction.Index("{\"weight\":1}".getBytes(UTF_8)));
+      source.applyWrite(
+          PARTITION, "a", new WriteAction.Update("{\"weight\":20}".getBytes(UTF_8), null, false));
+      source.applyCommand(widening);
+      ExportId export = new ExportId(MOVE, 1, 1);
+
+      source.stageFiles(
+          export,
+          target,
+          path -> source.getStateMachine().getEngine().exportForReplay(PARTITION, 2, path));
+      target.applyCommand(new ShardCommand.Import(export, List.of(), longSchema));
+      target.applyCommand(widening);
+
+      assertThat(target.getDocument(PARTITION, "a").source())
+          .asString(UTF_8)
+          .isEqualTo("{\"weight\":20}");
+    }
+  }
+
+  private static Mapping inferMapping(Mapping mapping, String json) {
+    return mapping.mergeDynamic(
+        DocumentParser.parse(mapping, json.getBytes(UTF_8)).dynamicUpdate(), 1000);
   }
 
   /** The later export then has fields that the target maps only at the returned activation. */

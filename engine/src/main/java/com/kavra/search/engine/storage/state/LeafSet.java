@@ -5,6 +5,7 @@ import com.kavra.search.engine.buffer.ChunkCapacity;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -285,10 +286,12 @@ public final class LeafSet {
   }
 
   /**
-   * Replaces each of {@code candidates} that has a column of longs for one of {@code fields} by a
-   * leaf with a column of doubles. A flush or merge of such a leaf becomes obsolete.
+   * Replaces each of {@code candidates} that has a column for one of {@code fields} by a leaf whose
+   * column has that field's type: doubles for longs, or the reverse. A flush or merge of such a
+   * leaf becomes obsolete.
    */
-  public void widenColumns(List<OpenLeaf> candidates, Mapping mapping, List<FieldMapping> fields) {
+  public void reencodeColumns(
+      List<OpenLeaf> candidates, Mapping mapping, List<FieldMapping> fields) {
     for (OpenLeaf leaf : List.copyOf(candidates)) {
       List<FieldMapping> storedFields =
           fields.stream()
@@ -307,11 +310,24 @@ public final class LeafSet {
                 field.ordinal(),
                 mapping.getLevels().isInNestedLevel(field),
                 leaf.getContent().getDocumentCount(),
-                value -> FieldMapping.encodeDouble((double) value));
+                LongWidening.isWidened(field)
+                    ? value -> FieldMapping.encodeDouble((double) value)
+                    : LeafSet::narrowValue);
       }
       leaves.add(leaves.indexOf(leaf), leaf.withColumns(columns));
       remove(leaf);
     }
+  }
+
+  /**
+   * For {@code ShardEngine.exportForReplay}. The changes that follow replace each document with a
+   * fraction.
+   */
+  private static long narrowValue(long encodedDouble) {
+    return Math.clamp(
+        (long) FieldMapping.decodeDouble(encodedDouble),
+        -LongWidening.MAX_SAFE_INTEGER,
+        LongWidening.MAX_SAFE_INTEGER);
   }
 
   /** Removes and releases a leaf. */

@@ -256,9 +256,8 @@ public final class DocumentStore {
     if (source != null
         && current != null
         && current.isLive()
-        // A later document, from ShardEngine.exportForReplay, may have fields that are not yet
-        // mapped.
-        && current.getSequenceNumber() <= state.sequenceNumber()
+        // Otherwise it is from ShardEngine.exportForReplay, and may have had a later mapping.
+        && current.getSequenceNumber() < state.sequenceNumber()
         && (ignoresLateFields || !hasUnindexedField(current, entryVersion))
         && tryUpdateColumns(current, source, state, entryVersion)) {
       return;
