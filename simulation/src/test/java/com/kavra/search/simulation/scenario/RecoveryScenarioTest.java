@@ -534,8 +534,14 @@ final class RecoveryScenarioTest {
   @Test
   void interruptedRecoveryOfDamagedImportsCanBeRepeated() {
     startCluster(3);
-    SimulatedNode node = cluster.findController().orElseThrow();
-    restartWithDamagedImports(node);
+    restartWithDamagedImports(cluster.findController().orElseThrow());
+    // A command to a local leader bypasses the network, and so cannot be held.
+    SimulatedNode sourceLeader = cluster.findLeader(source).orElseThrow();
+    SimulatedNode node =
+        cluster.getNodes().stream()
+            .filter(other -> !other.equals(sourceLeader))
+            .findFirst()
+            .orElseThrow();
     var surveys =
         cluster
             .getNetwork()
