@@ -1,0 +1,121 @@
+package com.kavra.search.acceptance.golden;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.reflect.TypeToken;
+import com.kavra.search.model.codec.Codec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Fails if a format differs from what its release produced, or has no golden. The goldens of
+ * version 3 were recorded on the libraries of release 0.3.0. See
+ * docs/internals/feature-versions.md.
+ */
+final class GoldenFormatTest {
+  private static final int CANDIDATE_COUNT = 500;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record Sample(byte[] bytes, Map<String, String> scalarsByPath) {}
+
+  record Output(String input, String output) {}
+
+  static List<BinaryFormat> listFormats() {
+    return BinaryFormat.listFormats();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFormats")
+  void everyVariantKeepsItsBytesAndMeaning(BinaryFormat format) throws IOException {
+    Set<String> listedVariants = new HashSet<>();
+    for (Sample golden : GoldenFiles.readGoldens(format.name(), Sample.class)) {
+      Object value = format.codec().decode(golden.bytes());
+      assertThat(new String(format.codec().encode(value), ISO_8859_1))
+          .as("encoding of %s", format)
+          .isEqualTo(new String(golden.bytes(), ISO_8859_1));
+      ValueDescription description = ValueDescription.describeValue(value);
+      assertThat(
+              Maps.difference(golden.scalarsByPath(), description.scalarsByPath())
+                  .entriesDiffering())
+          .as("decoded values of %s", format)
+          .isEmpty();
+      listedVariants.addAll(description.variants());
+    }
+
+    for (byte[] bytes : generateEncodings(format)) {
+      ValueDescription description = ValueDescription.describeValue(format.codec().decode(bytes));
+      Set<String> unlistedVariants =
+          Sets.difference(description.variants(), listedVariants).immutableCopy();
+      if (listedVariants.addAll(unlistedVariants)) {
+        GoldenFiles.addGolden(
+            format.name(), new Sample(bytes, description.scalarsByPath()), unlistedVariants);
+      }
+    }
+  }
+
+  @Test
+  void analyzersKeepTheirTokens() throws IOException {
+    assertOutputs("analysis.tokens", GoldenOutputs.computeTokenHashes());
+  }
+
+  @Test
+  void searchesKeepTheirStatisticsKeysAndCompactForm() throws IOException {
+    assertOutputs("search.compilation", GoldenOutputs.compileSearches());
+  }
+
+  @Test
+  void engineFilesKeepTheirFormatVersions(@TempDir Path directory) throws IOException {
+    assertOutputs("file.engine", GoldenOutputs.listEngineFileHeaders(directory));
+  }
+
+  private static void assertOutputs(String name, Map<String, String> outputsByInput)
+      throws IOException {
+    for (Output golden : GoldenFiles.readGoldens(name, Output.class)) {
+      assertThat(outputsByInput.remove(golden.input()))
+          .as(golden.input())
+          .isEqualTo(golden.output());
+    }
+    for (Map.Entry<String, String> entry : outputsByInput.entrySet()) {
+      GoldenFiles.addGolden(name, new Output(entry.getKey(), entry.getValue()), entry.getKey());
+    }
+  }
+
+  /**
+   * Returns canonical encodings, shortest first, of the generated values that the codec accepts.
+   */
+  private static List<byte[]> generateEncodings(BinaryFormat format) {
+    ValueGenerator generator = new ValueGenerator();
+    Codec<Object> codec = format.codec();
+    List<byte[]> encodings = new ArrayList<>();
+    RuntimeException lastFailure = null;
+    for (int i = 0; i < CANDIDATE_COUNT; i++) {
+      try {
+        encodings.add(
+            codec.encode(
+                codec.decode(
+                    codec.encode(generator.generateValue(TypeToken.of(format.valueType()), 0)))));
+      } catch (RuntimeException e) {
+        lastFailure = e;
+      }
+    }
+    if (encodings.size() < CANDIDATE_COUNT / 4) {
+      throw new AssertionError(
+          "ValueGenerator builds too few valid values for " + format, lastFailure);
+    }
+    encodings.sort(Comparator.comparingInt(bytes -> bytes.length));
+    return encodings;
+  }
+}
