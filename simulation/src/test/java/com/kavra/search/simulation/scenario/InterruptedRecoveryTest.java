@@ -394,7 +394,7 @@ final class InterruptedRecoveryTest {
   @TestFactory
   Stream<DynamicTest> recoveryIsRepeatedWhileVoteFilesAreDamagedAndRepaired() {
     long firstSeed = Long.getLong("kavra.first.seed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seeds", 300))
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seed.count", 300))
         .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> checkDamagedVotes(seed)));
   }
 
