@@ -10,4 +10,4 @@
 A power loss drops every unsynced entry, never a subset, so it cannot show a wrong order of two unsynced changes.
 
 `PowerLossIT` cuts the power of a single node after a creation, a move, a snapshot, a restore and a truncation of the log. Neither it nor `FaultToleranceIT`
-found a loss. Reading the calls found one gap, which is fixed but has no test: the marker of an aborted snapshot was renamed into a directory that was never synced.
+found a loss. Without the fsync in `DurableFiles.renameDurably`, `PowerLossIT` fails. Reading the calls found one gap, which is fixed but has no test: the marker of an aborted snapshot was renamed into a directory that was never synced.

@@ -90,6 +90,17 @@ public final class DataDirectory {
   public static DataDirectory open(
       Path root, NodeDescription node, boolean bootstrap, RandomGenerator random)
       throws IOException {
+    return open(root, node, bootstrap, FeatureVersion.LATEST, random);
+  }
+
+  /** Lets a test found a cluster with an earlier {@code foundingVersion}. */
+  public static DataDirectory open(
+      Path root,
+      NodeDescription node,
+      boolean bootstrap,
+      FeatureVersion foundingVersion,
+      RandomGenerator random)
+      throws IOException {
     boolean foundsCluster = bootstrap && isEmpty(root);
     NodeId newNodeId = NodeId.generate(random);
     DurableFiles.createDirectories(root);
@@ -107,7 +118,9 @@ public final class DataDirectory {
     createMember(
         root,
         newNodeId,
-        foundsCluster ? createFirstMap(node.toNodeInfo(newNodeId), random) : ClusterMap.EMPTY);
+        foundsCluster
+            ? createFirstMap(node.toNodeInfo(newNodeId), foundingVersion, random)
+            : ClusterMap.EMPTY);
     return new DataDirectory(root);
   }
 
@@ -338,11 +351,12 @@ public final class DataDirectory {
     return path;
   }
 
-  private static ClusterMap createFirstMap(NodeInfo founder, RandomGenerator random) {
+  private static ClusterMap createFirstMap(
+      NodeInfo founder, FeatureVersion version, RandomGenerator random) {
     return ClusterMap.EMPTY.applyChanges(
         List.of(
             new MapChange.Initialize(random.nextLong(1, Long.MAX_VALUE), 0, 1),
-            new MapChange.SetFeatureVersion(FeatureVersion.LATEST, FeatureVersion.LATEST),
+            new MapChange.SetFeatureVersion(version, version),
             new MapChange.PutNode(founder),
             new MapChange.PutMetadataGroup(GroupMembership.create(List.of(founder.id())))));
   }

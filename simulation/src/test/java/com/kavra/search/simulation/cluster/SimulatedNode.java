@@ -157,7 +157,13 @@ public final class SimulatedNode {
     SplittableRandom random = cluster.getSimulator().getRandom().split();
     DataDirectory directory;
     try {
-      directory = DataDirectory.open(getDataDirectory(), description, bootstrap, random);
+      directory =
+          DataDirectory.open(
+              getDataDirectory(),
+              description,
+              bootstrap,
+              cluster.getSettings().featureVersion(),
+              random);
     } catch (IOException | UncheckedIOException e) {
       LOGGER.info("{} cannot start: {}", this, e.toString());
       cluster.getSimulator().schedule(Duration.ofSeconds(1), this::ensureRunning);

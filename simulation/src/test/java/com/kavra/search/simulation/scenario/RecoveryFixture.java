@@ -11,6 +11,7 @@ import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.cluster.snapshot.RestoreOptions;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -43,6 +44,7 @@ final class RecoveryFixture {
   private static final PartitionId PARTITION = Scenario.PARTITION;
 
   private final long seed;
+  private final FeatureVersion featureVersion;
   private SimulatedCluster cluster;
   private Simulator simulator;
   private NodeClient client;
@@ -50,7 +52,12 @@ final class RecoveryFixture {
   private ShardId target;
 
   RecoveryFixture(long seed) {
+    this(seed, FeatureVersion.LATEST);
+  }
+
+  RecoveryFixture(long seed, FeatureVersion featureVersion) {
     this.seed = seed;
+    this.featureVersion = featureVersion;
   }
 
   NodeClient getClient() {
@@ -489,7 +496,9 @@ final class RecoveryFixture {
         SimulatedCluster.start(
             seed,
             nodeCount,
-            SimulationSettings.DEFAULT.withReplication(ReplicationSettings.DEFAULT)));
+            SimulationSettings.DEFAULT
+                .withReplication(ReplicationSettings.DEFAULT)
+                .withFeatureVersion(featureVersion)));
     client.createIndex(INDEX, indexSettings, Listing.MAPPING);
     cluster.waitUntilSettled();
     client.fillIndex(INDEX, 20);

@@ -3,11 +3,14 @@ package com.kavra.search.simulation.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,26 @@ final class TargetWithoutFilesRecoveryTest {
     client.runRecovery();
 
     assertOnlyUpdatesWereApplied();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unfinalizedClusterMergesTheCopiesWithTheMessagesOfVersion3(boolean isMoveListed) {
+    RecoveryFixture unfinalized = new RecoveryFixture(/* seed= */ 1, FeatureVersion.V3);
+    unfinalized.abandonFencedSourceAfterWrites(isMoveListed);
+    NodeClient client = unfinalized.getClient();
+    Set<String> typeNames = new HashSet<>();
+    client.cluster().getNetwork().addListener(message -> typeNames.add(message.typeName()));
+
+    client.runRecovery();
+
+    assertThat(client.countDocuments(INDEX)).isEqualTo(30);
+    assertThat(typeNames)
+        .doesNotContain(
+            "raft.positions",
+            "group.applied_position",
+            "recovery.list_missing_imports",
+            "move.repeat_export");
   }
 
   private static void createAndUpdateDocuments(NodeClient client) {
