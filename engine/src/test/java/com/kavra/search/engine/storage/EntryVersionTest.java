@@ -7,8 +7,12 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -170,6 +174,21 @@ final class EntryVersionTest {
     assertThat(List.of(FeatureVersion.V3, FeatureVersion.V4, FeatureVersion.V4))
         .map(version -> ((OperationOutcome.Success) harness.apply(update, version)).result())
         .containsExactly(WriteResult.NOOP, WriteResult.UPDATED, WriteResult.NOOP);
+  }
+
+  @Test
+  void storedFractionInAnInferredLongFailsAnUpdateOfVersion3InAnIndexOfRelease2() {
+    harness.apply(EngineHarness.createIndex("a", "{\"late\":1.5}"), FeatureVersion.V2);
+    Mapping inferred =
+        InferenceContext.inferStoredFields(Mapping.EMPTY, "{\"late\":1}".getBytes(UTF_8));
+    AnalysisSettings release2Analysis =
+        Json.MAPPER.readValue("{\"analyzers\":{},\"filters\":{}}", AnalysisSettings.class);
+    harness.setSchema(
+        new IndexSchema(
+            2, harness.getSchema().mapping().mergeDynamic(inferred, 100), release2Analysis));
+
+    assertThat(updateTitle(FeatureVersion.V3)).isInstanceOf(OperationOutcome.Failure.class);
+    assertThat(updateTitle(FeatureVersion.V4)).isInstanceOf(OperationOutcome.MappingRequired.class);
   }
 
   private void assertAcceptedOnlyInVersion1(String source) {

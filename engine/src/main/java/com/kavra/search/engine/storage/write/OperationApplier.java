@@ -225,6 +225,7 @@ final class OperationApplier {
           || !mayHaveOldDocuments()
           || !(isColumnUpdate
               || Arrays.stream(FeatureVersion.values())
+                  .filter(meter.getBudget().entryVersion()::isAtLeast)
                   .anyMatch(rules -> isValidSource(json, rules)))) {
         throw e;
       }
