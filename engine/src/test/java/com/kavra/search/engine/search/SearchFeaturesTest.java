@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Examples of what {@link SearchPropertyTest} does not model: synonyms, highlights and limits. */
@@ -288,6 +289,32 @@ class SearchFeaturesTest {
 
     assertThat(NaiveAggregations.describeResults(fixture.search(request).aggregations()))
         .contains("[" + intervalCount * 0.05 + "=1");
+  }
+
+  @Test
+  void missingValueBetweenTwoUnitsMovesNoScaledFloatToAnotherBucket() {
+    fixture.addDocuments("{\"fee\": 0.15}", "{}");
+    String request =
+        "{\"aggs\": {\"a\": {\"histogram\": {\"field\": \"fee\", \"interval\": 0.05, \"missing\": 0.149}}}}";
+
+    assertThat(NaiveAggregations.describeResults(fixture.search(request).aggregations()))
+        .contains("0.1=1", 3 * 0.05 + "=1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a range query rounds its bounds to the field's units",
+      withExceptions = AssertionError.class)
+  void histogramBoundBetweenTwoUnitsAgreesWithARangeQuery() {
+    fixture.addDocuments("{\"fee\": 0.12}");
+    String request =
+        """
+        {"aggs": {"a": {"histogram": {"field": "fee", "interval": 0.124}}},
+         "post_filter": {"range": {"fee": {"gte": 0, "lt": 0.124}}}}""";
+    SearchFixture.Response response = fixture.search(request);
+
+    assertThat(NaiveAggregations.describeResults(response.aggregations()))
+        .contains(response.listIds().isEmpty() ? "[0.124=1" : "[0.0=1");
   }
 
   @Test

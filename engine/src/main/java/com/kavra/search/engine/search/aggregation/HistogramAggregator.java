@@ -26,7 +26,7 @@ final class HistogramAggregator extends KeyedAggregator {
       FeatureVersion version) {
     super(plan, budget);
     this.definition = definition;
-    FieldMapping field = plan.values().field();
+    FieldMapping field = plan.values().storedField();
     usesEncodedUnits =
         field.type() == FieldType.SCALED_FLOAT && version.isAtLeast(FeatureVersion.V4);
     interval =
@@ -36,7 +36,7 @@ final class HistogramAggregator extends KeyedAggregator {
 
   @Override
   int getKeyId(long value) {
-    double number = usesEncodedUnits ? (double) value : decodeValue(value);
+    double number = usesEncodedUnits ? readEncodedUnits(value) : decodeValue(value);
     // Adding 0 turns -0 into 0.
     double intervalCount = Math.floor((number - offset) / interval) + 0.0;
     return keys.getOrAssignId(Double.doubleToRawLongBits(intervalCount));
@@ -50,6 +50,17 @@ final class HistogramAggregator extends KeyedAggregator {
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
     return buildHistogram(parent, definition.minDocCount(), isOnlyResult);
+  }
+
+  /** A {@code missing} between two units makes every value a double. Only it keeps its fraction. */
+  private double readEncodedUnits(long value) {
+    FieldValues values = plan.values();
+    if (values.field().type() == FieldType.SCALED_FLOAT) {
+      return (double) value;
+    }
+    double number = values.field().decodeValue(value);
+    double units = number * values.storedField().getScalingFactor();
+    return values.storedField().roundToPrecision(number) == number ? Math.rint(units) : units;
   }
 
   private double decodeValue(long value) {
