@@ -33,11 +33,17 @@ Three nodes and four shards took 8,468 updates and 4,651 sorted searches with ag
 45 moves started, two nodes were killed and five backups were taken. No checked answer was wrong. Afterwards every source equalled the acknowledged writes,
 and every column its source, also in each restored backup.
 
+A second run of 180 s had five kills, five pauses, five network cuts, 36 moves and four rollovers, while 49 of 80 top-level fields were widened. Each of its 2,356 searches agreed with the
+history of 21,792 acknowledged writes, as did every source and column before and after a crash of all nodes. Reading the code found what neither run did:
+a [lost write](bug-replay-uses-later-rules.md), [skipped hits](bug-widened-index-skips-hits.md), a [stalled bulk](bug-refused-widening-stalls-bulk.md)
+and [changed values](bug-widened-field-changes-integers.md).
+
 ## Limits
 
 - The writer pauses while it re-encodes. On one shard of 4M documents, the first fraction of three fields took 208, 200 and 123 ms. The column grows from 4 to 8 bytes a document.
 - A new field that has a fraction in its first request is an ordinary `double`, as before, and rounds large integers.
-- A backup rounds a large integer in its column if that was deleted, and the field widened, between the captures of two shards.
 - An inferred `float` is not widened, because its column has lost digits that a `double` would need.
+- A refusal holds for the rest of its bulk, and is decided before the earlier items have applied. An exact order needs a search after each of them.
+- `ignore_malformed` cannot ignore a fraction whose widening was refused, because a replica does not know the result of the search.
 
 **Test.** `WideningIT`, `WidenedColumnTest`, `WideningScenarioTest` and `InferenceContextTest.fieldOfAStoredIntegerAcceptsTheFractionOfAnotherStoredDocument`.

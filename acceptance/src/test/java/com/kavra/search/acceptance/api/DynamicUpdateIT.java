@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Updates that add fields, which need both the write coordinator and the real engine. */
@@ -127,8 +128,25 @@ final class DynamicUpdateIT {
     assertThat(updateBeforeAConflictingField("hats", 20)).isEqualTo(200);
   }
 
-  /** Returns the status of an update whose stored size is invalid for the next item's field. */
-  private static int updateBeforeAConflictingField(String index, int earlierUpdateCount) {
+  @Test
+  @ExpectedToFail(
+      value = "an update that adds no field does not wait for an earlier item",
+      withExceptions = AssertionError.class)
+  void earlierFieldRefusesTheStoredValueOfAnUpdate() {
+    storeUnmappedSize("caps");
+    String bulk =
+        """
+        {"index": {"_id": "2"}}
+        {"size": 42}
+        {"update": {"_id": "1"}}
+        {"doc": {"color": "red"}}
+        """;
+
+    assertThat(client.post("/caps/_bulk", bulk).requireSuccess().findValuesAsString("status"))
+        .containsExactly("201", "400");
+  }
+
+  private static void storeUnmappedSize(String index) {
     client
         .put(
             "/" + index,
@@ -137,6 +155,11 @@ final class DynamicUpdateIT {
           {"integers": {"match_mapping_type": "long", "mapping": {"type": "long"}}}]}}""")
         .requireSuccess();
     client.put("/" + index + "/_doc/1", "{\"size\": \"M\"}").requireSuccess();
+  }
+
+  /** Returns the status of an update whose stored size is invalid for the next item's field. */
+  private static int updateBeforeAConflictingField(String index, int earlierUpdateCount) {
+    storeUnmappedSize(index);
     StringBuilder bulk = new StringBuilder();
     for (int i = 0; i <= earlierUpdateCount; i++) {
       bulk.append("{\"update\": {\"_id\": \"1\"}}\n{\"doc\": {\"stock%d\": 1}}\n".formatted(i));

@@ -6,6 +6,7 @@ import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,7 +15,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A fraction changes an inferred long to a double. JSON arguments use single quotes. */
@@ -121,6 +124,107 @@ final class WideningIT {
         .containsExactly(400, 201);
     assertThat(client.get("/metrics").body())
         .containsPattern("kavra_write_truncated_total\\S* 2\\b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"asc, price, 0 1 2 4 3", "desc, price, 2 1 0 4 3", "asc, size, 1 2 0 4 3"})
+  void pagesOverAWidenedAndAnotherIndexHaveEveryHit(String order, String field, String expected) {
+    String prefix = order + "-" + field;
+    indexDocuments(prefix + "-other", 0, "{'" + field + "':1}");
+    indexDocuments(prefix + "-widened", 1, "{'price':2}");
+    indexDocuments(prefix + "-widened", 2, "{'price':2.5}", "{}");
+    indexDocuments(prefix + "-other", 4, "{}");
+
+    String body = "{'size':1,'sort':[{'price':{'order':'%s','unmapped_type':'long'}},'_id']%s}";
+    List<String> ids = new ArrayList<>();
+    String after = "";
+    while (ids.size() <= 5) {
+      JsonNode hit =
+          postJson("/" + prefix + "-*/_search", body.formatted(order, after)).at("/hits/hits/0");
+      if (hit.isMissingNode()) {
+        break;
+      }
+      ids.add(hit.get("_id").asString());
+      after = ",'search_after':" + hit.get("sort");
+    }
+    assertThat(ids).containsExactly(expected.split(" "));
+  }
+
+  @Test
+  void updateFailsAloneIfItsStoredFractionCannotWidenTheField() {
+    client.put("/mats", "{\"mappings\": {\"dynamic\": false}}").requireSuccess();
+    indexDocuments("mats", 0, "{'code':1.5}", "{}");
+    client.put("/mats/_mapping", "{\"dynamic\": true}").requireSuccess();
+    indexDocuments("mats", 2, "{'code':9007199254740993,'stock':1}");
+    String update = "{'update':{'_id':'%d'}}\n{'doc':{'stock':2}}\n";
+
+    JsonNode result = postJson("/mats/_bulk", update.formatted(0) + update.formatted(1));
+
+    assertThat(result.findValuesAsString("status")).containsExactly("400", "200");
+    assertThat(result.findValue("reason").asString()).contains("[code]", "document [2]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void coerceCannotChangeWhereItDecidesWhichValuesAreIgnored(boolean before, boolean after) {
+    String mapping =
+        "{\"properties\": {\"size\": {\"type\": \"long\", \"ignore_malformed\": true, \"coerce\": %s}}}";
+    String path = "/coerce-" + before;
+    client.put(path, "{\"mappings\": " + mapping.formatted(before) + "}").requireSuccess();
+    client.put(path + "/_mapping", mapping.formatted(before)).requireSuccess();
+
+    assertThat(client.put(path + "/_mapping", mapping.formatted(after)).status()).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"code", "other"})
+  void firstRequestWithAFractionRoundsNoInteger(String templateField) {
+    for (String index : List.of("first-", "second-")) {
+      createWithTemplate(index + templateField, templateField, "{'index':true}");
+    }
+    String unsafe = "{'code':9007199254740993}";
+
+    assertThat(indexDocuments("first-" + templateField, 0, unsafe, "{'code':1.5}"))
+        .containsExactly(201, 400);
+    assertThat(
+            indexDocuments(
+                "second-" + templateField,
+                0,
+                "{'code':1}",
+                "{'code':1.5}",
+                unsafe,
+                "{'code':1e300}"))
+        .containsExactly(201, 201, 400, 201);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the search for large integers runs before the earlier items",
+      withExceptions = AssertionError.class)
+  void fractionFollowsTheReplacementOfTheLastUnsafeIntegerInOneBulk() {
+    indexDocuments("stools", 0, "{'code':9007199254740993}");
+    String item = "{'index':{'_id':'0'}}\n{'code':%s}\n";
+
+    assertThat(
+            postJson("/stools/_bulk", item.formatted(2) + item.formatted(2.5))
+                .findValuesAsString("status"))
+        .containsExactly("200", "200");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a refused widening fails the write",
+      withExceptions = AssertionError.class)
+  void fractionThatCannotWidenIsIgnoredAsMalformed() {
+    createWithTemplate("vases", "code", "{'ignore_malformed':true}");
+    indexDocuments("vases", 0, "{'code':9007199254740993}");
+
+    assertThat(indexDocuments("vases", 1, "{'code':1.5}")).containsExactly(201);
+  }
+
+  private static void createWithTemplate(String index, String field, String mapping) {
+    String body = "{'mappings':{'dynamic_templates':[{'numbers':{'match':'%s','mapping':%s}}]}}";
+    client.put("/" + index, body.formatted(field, mapping).replace('\'', '"')).requireSuccess();
   }
 
   /** Sends one bulk request with consecutive ids, and returns the statuses of its items. */

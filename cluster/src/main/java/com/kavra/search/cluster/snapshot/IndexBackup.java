@@ -12,6 +12,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.mapping.LongWidening;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -99,11 +100,22 @@ final class IndexBackup {
                 .mapToLong(capture -> capture.schema().epoch())
                 .max()
                 .orElseThrow());
+    partitionsByCapture.keySet().forEach(capture -> checkFieldTypes(capture, definition));
     return Futures.collectUntilFailure(
             partitionsByCapture.entrySet().stream()
                 .map(entry -> uploadCapture(entry.getKey(), entry.getValue()))
                 .toList())
         .thenApply(shards -> new StoredIndex(definition, shards));
+  }
+
+  /** A checkpoint from before a widening may hold an integer that a restore would round. */
+  private static void checkFieldTypes(Capture capture, IndexMetadata definition) {
+    if (LongWidening.listChangedFields(capture.schema().mapping(), definition.schema().mapping())
+        .stream()
+        .anyMatch(LongWidening::isWidened)) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "a field changed from [long] to [double] after a checkpoint");
+    }
   }
 
   /** Returns the settings and the schema of one epoch, which is at least {@code capturedEpoch}. */

@@ -327,7 +327,7 @@ record MappingExtension(
   private static Mapping extendMapping(
       Mapping mapping, PendingWrite write, InferenceContext inference) {
     if (write.requiredMapping != null) {
-      return mapping.mergeDynamic(write.requiredMapping.additions(), inference.getFieldLimit());
+      return inference.mergeStoredFields(mapping, write.requiredMapping.additions());
     }
     Mapping extended = mapping;
     for (byte[] json : listDocuments(write.request)) {

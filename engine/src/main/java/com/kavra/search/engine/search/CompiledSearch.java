@@ -56,7 +56,7 @@ public final class CompiledSearch {
     this.fallbackFields = fallbackFields;
     this.weights = weights;
     QueryCompiler compiler = new QueryCompiler(schema, weights, nowMillis, request.isDerived());
-    sort = SortPlan.compile(request, compiler);
+    sort = SortPlan.compile(request, compiler, fallbackFields::hasField);
     query =
         compiledQuery != null
             ? compiledQuery

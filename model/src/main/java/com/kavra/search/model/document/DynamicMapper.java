@@ -6,6 +6,7 @@ import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.MappingOptions;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -47,8 +48,7 @@ public final class DynamicMapper {
       boolean hasFractions,
       FeatureVersion version) {
     return switch (detectToken(options, token, text)) {
-      case VALUE_NUMBER_INT ->
-          List.of(createNumberField(path, hasFractions ? FieldType.DOUBLE : FieldType.LONG));
+      case VALUE_NUMBER_INT -> List.of(inferIntegerField(path, text, hasFractions, version));
       case VALUE_NUMBER_FLOAT ->
           List.of(createNumberField(path, fitsFloat(text) ? FieldType.FLOAT : FieldType.DOUBLE));
       case VALUE_TRUE, VALUE_FALSE -> List.of(createField(path, FieldType.BOOLEAN));
@@ -71,6 +71,17 @@ public final class DynamicMapper {
       return token;
     }
     return Longs.tryParse(text) != null ? JsonToken.VALUE_NUMBER_INT : JsonToken.VALUE_NUMBER_FLOAT;
+  }
+
+  private static FieldMapping inferIntegerField(
+      String path, String text, boolean hasFractions, FeatureVersion version) {
+    if (hasFractions && !version.isAtLeast(FeatureVersion.V4)) {
+      return createNumberField(path, FieldType.DOUBLE);
+    }
+    FieldMapping field = createNumberField(path, FieldType.LONG);
+    return hasFractions && !LongWidening.isUnsafeInteger(text)
+        ? LongWidening.widenField(field)
+        : field;
   }
 
   private static boolean fitsFloat(String text) {

@@ -36,7 +36,7 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
   private @Nullable MappingBuilder update;
 
   DynamicUpdateBuilder(Mapping mapping, @Nullable InferenceContext inference) {
-    this(mapping, inference, FeatureVersion.LATEST);
+    this(mapping, inference, inference == null ? FeatureVersion.LATEST : inference.getVersion());
   }
 
   DynamicUpdateBuilder(

@@ -5,6 +5,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.Collection;
 import java.util.HashMap;
@@ -71,6 +72,19 @@ public final class InferenceContext {
   /** Returns {@code mapping} with the fields that {@code json} adds, or throws a 400. */
   public Mapping extendMapping(Mapping mapping, byte[] json) {
     return extendMapping(mapping, json, 0);
+  }
+
+  /** Returns {@code mapping} with the result of {@link #inferStoredFields}, or throws a 400. */
+  public Mapping mergeStoredFields(Mapping mapping, Mapping storedFields) {
+    for (FieldMapping field : storedFields.getVisibleFields()) {
+      String cause = wideningRefusalsByField.get(field.name());
+      if (cause != null && LongWidening.isWidened(field)) {
+        throw ErrorType.MAPPER_PARSING.createException(
+            "the stored document has a fraction in field [%s] of the inferred type [long], which cannot change to [double] %s",
+            field.name(), cause);
+      }
+    }
+    return mapping.mergeDynamic(storedFields, fieldLimit);
   }
 
   /** Like {@link #inferStoredFields(Mapping, byte[], FeatureVersion)}, with the latest rules. */

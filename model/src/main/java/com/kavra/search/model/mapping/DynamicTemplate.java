@@ -72,7 +72,14 @@ public final class DynamicTemplate {
         && !definition.has("format")) {
       definition.put("format", inferred.options().getFormat());
     }
-    return MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType());
+    Mapping member =
+        MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType());
+    if (inferred == null || hasFixedType() || !LongWidening.isWidened(inferred)) {
+      return member;
+    }
+    MappingBuilder builder = new MappingBuilder(member);
+    builder.replaceField(LongWidening.widenField(member.getFields().getFirst()));
+    return builder.build();
   }
 
   /** Returns the time to match one byte of a path, relative to that of parsing it. */

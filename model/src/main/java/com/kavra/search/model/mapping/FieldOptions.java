@@ -222,7 +222,9 @@ public final class FieldOptions {
 
   /** Returns the options after {@code update}, or null if it changes how values are indexed. */
   @Nullable FieldOptions tryUpdate(FieldOptions update) {
-    if (!getIndexingParameters().equals(update.getIndexingParameters())) {
+    // With ignore_malformed, coerce decides whether an accepted value is indexed.
+    if (!getIndexingParameters().equals(update.getIndexingParameters())
+        || (ignoresMalformed() && coerces != update.coerces)) {
       return null;
     }
     List<String> updatableKeys = FieldParameter.listUpdatableKeys();

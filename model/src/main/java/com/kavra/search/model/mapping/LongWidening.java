@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,26 @@ public final class LongWidening {
   /** A double holds every integer up to this magnitude. */
   public static final long MAX_SAFE_INTEGER = 1L << 53;
 
+  /** {@link #MAX_SAFE_INTEGER} has this many digits. */
+  private static final int MIN_UNSAFE_DIGIT_COUNT = 16;
+
+  private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
+
   private LongWidening() {}
+
+  /** Returns whether {@code text} is an unsafe integer, written without a point or an exponent. */
+  public static boolean isUnsafeInteger(String text) {
+    String number = text.trim();
+    if (number.length() < MIN_UNSAFE_DIGIT_COUNT || !INTEGER.matcher(number).matches()) {
+      return false;
+    }
+    Long integer = Longs.tryParse(number.replace("+", ""));
+    return integer == null || !isSafe(integer);
+  }
+
+  public static FieldMapping widenField(FieldMapping field) {
+    return changeDefinition(field, FieldType.DOUBLE, /* requiresSafeIntegers= */ true);
+  }
 
   public static boolean isWidened(FieldMapping field) {
     return field.type() == FieldType.DOUBLE && field.options().requiresSafeIntegers();
@@ -46,17 +66,16 @@ public final class LongWidening {
    */
   public static @Nullable FieldMapping findRequiredDefinition(FieldMapping field, String text) {
     if (isWidened(field)) {
-      Long integer = Longs.tryParse(text.trim());
       checkArgument(
-          integer == null || isSafe(integer),
-          "an earlier fraction changed the inferred type from [long], and [double] would round an integer beyond 2^53");
+          !isUnsafeInteger(text),
+          "a fraction changed the inferred type from [long], and [double] would round an integer beyond 2^53");
       return null;
     }
     if (field.type() != FieldType.LONG || !field.options().isInferred()) {
       return null;
     }
     if (field.options().coerces() && FieldType.LONG.dropsFraction(text)) {
-      return changeDefinition(field, FieldType.DOUBLE, /* requiresSafeIntegers= */ true);
+      return widenField(field);
     }
     return field.options().requiresSafeIntegers()
             && !isSafe(field.encodeValue(text, /* coerces= */ true))

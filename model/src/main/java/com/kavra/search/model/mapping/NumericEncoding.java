@@ -67,7 +67,11 @@ final class NumericEncoding {
       case INTEGER -> parseIntegral(text, Integer.MIN_VALUE, Integer.MAX_VALUE);
       case SHORT -> parseIntegral(text, Short.MIN_VALUE, Short.MAX_VALUE);
       case BYTE -> parseIntegral(text, Byte.MIN_VALUE, Byte.MAX_VALUE);
-      case DOUBLE -> encodeDouble(parseFiniteDouble(text));
+      case DOUBLE -> {
+        double value = parseFiniteDouble(text);
+        // A long has stored -0 as 0, and adding 0 does the same.
+        yield encodeDouble(LongWidening.isWidened(field) ? value + 0.0 : value);
+      }
       case FLOAT -> flipNegativeBits(Float.floatToIntBits(parseFiniteFloat(text)));
       case SCALED_FLOAT -> Math.round(parseFiniteDouble(text) * field.getScalingFactor());
       case BOOLEAN -> parseBoolean(text);

@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingParser;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class InferenceContextTest {
   @ParameterizedTest
@@ -86,6 +91,66 @@ final class InferenceContextTest {
             Mapping.EMPTY, "{\"user_id\": 100000003}".getBytes(UTF_8));
 
     assertThat(additions.findField("user_id").type()).isEqualTo(FieldType.LONG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9007199254740993",
+        "18446744073709551615",
+        "-9223372036854775809",
+        "\"+9007199254740993\""
+      })
+  void widenedFieldRefusesAnIntegerThatItWouldRound(String integer) {
+    Mapping mapping = inferWidenedMapping();
+
+    assertThatThrownBy(
+            () -> DocumentParser.parse(mapping, ("{\"n\": " + integer + "}").getBytes(UTF_8)))
+        .hasMessageContaining("beyond 2^53");
+  }
+
+  @Test
+  void widenedFieldHasOneZeroLikeItsLong() {
+    FieldMapping field = inferWidenedMapping().findField("n");
+
+    assertThat(Stream.of("-0", "-0.0"))
+        .map(field::encodeValue)
+        .containsOnly(field.encodeValue("0"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "an inferred float is not widened", withExceptions = AssertionError.class)
+  void fieldThatStartsWithAFractionKeepsALaterInteger() {
+    FieldMapping field = inferMapping("{\"n\": 0.5}", "{\"n\": 16777217}").findField("n");
+
+    assertThat(field.decodeValue(field.encodeValue("16777217"))).isEqualTo(16_777_217);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a sub-field is never marked as inferred",
+      withExceptions = AssertionError.class)
+  void subFieldOfTheDynamicTypeKeepsAFraction() {
+    Mapping templates =
+        MappingParser.parse(
+            Json.MAPPER.readTree(
+                """
+                {"dynamic_templates": [{"all": {"match": "*", "mapping":
+                  {"fields": {"number": {"type": "{dynamic_type}"}}}}}]}"""));
+    byte[] source = "{\"n\": 1.5}".getBytes(UTF_8);
+    InferenceContext inference = new InferenceContext(100);
+    Mapping mapping =
+        inference.extendMapping(
+            inference.extendMapping(templates, "{\"n\": 1}".getBytes(UTF_8)), source);
+
+    assertThat(DocumentParser.parse(mapping, source).values())
+        .map(value -> value.field().decodeValue(value.number()))
+        .containsExactly(1.5, 1.5);
+  }
+
+  private static Mapping inferWidenedMapping() {
+    return new InferenceContext(100)
+        .extendMapping(inferMapping("{\"n\": 1}"), "{\"n\": 1.5}".getBytes(UTF_8));
   }
 
   private static Mapping inferMapping(String... documents) {

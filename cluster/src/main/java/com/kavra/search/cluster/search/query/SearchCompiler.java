@@ -117,8 +117,7 @@ final class SearchCompiler {
     List<CompiledSearch> searches = new ArrayList<>(indices.size());
     FallbackFields fallbackFields =
         FallbackFields.selectFields(
-            search.request().aggregations(),
-            Lists.transform(indices, index -> index.schema().mapping()));
+            search.request(), Lists.transform(indices, index -> index.schema().mapping()));
     for (IndexMetadata index : indices) {
       CurrentTask.pollPreemption();
       CompiledSearch compiled =

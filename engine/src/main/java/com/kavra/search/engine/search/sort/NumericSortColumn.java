@@ -7,7 +7,6 @@ import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SortKey;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -91,15 +90,7 @@ public final class NumericSortColumn implements FieldSortColumn {
             ? new SortValue.OfLong(integer)
             : new SortValue.OfDouble(Double.parseDouble(text));
       }
-      case DOUBLE, SCALED_FLOAT -> {
-        double number = Double.parseDouble(text);
-        // A page from before the widening shows a missing value as the highest or lowest long.
-        boolean isMissing =
-            LongWidening.isWidened(field)
-                && Math.abs(number) == 0x1p63
-                && (long) number == missingValue;
-        yield isMissing ? decodeValue(missingValue) : new SortValue.OfDouble(number);
-      }
+      case DOUBLE, SCALED_FLOAT -> new SortValue.OfDouble(Double.parseDouble(text));
       default ->
           switch (value) {
             case Scalar.Integral(long number) -> new SortValue.OfLong(number);

@@ -8,12 +8,14 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,17 @@ public record SortPlan(
 
   /** Resolves the order of hits in the level of {@code compiler}, or throws a 400. */
   public static SortPlan compile(SearchRequest request, QueryCompiler compiler) {
+    return compile(request, compiler, _ -> false);
+  }
+
+  /**
+   * Like {@link #compile(SearchRequest, QueryCompiler)}, for one of several indices.
+   *
+   * @param isWidenedInPart accepts a widened field if another index of the search has not widened
+   *     it
+   */
+  public static SortPlan compile(
+      SearchRequest request, QueryCompiler compiler, Predicate<FieldMapping> isWidenedInPart) {
     List<SortKey> keys = request.sort().isEmpty() ? List.of(BY_RELEVANCE) : request.sort();
     List<SortColumn> columns = new ArrayList<>(keys.size());
     List<SortValue> searchAfter = new ArrayList<>();
@@ -45,7 +58,8 @@ public record SortPlan(
       try {
         SortColumn column = createColumn(key, compiler);
         if (!request.searchAfter().isEmpty()) {
-          searchAfter.add(column.parseValue(request.searchAfter().get(columns.size())));
+          SortValue value = column.parseValue(request.searchAfter().get(columns.size()));
+          searchAfter.add(widenMissingValue(value, key, compiler.getMapping(), isWidenedInPart));
         }
         columns.add(column);
       } catch (IllegalArgumentException e) {
@@ -78,6 +92,23 @@ public record SortPlan(
   /** Returns whether the highest score is reported, and need not be that of the first hit. */
   public boolean needsAllScores() {
     return tracksScores && !isLedByRelevance();
+  }
+
+  /**
+   * A page from before a widening shows a missing value as the highest or lowest long. So does a
+   * hit of an index that still has a long, and that precedes the missing values of this index.
+   */
+  private static SortValue widenMissingValue(
+      SortValue value, SortKey key, Mapping mapping, Predicate<FieldMapping> isWidenedInPart) {
+    if (Math.abs(value.toDouble()) != 0x1p63
+        || !(key instanceof SortKey.Field fieldKey)
+        || fieldKey.missingValue() != null) {
+      return value;
+    }
+    FieldMapping field = mapping.findField(fieldKey.field());
+    return field != null && LongWidening.isWidened(field) && !isWidenedInPart.test(field)
+        ? new SortValue.OfDouble(Math.copySign(Double.POSITIVE_INFINITY, value.toDouble()))
+        : value;
   }
 
   private static SortColumn createColumn(SortKey key, QueryCompiler compiler) {
