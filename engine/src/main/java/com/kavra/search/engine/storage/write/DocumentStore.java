@@ -256,8 +256,7 @@ public final class DocumentStore {
     if (source != null
         && current != null
         && current.isLive()
-        // Otherwise it is from ShardEngine.exportForReplay, and may have had a later mapping.
-        && current.getSequenceNumber() < state.sequenceNumber()
+        && !mayHaveLaterMapping(current, state, entryVersion)
         && (ignoresLateFields || !hasUnindexedField(current, entryVersion))
         && tryUpdateColumns(current, source, state, entryVersion)) {
       return;
@@ -291,6 +290,18 @@ public final class DocumentStore {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether {@code current} is from {@code ShardEngine.exportForReplay} and must be
+   * replaced whole. A later document may have unmapped fields, and since version 4 the same one may
+   * have a narrowed column.
+   */
+  private static boolean mayHaveLaterMapping(
+      CurrentDocument current, DocumentState state, FeatureVersion entryVersion) {
+    return current.getSequenceNumber() > state.sequenceNumber()
+        || (current.getSequenceNumber() == state.sequenceNumber()
+            && entryVersion.isAtLeast(FeatureVersion.V4));
   }
 
   private boolean tryUpdateColumns(
