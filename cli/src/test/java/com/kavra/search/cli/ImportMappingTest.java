@@ -255,4 +255,17 @@ final class ImportMappingTest extends ImportTestCase {
     assertThat(creations)
         .containsExactly("{\"settings\":{\"index.mapping.total_fields.limit\":2200}}");
   }
+
+  @Test
+  void fieldLimitOfANewIndexCountsObjects() throws IOException {
+    List<String> creations = server.recordIndexCreations();
+    String rows =
+        IntStream.range(0, 400)
+            .mapToObj("{\"id\":%1$d,\"specs\":{\"name%1$d\":{\"value\":\"a\"}}}\n"::formatted)
+            .collect(Collectors.joining());
+
+    assertThat(runImport(writeFile("a.jsonl", rows))).isZero();
+    assertThat(creations)
+        .containsExactly("{\"settings\":{\"index.mapping.total_fields.limit\":2203}}");
+  }
 }

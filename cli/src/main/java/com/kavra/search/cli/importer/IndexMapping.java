@@ -18,7 +18,9 @@ import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.model.mapping.MappingRenderer;
 import com.kavra.search.model.mapping.ObjectMapping;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -99,14 +101,25 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
   }
 
   /**
-   * Creates a missing index with a higher field limit, if the default may not hold {@code
-   * pathCount} fields.
+   * Creates a missing index with a higher field limit, if the default may not hold the fields at
+   * {@code paths} and their objects.
    */
-  void createIndexForFieldCount(int pathCount, RowSink sink) {
+  void createIndexForFields(Set<String> paths, RowSink sink) {
     IndexSetting setting = IndexSetting.TOTAL_FIELDS_LIMIT;
     long defaultLimit = IndexSettings.DEFAULTS.getValue(setting);
+    long objectCount =
+        paths.stream()
+            .flatMap(
+                path ->
+                    Stream.iterate(
+                        ObjectMapping.getParentPath(path),
+                        parent -> !parent.isEmpty(),
+                        ObjectMapping::getParentPath))
+            .distinct()
+            .limit(MAX_RAISED_FIELD_LIMIT)
+            .count();
     // A string gives a text and a keyword field.
-    long fieldCount = 2L * pathCount;
+    long fieldCount = 2L * paths.size() + objectCount;
     long limit = fieldCount + defaultLimit;
     if (fieldCount <= defaultLimit
         || limit > MAX_RAISED_FIELD_LIMIT
@@ -118,7 +131,7 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
     if (sendWithRetries(() -> client.put(indexPath, body)).isSuccess()) {
       sink.printNote(
           "The rows have %d distinct fields, so the index is created with %s %d"
-              .formatted(pathCount, setting.getKey(), limit));
+              .formatted(paths.size(), setting.getKey(), limit));
     }
   }
 

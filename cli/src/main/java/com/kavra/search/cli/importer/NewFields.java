@@ -38,7 +38,7 @@ final class NewFields {
 
   /** Maps the fields whose inferred type would not hold every value, and reports what it does. */
   void applyMapping(IndexMapping mapping, String inputName, RowSink sink) {
-    mapping.createIndexForFieldCount(fieldsByPath.size(), sink);
+    mapping.createIndexForFields(fieldsByPath.keySet(), sink);
     fractionalPaths.clear();
     undecidedPaths.clear();
     fieldsByPath.forEach(
