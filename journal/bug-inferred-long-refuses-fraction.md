@@ -30,11 +30,12 @@ so an export or a backup from before the change is re-encoded when it is attache
 ## Checked
 
 Three nodes and four shards took 8,468 updates and 4,651 sorted searches with aggregations in 45 s, while 40 fields were widened, 20 more raced fractions against large integers,
-45 moves started, two nodes were killed and five backups were taken. No checked answer was wrong. Afterwards every source equalled the acknowledged writes,
-and every column its source, also in each restored backup.
+45 moves started, two nodes were killed and five backups were taken. No checked answer was wrong. Afterwards every source equalled the acknowledged writes.
+Its check of the columns proved nothing, because `docvalue_fields` is derived from the source.
 
-A second run of 180 s had five kills, five pauses, five network cuts, 36 moves and four rollovers, while 49 of 80 top-level fields were widened. Each of its 2,356 searches agreed with the
-history of 21,792 acknowledged writes, as did every source and column before and after a crash of all nodes. Reading the code found what neither run did:
+Two later runs, of 180 and 130 s, had nine kills, nine pauses, eight network cuts, 63 started moves and six rollovers, while 100 fields were widened. Each of their 5,074 searches
+agreed with the history of 48,261 acknowledged writes, as did every source before and after a crash of all nodes. The second read the columns as sort values, also in five restored
+backups, and each equalled its source. Reading the code found what no run did:
 a [lost write](bug-replay-uses-later-rules.md), [skipped hits](bug-widened-index-skips-hits.md), a [stalled bulk](bug-refused-widening-stalls-bulk.md)
 and [changed values](bug-widened-field-changes-integers.md).
 
