@@ -158,6 +158,12 @@ public interface ShardEngine extends AutoCloseable {
   CompletableFuture<Void> exportForReplay(
       PartitionId partition, long nextSequenceNumber, Path directory);
 
+  /**
+   * Captures the current content, and computes its digest in the background. Cancelling the future
+   * stops that. It fails if the values that are overwritten meanwhile take too much memory.
+   */
+  CompletableFuture<ContentDigest> computeDigest();
+
   /** Makes the next periodic checks verify every file, because one may be damaged. */
   default void requestVerification() {}
 

@@ -71,7 +71,8 @@ public final class RandomRun {
   private static SimulationSettings drawSettings(SplittableRandom random) {
     SimulationSettings defaults = SimulationSettings.DEFAULT;
     Duration repairDelay = Duration.ofSeconds(random.nextBoolean() ? 60 : 3);
-    // With these short periods, a clock jump expires tombstones, and idle sessions expire.
+    // With these short periods, a clock jump expires tombstones, idle sessions expire, and
+    // replicas are compared throughout the run.
     ShardSettings shard = defaults.shard();
     ShardSettings expiringShard =
         new ShardSettings(
@@ -81,7 +82,8 @@ public final class RandomRun {
             shard.maxNodeQueuedBytes(),
             shard.minEntryInterval(),
             Duration.ofSeconds(40),
-            Duration.ofSeconds(4));
+            Duration.ofSeconds(4),
+            /* comparisonInterval= */ Duration.ofSeconds(1));
     return defaults
         .withController(ControllerSettings.DEFAULT.withDelays(repairDelay, Duration.ofSeconds(1)))
         .withShard(random.nextBoolean() ? shard : expiringShard)

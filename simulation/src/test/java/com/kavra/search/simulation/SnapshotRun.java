@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.snapshot.RestoreOptions;
 import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
@@ -15,6 +16,7 @@ import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.check.ReplicaComparisonChecker;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.fault.FaultInjector;
@@ -60,15 +62,13 @@ final class SnapshotRun {
   }
 
   void run() throws IOException {
-    SimulatedCluster source =
-        SimulatedCluster.start(seed, random.nextInt(3, 7), SimulationSettings.DEFAULT);
+    SimulatedCluster source = startCluster();
     List<SnapshotInfo> snapshots = createSnapshots(source);
     assertThat(snapshots)
         .extracting(snapshot -> snapshot.summary().name())
         .containsAll(Sets.difference(confirmedSnapshots, deletedSnapshots));
 
-    SimulatedCluster target =
-        SimulatedCluster.start(seed, random.nextInt(3, 7), SimulationSettings.DEFAULT);
+    SimulatedCluster target = startCluster();
     target.createIndex(1, 1);
     try (Stream<Path> paths = Files.walk(source.getSharedDirectory())) {
       for (Path path : paths.toList()) {
@@ -80,6 +80,18 @@ final class SnapshotRun {
       restoreSnapshot(target, faults, snapshot);
       checkRestoredIndex(target, snapshot.summary().name());
     }
+  }
+
+  /** Replicas are compared throughout the snapshots and restores. */
+  private SimulatedCluster startCluster() {
+    SimulatedCluster cluster =
+        SimulatedCluster.start(
+            seed,
+            random.nextInt(3, 7),
+            SimulationSettings.DEFAULT.withShard(
+                ShardSettings.DEFAULT.withComparisonInterval(Duration.ofSeconds(1))));
+    ReplicaComparisonChecker.attach(cluster);
+    return cluster;
   }
 
   private List<SnapshotInfo> createSnapshots(SimulatedCluster cluster) {

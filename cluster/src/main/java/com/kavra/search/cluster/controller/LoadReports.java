@@ -272,6 +272,13 @@ final class LoadReports implements ReplicaStates {
             > shard.getVoters().size() / 2;
   }
 
+  /**
+   * Returns whether the replicas of {@code shard} differ, and no majority shows which are correct.
+   */
+  boolean isDivergent(ShardInfo shard) {
+    return findLatestReport(shard).filter(ReplicaReport::divergent).isPresent();
+  }
+
   boolean hasUnusableReplica() {
     return unusableReplicasByNode.values().stream().anyMatch(groups -> !groups.isEmpty());
   }

@@ -93,7 +93,9 @@ final class StatusBuilder {
         unavailableShards.add(shard.id());
       }
     }
-    return new HealthSummary(health, unavailableShards);
+    List<ShardId> divergentShards =
+        map.getShards().stream().filter(context.reports()::isDivergent).map(ShardInfo::id).toList();
+    return new HealthSummary(health, unavailableShards, divergentShards);
   }
 
   /** Returns the part of the cluster's health that belongs to no shard. */
@@ -143,6 +145,7 @@ final class StatusBuilder {
           activeReplicas.size() < copyCount
                   || shard.getVoters().size() < index.getVoterCount()
                   || isSuspendedByRecovery(map, shard, leader)
+                  || context.reports().isDivergent(shard)
                   || moves.hasFailingMove(map, shard.id())
                   || !areHealthy(shard.getServingReplicas(), ShardService.toGroupId(shard.id()))
               ? Health.YELLOW

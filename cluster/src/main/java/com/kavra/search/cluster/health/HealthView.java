@@ -80,6 +80,13 @@ public record HealthView(
                   map.getIndex(shard.indexId()).name(),
                   map.getSortedNodeNames(shard.getVoters())));
     }
+    for (ShardInfo shard : shardsInUse) {
+      if (summary != null && summary.divergentShards().contains(shard.id())) {
+        problems.add(
+            "The copies of shard %s of index [%s] differ, and no majority agrees; see GET /_kavra/comparisons"
+                .formatted(shard.id(), map.getIndex(shard.indexId()).name()));
+      }
+    }
     boolean canServe =
         unavailableShards.isEmpty()
             || (summary != null && unavailableShards.size() < shardsInUse.size());

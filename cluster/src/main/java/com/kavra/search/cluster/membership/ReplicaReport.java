@@ -1,5 +1,8 @@
 package com.kavra.search.cluster.membership;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
 import java.util.List;
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader that the replica follows, or itself once it accepts writes
  * @param serving whether the replica runs and has caught up since it was opened
  * @param suspended on a leader, whether a recovery or deletion has suspended the shard
+ * @param divergent whether the shard's replicas differ without a majority; absent before feature
+ *     version 4
  * @param stalled whether its disk or writer thread makes no progress
  * @param warmingUp whether its node is warming up
  * @param copyingCheckpoint whether it downloads or installs a peer's checkpoint
@@ -26,6 +31,8 @@ public record ReplicaReport(
     @Nullable NodeId leader,
     boolean serving,
     boolean suspended,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean divergent,
     boolean stalled,
     boolean warmingUp,
     boolean copyingCheckpoint,

@@ -3,6 +3,8 @@ package com.kavra.search.cluster.node;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.comparison.ComparisonAdmin;
+import com.kavra.search.cluster.comparison.ComparisonService;
 import com.kavra.search.cluster.controller.ControllerClient;
 import com.kavra.search.cluster.controller.ControllerService;
 import com.kavra.search.cluster.membership.DataDirectory;
@@ -60,6 +62,7 @@ public final class ClusterNode {
   private final RepositoryAdmin repositoryAdmin;
   private final SnapshotAdmin snapshotAdmin;
   private final RecoveryAdmin recoveryAdmin;
+  private final ComparisonAdmin comparisonAdmin;
   private final RecoveryParticipant recoveryParticipant;
   private final ReplicationService replication;
   private final ShardService shardService;
@@ -110,6 +113,9 @@ public final class ClusterNode {
     shardService.addOpenListener(
         replica -> MetadataMemoryLimiter.startChecks(replica, shardClient));
     LearnerUpdater.start(shardService, mapSource, environment.executor());
+    ComparisonService.start(
+        environment, mapSource, shardService, settings.shard().comparisonInterval());
+    comparisonAdmin = new ComparisonAdmin(mapSource, shardClient);
     searchService =
         new SearchService(
             new SearchEnvironment(
@@ -237,6 +243,10 @@ public final class ClusterNode {
 
   public SnapshotAdmin getSnapshotAdmin() {
     return snapshotAdmin;
+  }
+
+  public ComparisonAdmin getComparisonAdmin() {
+    return comparisonAdmin;
   }
 
   public RecoveryAdmin getRecoveryAdmin() {

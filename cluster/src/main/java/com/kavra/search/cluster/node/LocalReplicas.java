@@ -131,8 +131,12 @@ final class LocalReplicas implements ReplicaHost {
 
   @Override
   public @Nullable Throwable findFailure(GroupId groupId) {
-    ReplicatedGroup<?> group = findGroup(groupId);
-    return group == null ? null : group.getStatus().failure();
+    if (groupId.equals(MetadataReplica.GROUP_ID)) {
+      ReplicatedGroup<?> group = metadataReplica.findGroup();
+      return group == null ? null : group.getStatus().failure();
+    }
+    ShardReplica replica = shardService.findReplica(ShardService.toShardId(groupId));
+    return replica == null ? null : replica.findFailure();
   }
 
   @Override
@@ -175,6 +179,7 @@ final class LocalReplicas implements ReplicaHost {
               metadataGroup,
               metadataGroup.getStatus(),
               /* isSuspended= */ false,
+              /* isDivergent= */ false,
               metadataGroup.getAppliedIndex(),
               0,
               List.of()));
@@ -231,6 +236,7 @@ final class LocalReplicas implements ReplicaHost {
         replica.getGroup(),
         report.group(),
         replica.isSuspendedLeader(),
+        replica.getStateMachine().getComparisons().getState().hasUnresolvedDivergence(),
         report.appliedIndex(),
         report.documentCount(),
         partitionsByGeneration.values().stream()
@@ -243,6 +249,7 @@ final class LocalReplicas implements ReplicaHost {
       ReplicatedGroup<?> group,
       GroupStatus status,
       boolean isSuspended,
+      boolean isDivergent,
       long appliedIndex,
       long documentCount,
       List<GenerationLoad> generations) {
@@ -257,6 +264,7 @@ final class LocalReplicas implements ReplicaHost {
         isElectedButNotReady ? null : status.leader(),
         status.isRecovered() && status.failure() == null,
         isSuspended,
+        isDivergent,
         group.isStalled(),
         !groupId.equals(MetadataReplica.GROUP_ID) && !warmUpState.hasFullCapacity(),
         group.isCopyingCheckpoint(),

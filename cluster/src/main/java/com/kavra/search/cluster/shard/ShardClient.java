@@ -8,6 +8,7 @@ import com.kavra.search.cluster.shard.ownership.MoveStatus;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
+import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
@@ -167,6 +168,12 @@ public final class ShardClient {
             new LeadershipTransferRequest(shard.id(), target),
             ATTEMPT_TIMEOUT)
         .thenAccept(_ -> {});
+  }
+
+  /** Returns the state of the comparison of replicas, as the leader has applied it. */
+  public CompletableFuture<ComparisonState> getComparisonState(ShardInfo shard) {
+    return sendToLeader(
+        ShardLocation.of(shard), ShardMessages.GET_COMPARISON, shard.id(), ATTEMPT_TIMEOUT);
   }
 
   /** Appends any command to the log of {@code shard}. */

@@ -31,8 +31,10 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's copy of a shard: its state machine, and its member of the shard's replicated group.
@@ -49,6 +51,7 @@ public final class ShardReplica implements ReadableReplica {
   private final SerialExecutor writerExecutor;
   private final WriteBatcher writeBatcher;
   private volatile boolean isClosed;
+  private volatile boolean isQuarantined;
   private volatile PartitionSizes partitionSizes =
       new PartitionSizes(ImmutableSortedMap.of(), ImmutableSortedSet.of());
   private volatile long documentCount;
@@ -154,6 +157,21 @@ public final class ShardReplica implements ReadableReplica {
     boolean isSuspended = snapshot.isIndexDeleted();
     snapshot.release();
     return isSuspended;
+  }
+
+  /** Makes the node close this replica and keep it closed, so that the controller replaces it. */
+  public CompletableFuture<Void> enterQuarantine(Executor fileExecutor) {
+    isQuarantined = true;
+    return CompletableFuture.runAsync(directory::markQuarantined, fileExecutor);
+  }
+
+  public boolean isQuarantined() {
+    return isQuarantined;
+  }
+
+  /** Returns why this replica must be closed, or null if it is running. */
+  public @Nullable Throwable findFailure() {
+    return isQuarantined ? directory.createQuarantineException() : group.getStatus().failure();
   }
 
   public boolean isClosed() {

@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param tombstoneRetention far longer than the longest search, which therefore never finds one id
  *     in two generations
  * @param sessionIdleTimeout far longer than a coordinator retries a write
+ * @param comparisonInterval the time between two comparisons of replicas that were equal
  */
 public record ShardSettings(
     int maxEntryBytes,
@@ -23,7 +24,8 @@ public record ShardSettings(
     long maxNodeQueuedBytes,
     Duration minEntryInterval,
     Duration tombstoneRetention,
-    Duration sessionIdleTimeout) {
+    Duration sessionIdleTimeout,
+    Duration comparisonInterval) {
   public static final ShardSettings DEFAULT =
       new ShardSettings(
           512 << 10,
@@ -32,7 +34,8 @@ public record ShardSettings(
           Runtime.getRuntime().maxMemory() / 8,
           Duration.ofMillis(5),
           Duration.ofMinutes(10),
-          Duration.ofMinutes(10));
+          Duration.ofMinutes(10),
+          Duration.ofHours(24));
 
   public ShardSettings withTombstoneRetention(Duration retention) {
     return new ShardSettings(
@@ -42,6 +45,19 @@ public record ShardSettings(
         maxNodeQueuedBytes,
         minEntryInterval,
         retention,
-        sessionIdleTimeout);
+        sessionIdleTimeout,
+        comparisonInterval);
+  }
+
+  public ShardSettings withComparisonInterval(Duration interval) {
+    return new ShardSettings(
+        maxEntryBytes,
+        pipelineThresholdBytes,
+        maxQueuedBytes,
+        maxNodeQueuedBytes,
+        minEntryInterval,
+        tombstoneRetention,
+        sessionIdleTimeout,
+        interval);
   }
 }

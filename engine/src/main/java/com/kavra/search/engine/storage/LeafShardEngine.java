@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage;
 
+import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.IdCursor;
@@ -346,6 +347,15 @@ final class LeafShardEngine implements ShardEngine {
             createSnapshot());
     mergeScheduler.getWorkloadDetector().recordExport(completion);
     return completion;
+  }
+
+  @Override
+  public CompletableFuture<ContentDigest> computeDigest() {
+    ContentDigest.Builder digest = new ContentDigest.Builder();
+    for (PartitionCounters counters : totals.getAll()) {
+      digest.addCounter(counters.getPartitionOrdinal(), counters.getNextSequenceNumber());
+    }
+    return new DigestTask(context, createSnapshot(), digest).startScan();
   }
 
   @Override

@@ -71,6 +71,10 @@ final class ReplicaAgreementTest {
           case 2, 3, 4 -> restarting.runAllTasks();
           case 5 -> smallHeap.runAllTasks();
           case 6 -> replicas.forEach(replica -> replica.getEngine().expireTombstones(_ -> true, 2));
+          case 7, 8 ->
+              assertAgreement(
+                  replica ->
+                      List.of(replica.await(replica.getEngine().computeDigest()).toString()));
           default -> {}
         }
         assertAgreement(ReplicaAgreementTest::describeState);

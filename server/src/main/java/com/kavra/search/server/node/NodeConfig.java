@@ -83,9 +83,13 @@ public record NodeConfig(
             reader.getList("path.repo").stream().map(Path::of).toList(),
             readControllerSettings(reader),
             readReplicationSettings(reader),
-            ShardSettings.DEFAULT.withTombstoneRetention(
-                reader.getDuration(
-                    "shard.tombstone_retention", ShardSettings.DEFAULT.tombstoneRetention())),
+            ShardSettings.DEFAULT
+                .withTombstoneRetention(
+                    reader.getDuration(
+                        "shard.tombstone_retention", ShardSettings.DEFAULT.tombstoneRetention()))
+                .withComparisonInterval(
+                    reader.getDuration(
+                        "shard.comparison_interval", ShardSettings.DEFAULT.comparisonInterval())),
             WriteSettings.createForHeap(Runtime.getRuntime().maxMemory()),
             reader.getBoolean("search.force_waves") ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
     LogLibrary logLibrary = reader.getEnum("replication.log", LogLibrary.DEFAULT);

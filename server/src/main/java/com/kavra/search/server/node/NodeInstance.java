@@ -12,6 +12,7 @@ import com.kavra.search.engine.storage.LeafEngineFactory;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.scheduler.JvmThreads;
 import com.kavra.search.server.admin.ClusterEndpoints;
+import com.kavra.search.server.admin.ComparisonEndpoints;
 import com.kavra.search.server.admin.RecoveryEndpoints;
 import com.kavra.search.server.console.ConsoleRoutes;
 import com.kavra.search.server.http.HttpServer;
@@ -205,6 +206,7 @@ final class NodeInstance implements Closeable {
     new RepositoryEndpoints(node.getMapSource(), node.getRepositoryAdmin()).register(router);
     new SnapshotEndpoints(node.getMapSource(), node.getSnapshotAdmin()).register(router);
     new RecoveryEndpoints(node.getRecoveryAdmin()).register(router);
+    new ComparisonEndpoints(node.getComparisonAdmin()).register(router);
     MonitoringApi.register(
         router,
         new StatisticsCollector(

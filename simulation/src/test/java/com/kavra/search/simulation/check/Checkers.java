@@ -43,6 +43,7 @@ public final class Checkers {
             new I8ReplicaContent(cluster, history),
             new I7PlacementIndependence(cluster),
             new GreenHealthChecker(cluster),
+            new ReplicaComparisonChecker(cluster),
             new I1MapIsAHint(cluster, workload));
   }
 

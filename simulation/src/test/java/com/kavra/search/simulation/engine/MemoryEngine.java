@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Bytes;
+import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
@@ -183,6 +184,17 @@ public final class MemoryEngine implements ShardEngine {
                 it ->
                     it.isTombstone()
                         && it.sequenceNumber() < sequenceNumberLimits.getOrDefault(id, 0L)));
+  }
+
+  @Override
+  public CompletableFuture<ContentDigest> computeDigest() {
+    ContentDigest.Builder builder = new ContentDigest.Builder();
+    partitions.forEach(
+        (id, partition) -> {
+          builder.addCounter(id.toOrdinal(), getNextSequenceNumber(id));
+          partition.states().values().forEach(state -> builder.addDocument(id.toOrdinal(), state));
+        });
+    return CompletableFuture.supplyAsync(builder::build, fileExecutor);
   }
 
   @Override

@@ -92,8 +92,8 @@ enum DeliberateBug {
   REPORT_GREEN_WITHOUT_A_COPY(
       new Edit(
           "cluster.controller.StatusBuilder",
-          "new HealthSummary(health, unavailableShards)",
-          "new HealthSummary(Health.GREEN, unavailableShards)")),
+          "new HealthSummary(health, unavailableShards,",
+          "new HealthSummary(Health.GREEN, unavailableShards,")),
   LET_A_ROLLED_BACK_DISK_VOTE(Edit.SKIP_DISK_EPOCH_CHECK),
   LET_AN_EMPTIED_DISK_VOTE(
       Edit.SKIP_DISK_EPOCH_CHECK,

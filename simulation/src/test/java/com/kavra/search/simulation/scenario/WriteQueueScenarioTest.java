@@ -38,7 +38,8 @@ final class WriteQueueScenarioTest {
                       /* maxNodeQueuedBytes= */ 400 << 10,
                       DEFAULTS.minEntryInterval(),
                       DEFAULTS.tombstoneRetention(),
-                      DEFAULTS.sessionIdleTimeout())));
+                      DEFAULTS.sessionIdleTimeout(),
+                      DEFAULTS.comparisonInterval())));
   private final SimulatedNode leader = scenario.getLeader(scenario.source);
   private final SimulatedNode follower = scenario.getFollower(scenario.source);
 

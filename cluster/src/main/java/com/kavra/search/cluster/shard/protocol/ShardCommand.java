@@ -133,6 +133,21 @@ public sealed interface ShardCommand {
   record ResumeShard(long recoveryNumber, @JsonSetter(nulls = Nulls.AS_EMPTY) int randomSkipCount)
       implements RecoveryCommand {}
 
+  /** A step of a comparison of the replicas. Needs feature version 4. */
+  sealed interface ComparisonCommand extends ShardCommand {}
+
+  /** Makes the leader start a comparison. */
+  record RequestComparison() implements ComparisonCommand {}
+
+  /**
+   * Makes each replica compute the digest of its content as of this entry. Not idempotent: the
+   * leader appends it once for each random {@code comparisonId}.
+   */
+  record ComputeDigest(long comparisonId) implements ComparisonCommand {}
+
+  /** Ends a comparison. A replica whose own digest is not the majority's is then quarantined. */
+  record RecordComparison(ComparisonResult result) implements ComparisonCommand {}
+
   /** A step of a move in the source's log. Results in {@link CommandResult.SourceState}. */
   sealed interface SourceCommand extends ShardCommand {
     MoveId move();

@@ -52,6 +52,13 @@ public final class ShardMessages {
               reader -> new ShardId(reader.readVarInt())),
           Codec.ofRecord(LeaderView.class));
 
+  /** Needs feature version 4. */
+  public static final MessageType<ShardId, LeaderReply<ComparisonState>> GET_COMPARISON =
+      new MessageType<>(
+          "shard.get_comparison",
+          Codec.ofRecord(ShardId.class),
+          LeaderReply.createCodec(Codec.ofRecord(ComparisonState.class)));
+
   private ShardMessages() {}
 
   public record WriteBatchRequest(ShardId shardId, WriteBatch batch) {

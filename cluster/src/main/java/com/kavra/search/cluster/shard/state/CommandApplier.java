@@ -26,6 +26,7 @@ final class CommandApplier {
   private final MoveApplier moveApplier;
   private final AssignmentApplier assignmentApplier;
   private final RecoveryApplier recoveryApplier;
+  private final ComparisonApplier comparisonApplier;
 
   CommandApplier(
       ShardMetadata metadata,
@@ -36,6 +37,11 @@ final class CommandApplier {
     this.moveApplier = new MoveApplier(metadata, engine, preparedImports);
     this.assignmentApplier = new AssignmentApplier(metadata, engine, moveApplier);
     this.recoveryApplier = new RecoveryApplier(metadata, engine);
+    this.comparisonApplier = new ComparisonApplier(metadata, engine);
+  }
+
+  ComparisonApplier getComparisonApplier() {
+    return comparisonApplier;
   }
 
   CommandResult applyCommand(long logIndex, ShardCommand command, FeatureVersion version) {
@@ -66,6 +72,8 @@ final class CommandApplier {
         yield moveApplier.applyTargetCommand(step, version);
       }
       case ShardCommand.RecoveryCommand step -> recoveryApplier.applyCommand(step);
+      case ShardCommand.ComparisonCommand step ->
+          runAction(() -> comparisonApplier.applyCommand(step));
     };
   }
 

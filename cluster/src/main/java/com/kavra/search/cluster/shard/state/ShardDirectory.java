@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard.state;
 
+import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
  * imports/EXPORT/   partitions that are arriving, until a checkpoint covers them
  * exports/EXPORT/   partitions that are leaving, discarded at each start
  * replay-limit-N    the {@link ReplayLimit}
+ * quarantined       present if the content differs from that of the majority
  * </pre>
  *
  * A directory whose name ends in {@code .partial} is still being written. The methods that touch
@@ -48,8 +50,31 @@ public record ShardDirectory(Path root) {
     return root.resolve("imports");
   }
 
+  private Path getQuarantineMarker() {
+    return root.resolve("quarantined");
+  }
+
+  /** Makes every later {@link #prepareForOpen} fail. */
+  public void markQuarantined() {
+    try {
+      DurableFiles.writeAtomically(getQuarantineMarker(), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the failure for which the controller replaces a quarantined replica. */
+  public CorruptLogException createQuarantineException() {
+    return new CorruptLogException(
+        "the replica is quarantined, because its documents differ from those of the majority; if every other copy is lost, delete %s to open it"
+            .formatted(getQuarantineMarker()));
+  }
+
   /** Creates the directories durably, and removes what does not survive a restart. */
   void prepareForOpen() {
+    if (Files.exists(getQuarantineMarker())) {
+      throw createQuarantineException();
+    }
     DurableFiles.deleteRecursivelyUnchecked(getEnginesDirectory());
     DurableFiles.deleteRecursivelyUnchecked(getExportsDirectory());
     try {

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.ListMultimap;
@@ -9,6 +10,7 @@ import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
@@ -23,6 +25,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,7 @@ public final class ShardMetadata {
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final List<MoveId> movesWithoutFiles = new ArrayList<>();
   private boolean isIndexDeleted;
+  private volatile ComparisonState comparisonState = ComparisonState.INITIAL;
   private long recoveryNumber;
   private PartitionTable partitions = PartitionTable.EMPTY;
 
@@ -53,7 +57,9 @@ public final class ShardMetadata {
       // Stored format versions 1 and 2 lack the following.
       @JsonSetter(nulls = Nulls.AS_EMPTY) long recoveryNumber,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<StoredChangePart> changeParts,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<MoveId> movesWithoutFiles) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<MoveId> movesWithoutFiles,
+      // Absent before feature version 4.
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ComparisonState comparisonState) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   private record StoredChangePart(PartitionId partition, byte[] bytes) {}
@@ -147,6 +153,11 @@ public final class ShardMetadata {
    */
   void upgradeSchema(IndexSchema newSchema, ShardEngine engine) {
     if (newSchema.epoch() > schema.epoch()) {
+      if (!schema.featureVersion().isAtLeast(newSchema.featureVersion())
+          && !partitions.getStates().isEmpty()) {
+        // The replicas may have applied the entries of earlier releases differently.
+        setComparisonState(comparisonState.withPhase(ComparisonState.Phase.REQUESTED));
+      }
       schema = newSchema;
       engine.setSchema(newSchema);
     }
@@ -214,6 +225,15 @@ public final class ShardMetadata {
     outgoingMoves.remove(partition);
   }
 
+  /** Callable on any thread. */
+  ComparisonState getComparisonState() {
+    return comparisonState;
+  }
+
+  void setComparisonState(ComparisonState state) {
+    comparisonState = state;
+  }
+
   void writeTo(BinaryWriter writer) {
     sessions.writeTo(writer);
     List<StoredPartition> storedPartitions =
@@ -230,7 +250,8 @@ public final class ShardMetadata {
             changeParts.entries().stream()
                 .map(entry -> new StoredChangePart(entry.getKey(), entry.getValue()))
                 .toList(),
-            movesWithoutFiles));
+            movesWithoutFiles,
+            comparisonState.equals(ComparisonState.INITIAL) ? null : comparisonState));
     writer.writeList(outgoingMoves.values(), (output, move) -> move.writeTo(output));
   }
 
@@ -238,6 +259,8 @@ public final class ShardMetadata {
     ShardMetadata metadata = new ShardMetadata(SessionTable.readFrom(reader));
     StoredFields fields = STORED_FIELDS_CODEC.read(reader);
     metadata.schema = fields.schema();
+    metadata.comparisonState =
+        Objects.requireNonNullElse(fields.comparisonState(), ComparisonState.INITIAL);
     metadata.isIndexDeleted = fields.isIndexDeleted();
     metadata.recoveryNumber = fields.recoveryNumber();
     metadata.movesWithoutFiles.addAll(fields.movesWithoutFiles());

@@ -185,6 +185,11 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return content.engine();
   }
 
+  /** Callable on any thread. */
+  public ComparisonApplier getComparisons() {
+    return content.commandApplier().getComparisonApplier();
+  }
+
   public ImportStore getImports() {
     return imports;
   }

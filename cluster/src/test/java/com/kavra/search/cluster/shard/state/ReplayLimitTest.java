@@ -7,12 +7,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.CheckpointRequiredException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ReplayLimitTest {
   private static final PartitionId PARTITION = new PartitionId(0, 0);
@@ -51,22 +53,33 @@ final class ReplayLimitTest {
     assertThat(shard.getDocument(PARTITION, "V2").sequenceNumber()).isEqualTo(1);
   }
 
+  /** {@code ComparisonScenarioTest} covers the repair, which needs a cluster. */
   @Test
-  @ExpectedToFail(
-      value = "nothing records which replica answered under 0.2.0",
-      withExceptions = AssertionError.class)
-  void replicasThatDivergedUnderRelease2Converge() throws IOException {
-    shard.upgradeWithEntries(createEntry(V1), createEntry(V2));
-    try (TestShard peer = new TestShard(directory, 2)) {
+  void finalizationDetectsReplicasThatDivergedUnderRelease2() throws IOException {
+    try (TestShard replica = new TestShard(directory, 2, V3);
+        TestShard peer = new TestShard(directory, 3, V3)) {
+      replica.applyCommand(new ShardCommand.CreatePartitions(List.of(PARTITION)));
+      replica.writeCheckpoint();
+      replica.upgradeWithEntries(createEntry(replica, V1), createEntry(replica, V2));
       // Its checkpoint covers the first entry, which 0.1.0 refused.
       peer.applyCommand(new ShardCommand.CreatePartitions(List.of(PARTITION)));
       peer.writeCheckpoint();
       peer.truncateLog();
       peer.upgradeWithEntries(createEntry(peer, V2));
 
-      assertThat(shard.getDocument(PARTITION, "V2").sequenceNumber())
-          .isEqualTo(peer.getDocument(PARTITION, "V2").sequenceNumber());
+      assertThat(finalizeAndComputeDigest(replica)).isNotEqualTo(finalizeAndComputeDigest(peer));
     }
+  }
+
+  private static ContentDigest finalizeAndComputeDigest(TestShard replica) {
+    ComparisonApplier comparisons = replica.getStateMachine().getComparisons();
+    assertThat(comparisons.getState().phase()).isEqualTo(ComparisonState.Phase.IDLE);
+    replica.applyCommand(
+        new ShardCommand.ChangeSchema(
+            new IndexSchema(2, TestShard.SCHEMA.mapping(), TestShard.SCHEMA.analysis())));
+    assertThat(comparisons.getState().phase()).isEqualTo(ComparisonState.Phase.REQUESTED);
+    replica.applyCommand(new ShardCommand.ComputeDigest(1));
+    return replica.awaitResult(comparisons.findDigest(1));
   }
 
   @Test

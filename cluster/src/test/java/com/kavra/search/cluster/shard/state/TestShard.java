@@ -77,10 +77,14 @@ final class TestShard implements AutoCloseable {
   private long nextSequenceNumber;
 
   TestShard(Path parentDirectory, int number) {
+    this(parentDirectory, number, FeatureVersion.LATEST);
+  }
+
+  TestShard(Path parentDirectory, int number, FeatureVersion version) {
     id = new ShardId(number);
     directory = new ShardDirectory(parentDirectory.resolve("shard-" + number));
     machine = openStateMachine();
-    applyCommand(new ShardCommand.ChangeSchema(SCHEMA));
+    applyCommand(new ShardCommand.ChangeSchema(SCHEMA.withFeatureVersion(version)));
     sessionId =
         ((CommandResult.SessionOpened) applyCommand(new ShardCommand.OpenSession())).sessionId();
   }
@@ -287,7 +291,7 @@ final class TestShard implements AutoCloseable {
     return ShardStateMachine.open(directory, commands, engineFactory, tasks::add, tasks::add);
   }
 
-  private <T> T awaitResult(CompletableFuture<T> future) {
+  <T> T awaitResult(CompletableFuture<T> future) {
     return awaitResult(future, this);
   }
 
