@@ -2,8 +2,8 @@ package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.ByteStringTable;
+import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.PostingsBuffer;
-import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.postings.TermPostings;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Visits the terms of a buffer field. An exact seek is a hash lookup, and only the other moves sort
  * the terms. A term that only later documents have may be returned, with no postings.
  */
-final class BufferTermIterator implements TermIterator {
+final class BufferTermIterator implements AddressableTerms.AddressIterator {
   private static final int[] NOT_SORTED = {};
   private static final int PREFETCH_DISTANCE = 64;
 
@@ -66,6 +66,23 @@ final class BufferTermIterator implements TermIterator {
       Prefetch.consume(field.touchTerms(sortedIds, nextIndex, limit));
     }
     return moveTo(nextIndex);
+  }
+
+  @Override
+  public BytesRef seekAddress(long address) {
+    termId = (int) address;
+    isAfterExactSeek = true;
+    return field.getTerms().get(termId, term);
+  }
+
+  @Override
+  public long getNextAddress() {
+    return termId + 1L;
+  }
+
+  @Override
+  public long touchAddress(long address) {
+    return field.getTerms().getSortPrefix((int) address);
   }
 
   @Override

@@ -1,20 +1,25 @@
 package com.kavra.search.engine.buffer;
 
+import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.GrowingTerms;
 import com.kavra.search.engine.postings.PostingsBuffer;
-import com.kavra.search.engine.postings.TermIterator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /** The terms of a buffer field's first {@code documentCount} documents. */
-record BufferTerms(BufferField field, int documentCount) implements GrowingTerms {
+record BufferTerms(BufferField field, int documentCount) implements GrowingTerms, AddressableTerms {
   @Override
   public boolean hasPositions() {
     return field.hasPositions();
   }
 
   @Override
-  public TermIterator openIterator() {
+  public int getTermCount() {
+    return field.getTerms().getCount();
+  }
+
+  @Override
+  public AddressIterator openIterator() {
     return new BufferTermIterator(field, documentCount);
   }
 

@@ -11,7 +11,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The terms, postings and lengths of one field of a segment, read in place. Thread-safe. */
-public final class StoredField implements FieldTerms, FieldLengths {
+public final class StoredField implements AddressableTerms, FieldLengths {
   /** The objects that describe a field. */
   private static final int OVERHEAD_BYTES = 320;
 
@@ -93,7 +93,12 @@ public final class StoredField implements FieldTerms, FieldLengths {
   }
 
   @Override
-  public TermIterator openIterator() {
+  public int getTermCount() {
+    return dictionary.getTermCount();
+  }
+
+  @Override
+  public AddressIterator openIterator() {
     return new StoredTermIterator();
   }
 
@@ -175,7 +180,7 @@ public final class StoredField implements FieldTerms, FieldLengths {
     }
   }
 
-  private final class StoredTermIterator implements TermIterator {
+  private final class StoredTermIterator implements AddressIterator {
     private final TermDictionary.Cursor cursor = dictionary.openCursor();
 
     @Override
@@ -194,6 +199,21 @@ public final class StoredField implements FieldTerms, FieldLengths {
     public @Nullable BytesRef nextTerm() {
 
       return cursor.nextTerm();
+    }
+
+    @Override
+    public BytesRef seekAddress(long address) {
+      return cursor.seekAddress(address);
+    }
+
+    @Override
+    public long getNextAddress() {
+      return cursor.getNextAddress();
+    }
+
+    @Override
+    public long touchAddress(long address) {
+      return dictionary.touchAddress(address);
     }
 
     @Override

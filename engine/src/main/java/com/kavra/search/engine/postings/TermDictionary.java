@@ -83,6 +83,15 @@ final class TermDictionary {
     return (relativeOffset + 1) << FINGERPRINT_BITS | (hash & FINGERPRINT_MASK);
   }
 
+  int getTermCount() {
+    return description.termCount;
+  }
+
+  /** Loads the record at {@code address} into the cache. The result has no meaning. */
+  long touchAddress(long address) {
+    return file.touchByte(description.recordsOffset + address);
+  }
+
   /** Returns a cursor that is positioned before the first term. */
   Cursor openCursor() {
     return new Cursor();
@@ -144,6 +153,15 @@ final class TermDictionary {
         candidate = nextTerm();
       }
       return candidate;
+    }
+
+    /** Moves to the term whose record is {@code address} bytes after the first. */
+    BytesRef seekAddress(long address) {
+      return readTerm(description.recordsOffset + address);
+    }
+
+    long getNextAddress() {
+      return nextOffset - description.recordsOffset;
     }
 
     @Nullable BytesRef nextTerm() {

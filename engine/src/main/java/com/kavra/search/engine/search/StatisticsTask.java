@@ -19,6 +19,7 @@ import com.kavra.search.engine.search.match.StepCursor;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FeatureStatistics;
 import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.engine.search.postings.CachedFuzzyIndex;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermCursor;
@@ -120,13 +121,13 @@ final class StatisticsTask implements ResumableTask<CountTable> {
         visibleDocuments = SearchScope.matchVisibleDocuments(leaf, partitions);
       }
       StatisticsKey key = keys.get(keyIndex);
-      TermPattern pattern = key.fuzzyPattern();
+      TermPattern.Fuzzy pattern = key.fuzzyPattern();
       if (termCount != null) {
         countDocuments(termCount, scratch);
       } else if (visibleDocuments == Matcher.NONE || isKnownToSnapshot(key)) {
         moveToNextKey();
       } else if (pattern != null) {
-        startNextExpansion(key.field(), pattern, leaf);
+        startNextExpansion(key.field(), pattern, levelContext);
       } else if (key.kind() == StatisticsKey.Kind.DOCUMENT_FREQUENCY
           || key.kind() == StatisticsKey.Kind.EXACT_FREQUENCY) {
         startSingleTerm(key, levelContext);
@@ -205,13 +206,18 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     }
   }
 
-  private void startNextExpansion(String field, TermPattern pattern, Leaf leaf) {
+  private void startNextExpansion(
+      String field, TermPattern.Fuzzy pattern, LeafContext levelContext) {
+    Leaf leaf = levelContext.getLeaf();
     FieldTerms fieldTerms = leaf.getTerms(field);
     if (fieldTerms == null) {
       moveToNextKey();
       return;
     }
-    cursor = cursor != null ? cursor : pattern.openCursor(fieldTerms);
+    cursor =
+        cursor != null
+            ? cursor
+            : CachedFuzzyIndex.openCursor(field, fieldTerms, pattern, levelContext);
     switch (cursor.advance()) {
       case MATCH ->
           startTerm(

@@ -78,6 +78,11 @@ final class CachePool {
     return ordinaryValues.usedBytes.get() + byteCount <= ordinaryValues.capacityBytes / 2;
   }
 
+  synchronized boolean canHold(long byteCount) {
+    return ENTRY_OVERHEAD_BYTES + byteCount
+        <= Math.min(maxEntryBytes, ordinaryValues.capacityBytes);
+  }
+
   synchronized long getEvictionCount() {
     return evictionCount;
   }

@@ -75,6 +75,11 @@ public final class LeafContext {
     return session.getCache().getPool(key).hasSpareCapacity(byteCount);
   }
 
+  /** Returns whether the pool of {@code key} accepts a value of {@code byteCount}. */
+  public boolean canCache(CacheKey<?> key, long byteCount) {
+    return session.getCache().getPool(key).canHold(byteCount);
+  }
+
   /** Caches a value that searches can do without. */
   public <V extends LeafValue> void putOptionalValue(CacheKey<V> key, V value) {
     session.putValue(scope, key, value);

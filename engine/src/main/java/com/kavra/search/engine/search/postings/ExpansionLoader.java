@@ -17,8 +17,8 @@ final class ExpansionLoader implements LeafKey.Loader<Postings> {
   /** The work of a step, in postings. */
   private static final int STEP_BUDGET = 16_384;
 
-  /** The work of one step of the cursor. */
-  private static final int CURSOR_STEP_COST = 512;
+  /** The work of finding and opening a term. */
+  private static final int TERM_COST = 256;
 
   /** Bounds the sort of merged postings, which does not yield. */
   private static final int MAX_MERGED_POSTING_COUNT = 1 << 16;
@@ -49,13 +49,16 @@ final class ExpansionLoader implements LeafKey.Loader<Postings> {
 
   @Override
   public @Nullable Postings advance(Scratch scratch) {
-    for (int budget = STEP_BUDGET; budget > 0; budget -= CURSOR_STEP_COST) {
+    for (int budget = STEP_BUDGET; budget > 0; budget -= TERM_COST) {
       TermCursor.Step step = cursor.advance();
       if (step == TermCursor.Step.END) {
         mergeRareTerms();
         return UnionPostings.unite(parts);
       }
-      if (step == TermCursor.Step.MATCH && !closerTerms.matchesTerm(cursor.getTerm())) {
+      if (step == TermCursor.Step.NO_MATCH_YET) {
+        break;
+      }
+      if (!closerTerms.matchesTerm(cursor.getTerm())) {
         TermPostings term = cursor.openPostings();
         addTerm(term);
         budget -= term.getDocumentCount();

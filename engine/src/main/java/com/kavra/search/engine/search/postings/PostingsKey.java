@@ -90,7 +90,10 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
       FieldTerms terms = leaf.getTerms(field);
       return terms == null
           ? _ -> getEmptyValue()
-          : new ExpansionLoader(pattern, pattern.openCursor(terms), leaf.getMaxDocument());
+          : new ExpansionLoader(
+              pattern,
+              CachedFuzzyIndex.openCursor(field, terms, pattern, context),
+              leaf.getMaxDocument());
     }
 
     @Override

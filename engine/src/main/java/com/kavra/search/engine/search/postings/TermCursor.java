@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
-/** Visits the terms of a {@link TermPattern} in order, in bounded steps. Not thread-safe. */
+/** Visits the terms of a {@link TermPattern} in bounded steps. Not thread-safe. */
 public abstract class TermCursor {
   /** The terms that one step may reject. */
   static final int MAX_TERMS_PER_STEP = 128;
@@ -26,7 +26,11 @@ public abstract class TermCursor {
   private BytesRef matchedTerm = new BytesRef();
 
   TermCursor(FieldTerms terms) {
-    this.iterator = terms.openIterator();
+    this(terms.openIterator());
+  }
+
+  TermCursor(TermIterator iterator) {
+    this.iterator = iterator;
   }
 
   /** Moves towards the next term of the pattern. */

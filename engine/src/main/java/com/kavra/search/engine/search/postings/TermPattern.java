@@ -21,7 +21,7 @@ public sealed interface TermPattern
   /** Returns whether {@code term} is in the set. */
   boolean matchesTerm(BytesRef term);
 
-  /** Returns a new cursor over the terms of {@code terms} that are in the set. */
+  /** Returns a new cursor over the terms of {@code terms} that are in the set, in order. */
   TermCursor openCursor(FieldTerms terms);
 
   /** Returns the approximate heap size. */

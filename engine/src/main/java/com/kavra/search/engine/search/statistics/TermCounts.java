@@ -1,9 +1,12 @@
 package com.kavra.search.engine.search.statistics;
 
-import com.kavra.search.engine.postings.FieldTerms;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.PostingsBuffer;
-import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.engine.search.postings.FuzzyTermIndex;
 import com.kavra.search.engine.search.postings.TermCursor;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.codec.BinaryReader;
@@ -23,13 +26,26 @@ import org.jspecify.annotations.Nullable;
  * The document frequencies of some terms of one field, in arrays sorted by term. Every listed
  * frequency is exact. The terms have no postings. Immutable.
  */
-final class TermCounts implements FieldTerms {
+final class TermCounts implements AddressableTerms {
   static final TermCounts EMPTY = new Builder().build();
   static final Codec<TermCounts> CODEC = Codec.of(TermCounts::write, TermCounts::read);
 
   private static final int BYTES_PER_TERM = Integer.BYTES + Long.BYTES;
 
   private static final int MAX_CACHED_INDEX_COUNT = 1 << 17;
+
+  private static final long MAX_FUZZY_INDEX_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  /** The indexes of the instances that have been asked for a fuzzy text. */
+  private static final Cache<TermCounts, FuzzyTermIndex> FUZZY_INDEXES =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .maximumWeight(MAX_FUZZY_INDEX_BYTES)
+          .weigher(
+              (TermCounts terms, FuzzyTermIndex _) ->
+                  Ints.saturatedCast(FuzzyTermIndex.estimateMemoryBytes(terms)))
+          .build();
 
   private final byte[] termBytes;
 
@@ -86,7 +102,11 @@ final class TermCounts implements FieldTerms {
 
   /** Passes the listed terms of {@code pattern} to {@code visitor}. */
   void visitFrequencies(TermPattern pattern, ObjLongConsumer<BytesRef> visitor) {
-    TermCursor cursor = pattern.openCursor(this);
+    TermCursor cursor =
+        pattern instanceof TermPattern.Fuzzy fuzzy
+                && FuzzyTermIndex.estimateMemoryBytes(this) <= MAX_FUZZY_INDEX_BYTES
+            ? FUZZY_INDEXES.get(this, _ -> new FuzzyTermIndex()).openCursor(this, fuzzy)
+            : pattern.openCursor(this);
     for (TermCursor.Step step = cursor.advance();
         step != TermCursor.Step.END;
         step = cursor.advance()) {
@@ -205,8 +225,13 @@ final class TermCounts implements FieldTerms {
   }
 
   @Override
-  public TermIterator openIterator() {
-    return new TermIterator() {
+  public int getTermCount() {
+    return counts.length;
+  }
+
+  @Override
+  public AddressIterator openIterator() {
+    return new AddressIterator() {
       private int nextIndex;
 
       @Override
@@ -223,6 +248,22 @@ final class TermCounts implements FieldTerms {
       @Override
       public @Nullable BytesRef nextTerm() {
         return nextIndex < counts.length ? getTerm(nextIndex++) : null;
+      }
+
+      @Override
+      public BytesRef seekAddress(long address) {
+        nextIndex = (int) address;
+        return getTerm(nextIndex++);
+      }
+
+      @Override
+      public long getNextAddress() {
+        return nextIndex;
+      }
+
+      @Override
+      public long touchAddress(long address) {
+        return offsets[(int) address] + counts[(int) address];
       }
 
       @Override
