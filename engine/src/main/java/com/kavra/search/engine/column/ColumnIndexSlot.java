@@ -43,6 +43,12 @@ final class ColumnIndexSlot<T extends ColumnIndex> {
     return current != null && current.isUsable(version) ? current : null;
   }
 
+  /** Like {@link #findIndex}, but it neither starts nor continues a build. */
+  @Nullable T findBuiltIndex(long version) {
+    T current = requireNonNull(state.get()).current;
+    return current != null && current.isUsable(version) ? current : null;
+  }
+
   /** Returns whether searches have asked for the index. */
   boolean isInUse() {
     State<T> observed = requireNonNull(state.get());

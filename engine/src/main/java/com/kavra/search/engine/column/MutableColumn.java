@@ -65,7 +65,8 @@ public final class MutableColumn {
     flatValues = new VersionedArray(undoLog, BLOCK_SHIFT, ABSENT);
     literalFormats = new VersionedArray(undoLog, FORMAT_BLOCK_SHIFT, 0);
     flatValues.ensureCapacity(capacity);
-    valueIndex = new ColumnIndexSlot<>(documentCount -> new ValueIndex(flatValues, documentCount));
+    valueIndex =
+        new ColumnIndexSlot<>(documentCount -> new ValueIndex(createEntries(documentCount)));
     rangeIndex = new ColumnIndexSlot<>(documentCount -> new RangeIndex(flatValues, documentCount));
   }
 
@@ -231,13 +232,12 @@ public final class MutableColumn {
    * column.
    */
   void buildIndexesOf(List<MutableColumn> sources, int documentCount) {
-    if (sparseDocuments != null || overflow.documentCount() > 0) {
-      return;
-    }
     if (sources.stream().anyMatch(source -> source.valueIndex.isInUse())) {
       valueIndex.buildIndex(documentCount);
     }
-    if (sources.stream().anyMatch(source -> source.rangeIndex.isInUse())) {
+    if (sparseDocuments == null
+        && overflow.documentCount() == 0
+        && sources.stream().anyMatch(source -> source.rangeIndex.isInUse())) {
       rangeIndex.buildIndex(documentCount);
     }
   }
@@ -345,6 +345,11 @@ public final class MutableColumn {
         widenBounds(storedOverflow.documents()[entry], storedOverflow.getValue(i));
       }
     }
+  }
+
+  private ColumnEntries createEntries(int documentCount) {
+    int flatCount = sparseDocuments == null ? documentCount : sparseDocuments.documents().length;
+    return new ColumnEntries(flatValues, flatCount, sparseDocuments, overflow);
   }
 
   private int findEntry(int document) {

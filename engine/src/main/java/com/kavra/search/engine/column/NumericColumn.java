@@ -169,6 +169,19 @@ public final class NumericColumn {
         : null;
   }
 
+  /**
+   * Returns the value index if it is built. Unlike that of {@link #findValueIndex}, it may be of a
+   * sparse column, or list a document under each of several values.
+   */
+  public @Nullable ValueIndex findLookupIndex() {
+    return column.getValueIndex().findBuiltIndex(version);
+  }
+
+  /** Builds a part of the index of {@link #findLookupIndex}, if that is missing or stale. */
+  public void buildLookupIndex(int documentCount, int buildBudget) {
+    ValueIndex _ = column.getValueIndex().findIndex(version, documentCount, buildBudget);
+  }
+
   /** Like {@link #findValueIndex}, for the index that serves range filters. */
   public @Nullable RangeIndex findRangeIndex(int documentCount, int buildBudget) {
     return isIndexable()

@@ -56,6 +56,12 @@ record OverflowValues(int[] documents, int[] ends, long[][] pages, int documentC
     return entry == 0 ? 0 : ends[entry - 1];
   }
 
+  /** Returns the document of the value at {@code index}. */
+  int findDocument(int index) {
+    int entry = Arrays.binarySearch(ends, 0, documentCount, index + 1);
+    return documents[entry < 0 ? -entry - 1 : entry];
+  }
+
   long getValue(int index) {
     return pages[index >>> PAGE_SHIFT][index & (PAGE_SIZE - 1)];
   }

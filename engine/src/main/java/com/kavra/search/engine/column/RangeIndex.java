@@ -39,7 +39,7 @@ public final class RangeIndex extends ColumnIndex {
 
   RangeIndex(VersionedArray values, int documentCount) {
     super(values, documentCount, documentCount / INVERSE_MAX_CHANGED_SHARE);
-    buckets = new ValueBuckets(values, documentCount, BUCKET_COUNT, SAMPLES_PER_BUCKET);
+    buckets = new ValueBuckets(values::get, documentCount, BUCKET_COUNT, SAMPLES_PER_BUCKET);
     changed = new long[Math.ceilDiv(documentCount, Long.SIZE)];
     bitmaps = new long[buckets.getCount()][];
     bitmapSizes = new int[buckets.getCount() + 1];

@@ -2,19 +2,23 @@ package com.kavra.search.engine.column;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /** Divides the values of a column into ranges with about equal numbers of documents. Immutable. */
 final class ValueBuckets {
   /** The lowest value of each bucket, strictly ascending from {@link VersionedArray#ABSENT}. */
   private final long[] lowestValues;
 
+  private final long lowestSample;
+  private final long highestSample;
+
   /**
    * Samples the latest {@code values}. Documents without a value have bucket 0 to themselves, and a
    * value that fills a bucket alone gets one.
    */
-  ValueBuckets(VersionedArray values, int documentCount, int bucketCount, int samplesPerBucket) {
+  ValueBuckets(IntToLongFunction values, int valueCount, int bucketCount, int samplesPerBucket) {
     long[] samples = new long[bucketCount * samplesPerBucket];
-    Arrays.setAll(samples, i -> values.get((int) ((long) i * documentCount / samples.length)));
+    Arrays.setAll(samples, i -> values.applyAsLong((int) ((long) i * valueCount / samples.length)));
     Arrays.sort(samples);
     LongArrayList bounds = LongArrayList.of(VersionedArray.ABSENT, VersionedArray.ABSENT + 1);
     for (int i = samplesPerBucket; i < samples.length; i += samplesPerBucket) {
@@ -26,6 +30,12 @@ final class ValueBuckets {
       }
     }
     lowestValues = bounds.toLongArray();
+    highestSample = samples[samples.length - 1];
+    lowestSample =
+        Arrays.stream(samples)
+            .filter(value -> value != VersionedArray.ABSENT)
+            .findFirst()
+            .orElse(0);
   }
 
   int getCount() {
@@ -34,6 +44,20 @@ final class ValueBuckets {
 
   long getLowestValue(int bucket) {
     return lowestValues[bucket];
+  }
+
+  /**
+   * Returns which of at most 256 equally wide cells of {@code bucket} holds {@code value}, or the
+   * nearest one. The first and the last bucket are divided only as far as the samples reach.
+   */
+  int findCell(int bucket, long value) {
+    long lowest = Math.max(lowestValues[bucket], lowestSample);
+    long highest = bucket + 1 < lowestValues.length ? lowestValues[bucket + 1] - 1 : highestSample;
+    if (highest <= lowest) {
+      return 0;
+    }
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(highest - lowest) - Byte.SIZE);
+    return (int) ((Math.clamp(value, lowest, highest) - lowest) >>> shift);
   }
 
   /** Returns the bucket that {@code value} belongs to. */

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.column;
 
+import com.kavra.search.scheduler.CurrentTask;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.IntBuffer;
@@ -9,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The documents of a column in buckets of ascending value, so that a sorted search can start from
- * the best values. See journal/sorting.md.
+ * the best values, and a filter can look up few values. See journal/sorting.md and
+ * journal/numeric-lookups.md.
  *
  * <p>Nothing is ever removed: an update adds the document to the bucket of its new value. So for
  * every snapshot, a bucket lists a superset of the documents whose value lies in it.
@@ -21,6 +24,11 @@ public final class ValueIndex extends ColumnIndex {
   private static final int SAMPLES_PER_BUCKET = 2;
   private static final int ABSENT_BUCKET = 0;
 
+  /** A list with its spare capacity, and the buffer of a sort. */
+  private static final long CANDIDATE_BYTES = 12;
+
+  private final ColumnEntries entries;
+  private final int entryCount;
   private final ValueBuckets buckets;
 
   /** By bucket, the number of updated documents and then those documents; or null. */
@@ -28,14 +36,20 @@ public final class ValueIndex extends ColumnIndex {
 
   private final int[] bucketStarts;
   private int[] documents = new int[0];
-  private char[] bucketsByDocument = new char[0];
+
+  /** Parallel to {@link #documents}: the {@linkplain ValueBuckets#findCell cell} of each value. */
+  private byte[] cells = new byte[0];
+
+  private char[] bucketsByEntry = new char[0];
   private int countedCount;
   private int placedCount;
 
-  ValueIndex(VersionedArray values, int documentCount) {
-    super(values, documentCount, documentCount / 2);
-    int bucketCount = Math.clamp(documentCount / MIN_BUCKET_SIZE, 1, MAX_BUCKET_COUNT);
-    this.buckets = new ValueBuckets(values, documentCount, bucketCount, SAMPLES_PER_BUCKET);
+  ValueIndex(ColumnEntries entries) {
+    super(entries.flatValues(), entries.flatCount(), entries.getCount() / 2);
+    this.entries = entries;
+    this.entryCount = entries.getCount();
+    int bucketCount = Math.clamp(entryCount / MIN_BUCKET_SIZE, 1, MAX_BUCKET_COUNT);
+    this.buckets = new ValueBuckets(entries::getValue, entryCount, bucketCount, SAMPLES_PER_BUCKET);
     this.updatedDocuments = new AtomicReferenceArray<>(buckets.getCount());
     this.bucketStarts = new int[buckets.getCount() + 1];
   }
@@ -67,14 +81,22 @@ public final class ValueIndex extends ColumnIndex {
     return bucketStarts[lastBucket + 1] - bucketStarts[firstBucket];
   }
 
+  /**
+   * Returns the lookup of ascending, disjoint, inclusive ranges, which are given by two parallel
+   * arrays.
+   */
+  public Lookup createLookup(long[] minimums, long[] maximums) {
+    return new Lookup(minimums, maximums);
+  }
+
   @Override
   boolean buildPart(int documentBudget) {
-    if (countedCount < documentCount) {
-      countDocuments(Math.min(documentCount - countedCount, documentBudget));
+    if (countedCount < entryCount) {
+      countDocuments(Math.min(entryCount - countedCount, documentBudget));
     } else {
-      placeDocuments(Math.min(documentCount - placedCount, documentBudget));
+      placeDocuments(Math.min(entryCount - placedCount, documentBudget));
     }
-    return placedCount == documentCount;
+    return placedCount == entryCount;
   }
 
   @Override
@@ -93,40 +115,122 @@ public final class ValueIndex extends ColumnIndex {
   /** Returns the size at half of the index's life. */
   @Override
   long getMemoryBytes() {
-    return 6L * documentCount;
+    return 7L * entryCount;
   }
 
   private void countDocuments(int count) {
-    if (countedCount == 0) {
-      bucketsByDocument = new char[documentCount];
+    if (bucketsByEntry.length == 0) {
+      bucketsByEntry = new char[entryCount];
     }
-    for (int document = countedCount; document < countedCount + count; document++) {
-      int bucket = findBucket(values.get(document));
-      bucketsByDocument[document] = (char) bucket;
+    for (int entry = countedCount; entry < countedCount + count; entry++) {
+      int bucket = findBucket(entries.getValue(entry));
+      bucketsByEntry[entry] = (char) bucket;
       if (bucket != ABSENT_BUCKET) {
         bucketStarts[bucket]++;
       }
     }
     countedCount += count;
-    if (countedCount == documentCount) {
+    if (countedCount == entryCount) {
       // Each start is now the end of its bucket, and moves down as documents are placed.
       for (int bucket = 1; bucket < bucketStarts.length; bucket++) {
         bucketStarts[bucket] += bucketStarts[bucket - 1];
       }
       documents = new int[bucketStarts[bucketStarts.length - 1]];
+      cells = new byte[documents.length];
     }
   }
 
+  /** A value that has changed since it was counted gets a wrong cell, but its update is listed. */
   private void placeDocuments(int count) {
     for (int i = placedCount; i < placedCount + count; i++) {
-      int document = documentCount - 1 - i;
-      if (bucketsByDocument[document] != ABSENT_BUCKET) {
-        documents[--bucketStarts[bucketsByDocument[document]]] = document;
+      int entry = entryCount - 1 - i;
+      int bucket = bucketsByEntry[entry];
+      if (bucket != ABSENT_BUCKET) {
+        int index = --bucketStarts[bucket];
+        documents[index] = entries.getDocument(entry);
+        cells[index] = (byte) buckets.findCell(bucket, entries.getValue(entry));
       }
     }
     placedCount += count;
-    if (placedCount == documentCount) {
-      bucketsByDocument = new char[0];
+    if (placedCount == entryCount) {
+      bucketsByEntry = new char[0];
+    }
+  }
+
+  /** The <em>candidates</em> of some ranges: a superset of the documents with a value in them. */
+  public final class Lookup {
+    private final long[] minimums;
+    private final long[] maximums;
+
+    private Lookup(long[] minimums, long[] maximums) {
+      this.minimums = minimums;
+      this.maximums = maximums;
+    }
+
+    /** Returns about the number of candidates, or any number above {@code limit} if it is. */
+    public long estimateCandidateCount(long limit) {
+      long count = 0;
+      for (int i = 0; i < minimums.length && count <= limit; i++) {
+        CurrentTask.pollPreemption();
+        int lastBucket = findBucket(maximums[i]);
+        for (int bucket = findBucket(minimums[i]);
+            bucket <= lastBucket && count <= limit;
+            bucket++) {
+          long cellCount =
+              1L + buckets.findCell(bucket, maximums[i]) - buckets.findCell(bucket, minimums[i]);
+          count +=
+              countInitialDocuments(bucket, bucket)
+                      * cellCount
+                      / (1 + buckets.findCell(bucket, Long.MAX_VALUE))
+                  + (isFirstRangeIn(bucket, i) ? getUpdatedDocuments(bucket).remaining() : 0);
+        }
+      }
+      return count;
+    }
+
+    /** Returns the candidates, in no order and with repetitions. The current task is charged. */
+    public IntArrayList listCandidates() {
+      IntArrayList candidates = new IntArrayList();
+      for (int i = 0; i < minimums.length; i++) {
+        int lastBucket = findBucket(maximums[i]);
+        for (int bucket = findBucket(minimums[i]); bucket <= lastBucket; bucket++) {
+          int previousSize = candidates.size();
+          addInitialDocuments(bucket, minimums[i], maximums[i], candidates);
+          if (isFirstRangeIn(bucket, i)) {
+            IntBuffer updated = getUpdatedDocuments(bucket);
+            candidates.addElements(
+                candidates.size(), updated.array(), updated.position(), updated.remaining());
+          }
+          CurrentTask.reserveMemory((candidates.size() - previousSize) * CANDIDATE_BYTES);
+          CurrentTask.pollPreemption();
+        }
+      }
+      return candidates;
+    }
+
+    private boolean isFirstRangeIn(int bucket, int rangeIndex) {
+      return rangeIndex == 0 || maximums[rangeIndex - 1] < buckets.getLowestValue(bucket);
+    }
+
+    private void addInitialDocuments(int bucket, long minimum, long maximum, IntArrayList target) {
+      int firstCell = buckets.findCell(bucket, minimum);
+      int cellSpan = buckets.findCell(bucket, maximum) - firstCell;
+      int end = bucketStarts[bucket + 1];
+      for (int index = findInCells(bucketStarts[bucket], end, firstCell, cellSpan);
+          index < end;
+          index = findInCells(index + 1, end, firstCell, cellSpan)) {
+        target.add(documents[index]);
+      }
+    }
+
+    /** Returns the first index from {@code start} on whose cell is in a range, or {@code end}. */
+    private int findInCells(int start, int end, int firstCell, int cellSpan) {
+      for (int index = start; index < end; index++) {
+        if (((cells[index] - firstCell) & 0xFF) <= cellSpan) {
+          return index;
+        }
+      }
+      return end;
     }
   }
 }

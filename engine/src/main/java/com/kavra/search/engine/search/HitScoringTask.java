@@ -9,6 +9,7 @@ import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.ValueResolver;
 import com.kavra.search.engine.search.plan.IdResolver;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
@@ -116,7 +117,7 @@ final class HitScoringTask implements ResumableTask<float[][]> {
       return false;
     }
     Scorer scorer =
-        new LeafBinder(context, weights, terms, ids, Matcher.ALL)
+        new LeafBinder(context, weights, terms, ids, ValueResolver.FOR_HITS, Matcher.ALL)
             .bindScorer(plans.get(planIndex), Matcher.ALL);
     if (context.isSuspended()) {
       return false;

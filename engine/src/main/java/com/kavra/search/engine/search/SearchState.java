@@ -4,11 +4,13 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.aggregation.AggregationSet;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.ValueResolver;
 import com.kavra.search.engine.search.pass.HitCounter;
 import com.kavra.search.engine.search.plan.IdResolver;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryParts;
 import com.kavra.search.engine.search.postings.TermResolver;
+import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.RankingQuery;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.engine.search.sort.CollapsingCollector;
@@ -63,7 +65,19 @@ record SearchState(
 
   /** Returns a binder of the leaf of {@code context}. */
   LeafBinder createBinder(LeafContext context, Matcher visibleDocuments) {
-    return new LeafBinder(context, weights, terms, ids, visibleDocuments);
+    return new LeafBinder(
+        context,
+        weights,
+        terms,
+        ids,
+        new ValueResolver(estimateRequiredMatchCount()),
+        visibleDocuments);
+  }
+
+  private int estimateRequiredMatchCount() {
+    // Each hit of a page is found by probes, which cost more than a scan.
+    int pageCost = collector == null ? 0 : (int) LeafRanker.KEY_NANOS * collector.getLimit();
+    return aggregations.isEmpty() ? Math.max(scope.hitCountLimit(), pageCost) : Integer.MAX_VALUE;
   }
 
   private static @Nullable HitCollector createCollector(

@@ -9,6 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,9 +41,40 @@ class ValueIndexTest {
         assertThat(listDocumentsInTheirBucket(index, snapshot).cardinality())
             .as("round %d", round)
             .isEqualTo(DOCUMENT_COUNT);
+        long minimum = random.nextLong(-2000, 2000);
+        assertLookupListsMatches(index, snapshot, minimum, minimum + random.nextInt(60));
       }
     }
     assertThat(usedIndexes).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void lookupOfAUniqueValueListsFewCandidates() {
+    UndoLog undoLog = new UndoLog();
+    MutableColumn column = MutableColumn.createDense(undoLog, 0);
+    for (int document = 0; document < DOCUMENT_COUNT; document++) {
+      column.addFlatValue(document, document * 1000L);
+    }
+    column.getValueIndex().buildIndex(DOCUMENT_COUNT);
+    ValueIndex index = column.openReader(undoLog.getPosition(), DOCUMENT_COUNT).findLookupIndex();
+    long[] values = {1_234_000, 3_456_000};
+
+    assertThat(index.createLookup(values, values).listCandidates().toIntArray())
+        .containsExactly(1234, 3456);
+  }
+
+  private static void assertLookupListsMatches(
+      ValueIndex index, NumericColumn snapshot, long minimum, long maximum) {
+    List<Integer> candidates =
+        index.createLookup(new long[] {minimum}, new long[] {maximum}).listCandidates();
+    assertThat(candidates)
+        .containsAll(
+            IntStream.range(0, DOCUMENT_COUNT)
+                .filter(
+                    document ->
+                        snapshot.get(document) >= minimum && snapshot.get(document) <= maximum)
+                .boxed()
+                .toList());
   }
 
   private static BitSet listDocumentsInTheirBucket(ValueIndex index, NumericColumn snapshot) {

@@ -86,6 +86,10 @@ final class SearchFixture implements AutoCloseable {
     harness.setSchema(schema);
   }
 
+  IndexSchema getSchema() {
+    return schema;
+  }
+
   SearchCache getCache() {
     return cache;
   }

@@ -4,7 +4,9 @@ import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.RangeIndex;
+import com.kavra.search.engine.postings.file.PackedInts;
 import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
 import com.kavra.search.model.mapping.EncodedRange;
 import java.util.Arrays;
@@ -99,22 +101,32 @@ public final class ColumnMatcher extends Matcher {
 
   /** Returns the index of a column of {@code leaf} if it has one, and helps to build it. */
   private static @Nullable RangeIndex findIndex(Leaf leaf, NumericColumn column) {
-    return leaf.isGrowing() || leaf.getMaxDocument() < MIN_INDEXED_DOCUMENTS
-        ? null
-        : column.findRangeIndex(leaf.getMaxDocument(), BUILD_BUDGET);
+    return hasIndexes(leaf) ? column.findRangeIndex(leaf.getMaxDocument(), BUILD_BUDGET) : null;
+  }
+
+  /** Returns whether the columns of {@code leaf} may get indexes. */
+  static boolean hasIndexes(Leaf leaf) {
+    return !leaf.isGrowing() && leaf.getMaxDocument() >= MIN_INDEXED_DOCUMENTS;
+  }
+
+  /** Returns whether the range is known to have too many documents for a lookup. */
+  boolean isBroad() {
+    return selection != null && selection.estimateCertainDensity() > THRESHOLD_DENSITY;
   }
 
   /** Returns the documents that have one of {@code sortedValues}. */
-  public static Matcher matchValues(NumericColumn column, long[] sortedValues) {
+  static Matcher matchValues(NumericColumn column, long[] sortedValues) {
     LongPredicate isListed = value -> Arrays.binarySearch(sortedValues, value) >= 0;
     if (column.isMultiValued()) {
       return matchAny(column, isListed);
     }
     // A bit for the hash of each listed value rejects most others without a search.
-    long hashBits =
-        Arrays.stream(sortedValues)
-            .map(value -> 1L << hashValue(value))
-            .reduce(0, (left, right) -> left | right);
+    int hashBitCount = PackedInts.computeBitWidth((long) sortedValues.length * Long.SIZE);
+    long[] filter = new long[DocumentSet.countWords(1 << hashBitCount)];
+    for (long value : sortedValues) {
+      int hash = hashValue(value, hashBitCount);
+      filter[hash >>> 6] |= 1L << hash;
+    }
     return new ProbeMatcher(0.2f, PROBE_NANOS) {
       @Override
       public int retain(int[] documents, int count, Scratch scratch) {
@@ -122,7 +134,8 @@ public final class ColumnMatcher extends Matcher {
         column.gather(documents, count, values);
         int keptCount = 0;
         for (int i = 0; i < count; i++) {
-          if ((hashBits >>> hashValue(values[i]) & 1) != 0
+          int hash = hashValue(values[i], hashBitCount);
+          if ((filter[hash >>> 6] >>> hash & 1) != 0
               && values[i] != NumericColumn.ABSENT
               && isListed.test(values[i])) {
             documents[keptCount++] = documents[i];
@@ -134,9 +147,9 @@ public final class ColumnMatcher extends Matcher {
     };
   }
 
-  /** Returns a number from 0 to 63. */
-  private static int hashValue(long value) {
-    return (int) (value * 0x9E3779B97F4A7C15L >>> 58);
+  /** Returns a number of {@code bitCount} bits. */
+  private static int hashValue(long value, int bitCount) {
+    return (int) (value * 0x9E3779B97F4A7C15L >>> (Long.SIZE - bitCount));
   }
 
   /**

@@ -21,6 +21,12 @@ public final class Complement extends Matcher {
   }
 
   @Override
+  Matcher adaptToLead(float leadDensity) {
+    Matcher adapted = excluded.adaptToLead(leadDensity);
+    return adapted == excluded ? this : negate(adapted);
+  }
+
+  @Override
   public int retain(int[] documents, int count, Scratch scratch) {
     return excluded.remove(documents, count, scratch);
   }

@@ -58,7 +58,11 @@ public final class Conjunction extends Matcher {
         insertInProbeOrder(clauses, size++, matcher);
       }
     }
-    return new Conjunction(clauses);
+    float leadDensity = 1;
+    for (Matcher clause : clauses) {
+      leadDensity = Math.min(leadDensity, clause.getDensity());
+    }
+    return new Conjunction(adaptAllToLead(clauses, leadDensity));
   }
 
   /** Returns the intersection of those clauses of {@code matcher} that {@code selector} accepts. */
@@ -76,6 +80,12 @@ public final class Conjunction extends Matcher {
     return selectedCount == selected.length
         ? matcher
         : intersect(Arrays.copyOf(selected, selectedCount));
+  }
+
+  @Override
+  Matcher adaptToLead(float leadDensity) {
+    Matcher[] adapted = adaptAllToLead(clauses, leadDensity);
+    return adapted == clauses ? this : intersect(adapted);
   }
 
   @Override

@@ -66,6 +66,12 @@ public final class Disjunction extends Matcher {
   }
 
   @Override
+  Matcher adaptToLead(float leadDensity) {
+    Matcher[] adapted = adaptAllToLead(clauses, leadDensity);
+    return adapted == clauses ? this : unite(adapted);
+  }
+
+  @Override
   BlockSummary getSummary() {
     if (summary == null) {
       summary = BlockSummary.unite(clauses, clauses.length);

@@ -69,6 +69,27 @@ public abstract class Matcher {
     return false;
   }
 
+  /**
+   * Returns a matcher of the same documents that is cheaper in a conjunction whose rarest clause
+   * has {@code leadDensity}.
+   */
+  Matcher adaptToLead(float leadDensity) {
+    return this;
+  }
+
+  /** Applies {@link #adaptToLead} to each matcher. Returns {@code matchers} if none changes. */
+  static Matcher[] adaptAllToLead(Matcher[] matchers, float leadDensity) {
+    Matcher[] adapted = matchers;
+    for (int i = 0; i < matchers.length; i++) {
+      Matcher matcher = matchers[i].adaptToLead(leadDensity);
+      if (matcher != matchers[i]) {
+        adapted = adapted == matchers ? matchers.clone() : adapted;
+        adapted[i] = matcher;
+      }
+    }
+    return adapted;
+  }
+
   /** Returns a number of documents that certainly match, without enumerating any. */
   public int getMinimumCount(int maxDocument) {
     return this == ALL ? maxDocument : 0;

@@ -20,6 +20,9 @@ public final class CostEstimator {
   /** The cost of building and running the automaton of a fuzzy term. */
   private static final double FUZZY_COST = 100_000;
 
+  /** The cost of looking up an id or a number. */
+  private static final double LOOKUP_COST = 32;
+
   private final WeightTable weights;
   private final long[] statistics;
   private final double documentCount;
@@ -34,8 +37,12 @@ public final class CostEstimator {
   public double estimateMatchCount(QueryPlan plan) {
     return switch (plan) {
       case QueryPlan.None _ -> 0;
-      case QueryPlan.All _, QueryPlan.HasTerms _, QueryPlan.InRange _, QueryPlan.InValues _ ->
-          documentCount;
+      case QueryPlan.All _, QueryPlan.HasTerms _ -> documentCount;
+      case QueryPlan.InRange inRange ->
+          inRange.range().min() == inRange.range().max()
+              ? estimateValueMatches(inRange.range().min())
+              : documentCount;
+      case QueryPlan.InValues values -> estimateValueMatches(values.sortedValues());
       case QueryPlan.InIds ids -> ids.ids().size();
       case QueryPlan.InPostings postings -> documentCount * estimateShare(postings.key());
       case QueryPlan.Weighted weighted ->
@@ -58,7 +65,8 @@ public final class CostEstimator {
     return switch (plan) {
       case QueryPlan.InPostings postings -> estimateLoadCost(postings.key(), plan);
       case QueryPlan.Weighted weighted -> estimateLoadCost(weighted.key(), plan);
-      case QueryPlan.InIds ids -> 32.0 * ids.ids().size();
+      case QueryPlan.InIds ids -> LOOKUP_COST * ids.ids().size();
+      case QueryPlan.InValues values -> LOOKUP_COST * values.sortedValues().length;
       case QueryPlan.Rescored rescored ->
           4 * estimateMatchCount(plan) + estimateLoadCost(rescored.query());
       case QueryPlan.Sum sum -> sumLoadCosts(sum.required()) + sumLoadCosts(sum.optional());
@@ -68,6 +76,18 @@ public final class CostEstimator {
               + sumLoadCosts(filtered.exclusions());
       default -> sumLoadCosts(plan.listPositiveClauses());
     };
+  }
+
+  /**
+   * Numbers have no statistics. A field that holds the value v is assumed to have about v distinct
+   * values, which tells ids and dates from booleans and counts.
+   */
+  private double estimateValueMatches(long... values) {
+    double share = 0;
+    for (long value : values) {
+      share += 1 / (1 + Math.abs((double) value));
+    }
+    return Math.min(documentCount, values.length + share * documentCount);
   }
 
   private double sumLoadCosts(List<QueryPlan> plans) {

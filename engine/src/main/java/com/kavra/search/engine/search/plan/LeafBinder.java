@@ -8,7 +8,6 @@ import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.cache.LeafContext;
-import com.kavra.search.engine.search.match.ColumnMatcher;
 import com.kavra.search.engine.search.match.Complement;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
@@ -16,6 +15,7 @@ import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ParentMatcher;
 import com.kavra.search.engine.search.match.ProbeMatcher;
 import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.match.ValueResolver;
 import com.kavra.search.engine.search.nested.ElementJoin;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.postings.Postings;
@@ -49,6 +49,7 @@ public final class LeafBinder {
   private final TermWeight[] weights;
   private final TermResolver terms;
   private final IdResolver ids;
+  private final ValueResolver values;
   private final Matcher visibleDocuments;
 
   /**
@@ -70,12 +71,14 @@ public final class LeafBinder {
       TermWeight[] weights,
       TermResolver terms,
       IdResolver ids,
+      ValueResolver values,
       Matcher visibleDocuments) {
     this(
         context,
         weights,
         terms,
         ids,
+        values,
         visibleDocuments,
         () -> Matcher.ALL,
         new IdentityHashMap<>(/* expectedMaxSize= */ 1));
@@ -86,6 +89,7 @@ public final class LeafBinder {
       TermWeight[] weights,
       TermResolver terms,
       IdResolver ids,
+      ValueResolver values,
       Matcher visibleDocuments,
       Supplier<Matcher> relevantDocuments,
       IdentityHashMap<QueryPlan, Scorer> sharedScorers) {
@@ -95,6 +99,7 @@ public final class LeafBinder {
     this.weights = weights;
     this.terms = terms;
     this.ids = ids;
+    this.values = values;
     this.visibleDocuments = visibleDocuments;
   }
 
@@ -110,6 +115,7 @@ public final class LeafBinder {
         weights,
         new TermResolver(snapshot, /* defersPhrases= */ true),
         context.getTaskValue(IdResolver.class, () -> new IdResolver(snapshot, _ -> true)),
+        ValueResolver.FOR_HITS,
         Matcher.ALL);
   }
 
@@ -120,6 +126,7 @@ public final class LeafBinder {
         weights,
         terms,
         ids,
+        values,
         visibleDocuments,
         () -> Matcher.ALL,
         sharedScorers);
@@ -140,6 +147,7 @@ public final class LeafBinder {
         weights,
         terms,
         ids,
+        values,
         visibleDocuments,
         Suppliers.memoize(documents::get),
         sharedScorers);
@@ -164,9 +172,7 @@ public final class LeafBinder {
       case QueryPlan.InPostings postings -> bindPostings(postings.key());
       case QueryPlan.InRange(String field, EncodedRange range) -> {
         NumericColumn column = context.getLeaf().getColumn(field);
-        yield column == null
-            ? Matcher.NONE
-            : ColumnMatcher.matchRange(context.getLeaf(), column, range);
+        yield column == null ? Matcher.NONE : values.matchRange(context.getLeaf(), column, range);
       }
       case QueryPlan.Sum sum -> {
         LeafBinder inner = restrictTo(sum);
@@ -191,7 +197,9 @@ public final class LeafBinder {
       case QueryPlan.Constant constant -> bindMatcher(constant.filter());
       case QueryPlan.InValues(String field, long[] sortedValues) -> {
         NumericColumn column = context.getLeaf().getColumn(field);
-        yield column == null ? Matcher.NONE : ColumnMatcher.matchValues(column, sortedValues);
+        yield column == null
+            ? Matcher.NONE
+            : values.matchValues(context.getLeaf(), column, sortedValues);
       }
       case QueryPlan.HasTerms(String field) -> {
         FieldLengths lengths = context.getLeaf().getFieldLengths(field);
