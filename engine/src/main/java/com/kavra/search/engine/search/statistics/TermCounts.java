@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.statistics;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.PostingsBuffer;
@@ -19,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ final class TermCounts implements AddressableTerms {
   private static final int BYTES_PER_TERM = Integer.BYTES + Long.BYTES;
 
   private static final int MAX_CACHED_INDEX_COUNT = 1 << 17;
+
+  private static final int MIN_BYTES_WITH_SUBSET = 256 << 10;
+  private static final int INVERSE_SUBSET_SHARE = 16;
 
   private static final long MAX_FUZZY_INDEX_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -62,6 +67,10 @@ final class TermCounts implements AddressableTerms {
    * binary search. Readers verify it, so writes may race.
    */
   private final int[] cachedIndexes;
+
+  /** A subset that decides the highest frequency of most patterns. */
+  private final Supplier<TermCounts> frequentTerms =
+      Suppliers.memoize(() -> dropRareTerms(1, getMemoryBytes() / INVERSE_SUBSET_SHARE));
 
   private TermCounts(byte[] termBytes, int[] offsets, long[] counts, long unlistedLimit) {
     this.termBytes = termBytes;
@@ -95,6 +104,12 @@ final class TermCounts implements AddressableTerms {
 
   /** Like {@link #getFrequency}, for the most frequent term of {@code pattern}. */
   long findHighestFrequency(TermPattern pattern) {
+    if (getMemoryBytes() >= MIN_BYTES_WITH_SUBSET) {
+      long frequency = frequentTerms.get().findHighestFrequency(pattern);
+      if (frequency != CountTable.UNKNOWN) {
+        return frequency;
+      }
+    }
     long[] highest = {1};
     visitFrequencies(pattern, (_, frequency) -> highest[0] = Math.max(highest[0], frequency));
     return highest[0] >= unlistedLimit ? highest[0] : CountTable.UNKNOWN;
