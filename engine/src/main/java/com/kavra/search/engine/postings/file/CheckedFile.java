@@ -92,13 +92,12 @@ public record CheckedFile(
   /** Copies the line at {@code offset} to {@code target}. */
   public void readLine(long offset, long[] target) {
     // Word by word: loads that follow a bulk copy wait until its stores have retired.
-    MemorySegment line = bytes.asSlice(offset, LINE_BYTES);
     long state = Checksums.createState(seed, offset);
     for (int i = 0; i < LINE_WORDS - 1; i++) {
-      target[i] = line.getAtIndex(LONG, i);
+      target[i] = bytes.get(LONG, offset + (long) i * Long.BYTES);
       state = Checksums.addWord(state, target[i]);
     }
-    long lastWord = line.getAtIndex(LONG, LINE_WORDS - 1);
+    long lastWord = bytes.get(LONG, offset + LINE_BYTES - Long.BYTES);
     target[LINE_WORDS - 1] = lastWord;
     if (Checksums.finishChecksum(state, (int) lastWord) != (int) (lastWord >>> Integer.SIZE)) {
       throw recordDamage(offset);
