@@ -22,6 +22,7 @@ import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.Pruning;
 import com.kavra.search.engine.search.rank.ScorePruning;
 import com.kavra.search.engine.search.rank.TieKeyTierSource;
+import com.kavra.search.engine.search.rank.TierSource;
 import com.kavra.search.engine.search.rank.ValuePruning;
 import com.kavra.search.engine.search.rank.ValueTierSource;
 import com.kavra.search.engine.search.score.Scorer;
@@ -29,6 +30,7 @@ import com.kavra.search.engine.search.sort.CombinedSortColumn;
 import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.engine.search.sort.SortPlan;
+import com.kavra.search.engine.search.sort.TopHits;
 import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,8 +185,7 @@ final class LeafPlanner {
   private Pruning choosePruning(HitCollector collector, @Nullable Scorer scorer, Matcher filter) {
     SortPlan sort = state.search().getSort();
     if (scorer != null && sort.isLedByRelevance()) {
-      return new ScorePruning(
-          scorer, collector, cachedRanking == null ? null : cachedRanking.openTiers(collector));
+      return createScorePruning(collector, scorer, filter);
     }
     if (!sort.needsAllScores()
         && sort.keys().getFirst() instanceof SortKey.Doc(boolean descending)
@@ -215,6 +216,22 @@ final class LeafPlanner {
                 hitDensity,
                 state.search().getSortedRange());
     return new ValuePruning(column, order, scorer, collector, tiers);
+  }
+
+  private Pruning createScorePruning(HitCollector collector, Scorer scorer, Matcher filter) {
+    List<TierSource> sources = new ArrayList<>(2);
+    TierSource ranking = cachedRanking == null ? null : cachedRanking.openTiers(collector);
+    if (ranking != null) {
+      sources.add(ranking);
+    }
+    float hitDensity = filter.getDensity() * scorer.getMatcher().getDensity();
+    TierSource ties = TieKeyTierSource.createForEqualScores(leaf, scorer, collector, hitDensity);
+    if (ties != null
+        && state.search().getSort().isPlainRelevance()
+        && collector instanceof TopHits) {
+      sources.add(ties);
+    }
+    return new ScorePruning(scorer, collector, sources);
   }
 
   private Pruning chooseElementPruning(

@@ -20,17 +20,18 @@ public final class ScorePruning implements Pruning {
 
   private final Scorer scorer;
   private final HitCollector collector;
-  private final @Nullable TierSource cachedRanking;
+  private final List<TierSource> firstSources;
 
   /** The terms of the field whose lengths order the blocks. */
   private final List<TermScorer> leadingTerms = new ArrayList<>();
 
   private List<LengthStratum> strata = LengthStratum.UNKNOWN_LENGTHS;
 
-  public ScorePruning(Scorer scorer, HitCollector collector, @Nullable TierSource cachedRanking) {
+  /** {@code firstSources} are taken before the tiers of terms. */
+  public ScorePruning(Scorer scorer, HitCollector collector, List<TierSource> firstSources) {
     this.scorer = scorer;
     this.collector = collector;
-    this.cachedRanking = cachedRanking;
+    this.firstSources = firstSources;
   }
 
   @Override
@@ -42,8 +43,9 @@ public final class ScorePruning implements Pruning {
 
   @Override
   public List<TierSource> createTierSources() {
-    TierSource impacts = new ImpactTierSource(scorer, collector);
-    return cachedRanking == null ? List.of(impacts) : List.of(cachedRanking, impacts);
+    List<TierSource> sources = new ArrayList<>(firstSources);
+    sources.add(new ImpactTierSource(scorer, collector));
+    return sources;
   }
 
   @Override

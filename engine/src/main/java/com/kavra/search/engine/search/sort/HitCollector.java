@@ -22,6 +22,11 @@ public interface HitCollector {
   /** Returns the highest key that can change the result. It never rises within a leaf. */
   long getThreshold();
 
+  /** Returns a tie key above which no document whose key is the threshold can be collected. */
+  default long findMaxCompetitiveTieKey() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the lowest score that can change the result, for an order led by relevance. */
   default float getMinCompetitiveScore() {
     return ScoreColumn.decodeMinScore(getThreshold());

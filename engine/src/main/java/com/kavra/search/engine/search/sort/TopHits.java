@@ -153,6 +153,15 @@ public final class TopHits implements HitCollector {
   }
 
   @Override
+  public long findMaxCompetitiveTieKey() {
+    if (hasOneKey && candidateCount > limit) {
+      removeCandidates(Long.MAX_VALUE);
+      breakTies();
+    }
+    return tiedKey == threshold ? maxTieKeyOfTiedKey : Long.MAX_VALUE;
+  }
+
+  @Override
   public void computeKeys(int[] documents, int count, float[] scores, long[] keys) {
     getKeyReader().computeKeys(documents, count, scores, keys);
   }
