@@ -78,7 +78,7 @@ public record SearchedIndex(
   int computeAffinityKey() {
     int hash = ReadOperation.NO_AFFINITY;
     for (StatisticsKey key : compiled.getStatisticsKeys()) {
-      hash = 31 * hash + key.term().hashCode();
+      hash = 31 * hash + key.getText().hashCode();
     }
     return hash;
   }

@@ -20,6 +20,12 @@ public final class CostEstimator {
   /** The cost of building and running the automaton of a fuzzy term. */
   private static final double FUZZY_COST = 100_000;
 
+  /** The cost of finding the expansions of a fuzzy term in an index of the vocabulary. */
+  private static final double EXPANSION_COST = 10_000;
+
+  /** The assumed share of documents that have an expansion that is not read in place. */
+  private static final double RARE_EXPANSIONS_SHARE = 0.002;
+
   /** The cost of looking up an id or a number. */
   private static final double LOOKUP_COST = 32;
 
@@ -106,7 +112,7 @@ public final class CostEstimator {
       case PostingsKey.Alternatives alternatives ->
           documentCount * UNKNOWN_TERM_SHARE * alternatives.keys().size();
       case PostingsKey.TermUnion union -> estimatePatternCost(union.pattern());
-      case PostingsKey.Expansions expansions -> estimatePatternCost(expansions.pattern());
+      case PostingsKey.Expansions _ -> EXPANSION_COST + documentCount * RARE_EXPANSIONS_SHARE;
       case PostingsKey.TermSum sum -> estimatePatternCost(sum.pattern());
     };
   }

@@ -48,4 +48,9 @@ public record StatisticsKey(
   public StatisticsKey(Kind kind, String field, String term) {
     this(kind, field, term, null);
   }
+
+  /** Returns the term, or the text of the fuzzy pattern. */
+  public String getText() {
+    return fuzzyPattern == null ? term : fuzzyPattern.text();
+  }
 }
