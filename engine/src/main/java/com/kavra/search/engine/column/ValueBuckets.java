@@ -64,12 +64,27 @@ final class ValueBuckets {
   int findBucket(long value) {
     int bucket = 0;
     for (int length = lowestValues.length; length > 1; length -= length >>> 1) {
-      int middle = bucket + (length >>> 1);
-      // An arithmetic comparison: a branch here would be mispredicted half of the time.
-      int order =
-          Long.compareUnsigned(value ^ Long.MIN_VALUE, lowestValues[middle] ^ Long.MIN_VALUE);
-      bucket = middle - ((length >>> 1) & (order >> 31));
+      bucket = advanceSearch(bucket, length >>> 1, value);
     }
     return bucket;
+  }
+
+  /** Like {@link #findBucket} for each value, with the loads of all searches overlapped. */
+  void findBuckets(long[] values, int count, int[] buckets) {
+    Arrays.fill(buckets, 0, count, 0);
+    for (int length = lowestValues.length; length > 1; length -= length >>> 1) {
+      for (int i = 0; i < count; i++) {
+        buckets[i] = advanceSearch(buckets[i], length >>> 1, values[i]);
+      }
+    }
+  }
+
+  /** Returns {@code bucket + step}, or {@code bucket} if the former starts above {@code value}. */
+  private int advanceSearch(int bucket, int step, long value) {
+    long lowest = lowestValues[bucket + step];
+    // The sign of value - lowest, despite overflow. A branch would be mispredicted half of the time.
+    long difference = value - lowest;
+    long belowMask = (difference ^ ((value ^ lowest) & (difference ^ value))) >> (Long.SIZE - 1);
+    return bucket + (step & ~(int) belowMask);
   }
 }

@@ -1,4 +1,5 @@
 package com.kavra.search.engine.column;
+import org.apache.lucene.util.BitUtil;
 
 import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -23,6 +24,8 @@ public final class ValueIndex extends ColumnIndex {
   private static final int MAX_BUCKET_COUNT = 16_384;
   private static final int SAMPLES_PER_BUCKET = 2;
   private static final int ABSENT_BUCKET = 0;
+  private static final int BUILD_BATCH_SIZE = 256;
+  private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
 
   /** A list with its spare capacity, and the buffer of a sort. */
   private static final long CANDIDATE_BYTES = 12;
@@ -122,13 +125,21 @@ public final class ValueIndex extends ColumnIndex {
     if (bucketsByEntry.length == 0) {
       bucketsByEntry = new char[entryCount];
     }
-    for (int entry = countedCount; entry < countedCount + count; entry++) {
-      int bucket = findBucket(entries.getValue(entry));
-      bucketsByEntry[entry] = (char) bucket;
-      if (bucket != ABSENT_BUCKET) {
-        bucketStarts[bucket]++;
+    long[] batchValues = new long[Math.min(count, BUILD_BATCH_SIZE)];
+    int[] batchBuckets = new int[batchValues.length];
+    for (int offset = 0; offset < count; offset += BUILD_BATCH_SIZE) {
+      int firstEntry = countedCount + offset;
+      int batchSize = Math.min(count - offset, BUILD_BATCH_SIZE);
+      for (int i = 0; i < batchSize; i++) {
+        batchValues[i] = entries.getValue(firstEntry + i);
+      }
+      buckets.findBuckets(batchValues, batchSize, batchBuckets);
+      for (int i = 0; i < batchSize; i++) {
+        bucketsByEntry[firstEntry + i] = (char) batchBuckets[i];
+        bucketStarts[batchBuckets[i]]++;
       }
     }
+    bucketStarts[ABSENT_BUCKET] = 0;
     countedCount += count;
     if (countedCount == entryCount) {
       // Each start is now the end of its bucket, and moves down as documents are placed.
@@ -161,10 +172,16 @@ public final class ValueIndex extends ColumnIndex {
   public final class Lookup {
     private final long[] minimums;
     private final long[] maximums;
+    private final int[] firstBuckets;
+    private final int[] lastBuckets;
 
     private Lookup(long[] minimums, long[] maximums) {
       this.minimums = minimums;
       this.maximums = maximums;
+firstBuckets = new int[minimums.length];
+lastBuckets = new int[maximums.length];
+buckets.findBuckets(minimums, minimums.length, firstBuckets);
+buckets.findBuckets(maximums, maximums.length, lastBuckets);
     }
 
     /** Returns about the number of candidates, or any number above {@code limit} if it is. */
@@ -172,9 +189,8 @@ public final class ValueIndex extends ColumnIndex {
       long count = 0;
       for (int i = 0; i < minimums.length && count <= limit; i++) {
         CurrentTask.pollPreemption();
-        int lastBucket = findBucket(maximums[i]);
-        for (int bucket = findBucket(minimums[i]);
-            bucket <= lastBucket && count <= limit;
+        for (int bucket = firstBuckets[i];
+            bucket <= lastBuckets[i] && count <= limit;
             bucket++) {
           long cellCount =
               1L + buckets.findCell(bucket, maximums[i]) - buckets.findCell(bucket, minimums[i]);
@@ -192,8 +208,7 @@ public final class ValueIndex extends ColumnIndex {
     public IntArrayList listCandidates() {
       IntArrayList candidates = new IntArrayList();
       for (int i = 0; i < minimums.length; i++) {
-        int lastBucket = findBucket(maximums[i]);
-        for (int bucket = findBucket(minimums[i]); bucket <= lastBucket; bucket++) {
+        for (int bucket = firstBuckets[i]; bucket <= lastBuckets[i]; bucket++) {
           int previousSize = candidates.size();
           addInitialDocuments(bucket, minimums[i], maximums[i], candidates);
           if (isFirstRangeIn(bucket, i)) {
@@ -216,16 +231,31 @@ public final class ValueIndex extends ColumnIndex {
       int firstCell = buckets.findCell(bucket, minimum);
       int cellSpan = buckets.findCell(bucket, maximum) - firstCell;
       int end = bucketStarts[bucket + 1];
+      int previousSize = target.size();
       for (int index = findInCells(bucketStarts[bucket], end, firstCell, cellSpan);
           index < end;
           index = findInCells(index + 1, end, firstCell, cellSpan)) {
-        target.add(documents[index]);
+        target.add(index);
+      }
+      // A loop of its own, so that its cache misses overlap.
+      int[] added = target.elements();
+      for (int i = previousSize; i < target.size(); i++) {
+        added[i] = documents[added[i]];
       }
     }
 
     /** Returns the first index from {@code start} on whose cell is in a range, or {@code end}. */
     private int findInCells(int start, int end, int firstCell, int cellSpan) {
-      for (int index = start; index < end; index++) {
+      int index = start;
+      // For a single cell, skip eight bytes at a time while none of them equals it.
+      for (; cellSpan == 0 && index + Long.BYTES <= end; index += Long.BYTES) {
+        long word = (long) BitUtil.VH_LE_LONG.get(cells, index) ^ (firstCell * LOW_BIT_OF_EACH_BYTE);
+        long zeroFlags = (word - LOW_BIT_OF_EACH_BYTE) & ~word & (LOW_BIT_OF_EACH_BYTE << 7);
+        if (zeroFlags != 0) {
+          return index + Long.numberOfTrailingZeros(zeroFlags) / Byte.SIZE;
+        }
+      }
+      for (; index < end; index++) {
         if (((cells[index] - firstCell) & 0xFF) <= cellSpan) {
           return index;
         }
