@@ -50,7 +50,7 @@ public final class FeatureBenchCommand implements Callable<Integer> {
   @Mixin private CorpusOptions corpus = new CorpusOptions();
 
   @Option(names = "--features", description = "A regular expression that selects rows by name.")
-  private Pattern featurePattern = Pattern.compile(".");
+  private Pattern featurePattern = Pattern.compile(".*");
 
   @Option(names = "--searches", description = "The searches of each feature in each round.")
   private int searchCount = 2000;

@@ -82,7 +82,8 @@ final class ValueBuckets {
   /** Returns {@code bucket + step}, or {@code bucket} if the former starts above {@code value}. */
   private int advanceSearch(int bucket, int step, long value) {
     long lowest = lowestValues[bucket + step];
-    // The sign of value - lowest, despite overflow. A branch would be mispredicted half of the time.
+    // The sign of value - lowest, despite overflow. A branch would be mispredicted half of the
+    // time.
     long difference = value - lowest;
     long belowMask = (difference ^ ((value ^ lowest) & (difference ^ value))) >> (Long.SIZE - 1);
     return bucket + (step & ~(int) belowMask);

@@ -1,5 +1,4 @@
 package com.kavra.search.engine.column;
-import org.apache.lucene.util.BitUtil;
 
 import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -8,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,10 +178,10 @@ public final class ValueIndex extends ColumnIndex {
     private Lookup(long[] minimums, long[] maximums) {
       this.minimums = minimums;
       this.maximums = maximums;
-firstBuckets = new int[minimums.length];
-lastBuckets = new int[maximums.length];
-buckets.findBuckets(minimums, minimums.length, firstBuckets);
-buckets.findBuckets(maximums, maximums.length, lastBuckets);
+      firstBuckets = new int[minimums.length];
+      lastBuckets = new int[maximums.length];
+      buckets.findBuckets(minimums, minimums.length, firstBuckets);
+      buckets.findBuckets(maximums, maximums.length, lastBuckets);
     }
 
     /** Returns about the number of candidates, or any number above {@code limit} if it is. */
@@ -189,9 +189,7 @@ buckets.findBuckets(maximums, maximums.length, lastBuckets);
       long count = 0;
       for (int i = 0; i < minimums.length && count <= limit; i++) {
         CurrentTask.pollPreemption();
-        for (int bucket = firstBuckets[i];
-            bucket <= lastBuckets[i] && count <= limit;
-            bucket++) {
+        for (int bucket = firstBuckets[i]; bucket <= lastBuckets[i] && count <= limit; bucket++) {
           long cellCount =
               1L + buckets.findCell(bucket, maximums[i]) - buckets.findCell(bucket, minimums[i]);
           count +=
@@ -249,7 +247,8 @@ buckets.findBuckets(maximums, maximums.length, lastBuckets);
       int index = start;
       // For a single cell, skip eight bytes at a time while none of them equals it.
       for (; cellSpan == 0 && index + Long.BYTES <= end; index += Long.BYTES) {
-        long word = (long) BitUtil.VH_LE_LONG.get(cells, index) ^ (firstCell * LOW_BIT_OF_EACH_BYTE);
+        long word =
+            (long) BitUtil.VH_LE_LONG.get(cells, index) ^ (firstCell * LOW_BIT_OF_EACH_BYTE);
         long zeroFlags = (word - LOW_BIT_OF_EACH_BYTE) & ~word & (LOW_BIT_OF_EACH_BYTE << 7);
         if (zeroFlags != 0) {
           return index + Long.numberOfTrailingZeros(zeroFlags) / Byte.SIZE;

@@ -76,7 +76,7 @@ record SearchState(
 
   private int estimateRequiredMatchCount() {
     // Each hit of a page is found by probes, which cost more than a scan.
-    int pageCost = collector == null ? 0 : (int) LeafRanker.KEY_NANOS * collector.getLimit();
+    int pageCost = collector == null ? 0 : (int) (LeafRanker.KEY_NANOS * collector.getLimit());
     return aggregations.isEmpty() ? Math.max(scope.hitCountLimit(), pageCost) : Integer.MAX_VALUE;
   }
 

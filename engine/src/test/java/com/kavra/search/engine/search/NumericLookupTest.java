@@ -82,6 +82,19 @@ class NumericLookupTest {
   }
 
   @Test
+  void pageOfEqualScoresStartsTheListOfAllMatches() {
+    loadDocuments(ColumnKind.DENSE);
+    for (int i = 0; i < 100; i++) {
+      fixture.deleteDocument(random.nextInt(DOCUMENT_COUNT));
+      String body =
+          "{'size': %d, 'query': {'range': {'number': {'gte': " + random.nextInt(100_000) + "}}}}";
+
+      assertThat(search(body.formatted(3)).listIds())
+          .isEqualTo(search(body.formatted(10_000)).listIds().subList(0, 3));
+    }
+  }
+
+  @Test
   void buildsNoIndexForBroadConditionsOrBehindASelectiveClause() {
     loadDocuments(ColumnKind.DENSE);
     for (int i = 0; i < 100; i++) {
