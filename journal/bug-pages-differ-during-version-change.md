@@ -36,10 +36,18 @@ On three node processes, 60,000 documents were changed and then paged by score w
 
 The first attempt found the waiting version misleading, and still returned the scores of the older one.
 
+## Two faults of the waiting version
+
+An independent test on three node processes, with 60,000 documents, found both.
+
+**A node that lacked it did not switch with the others.** A restarted node received only the version in use. Seconds after the next write it scored a hit 1.599, and the other nodes 1.506. That showed after one of six restarts; probably the searches of a node's warm-up had requested another version in the rest. A lost message has the same effect. A node that holds a waiting version now answers the periodic comparison with the activation point, and a node that lacks that version requests another. Sending the waiting version itself would save the build, but a comparison does not say who has it. The gap is now one comparison, one pause of the builder and one build.
+
+**It waited for a write that had happened.** About 1,500 edits went to one shard, whose partition then moved away with no search in between. No remaining shard passed the point, and its presence suppressed every further build: the score stayed 1.712 instead of 1.893, in one of two runs. A node now drops the waiting version when a shard is emptied.
+
 ## What remains
 
 The write may never come, so waiting trades accuracy for stability. The old version serves on only while the size is within 10% and there have been fewer changes than documents. Past that, a wrong ranking for ever is worse than one shifted page, and the new version takes effect at once. In most such cases searches count exactly from the first page, so nothing shifts: for any index under a million documents whose size has changed, and for one that was rewritten between two searches.
 
 Scores can therefore still change without a write when a larger index has grown by 10%, an index was rewritten while it was searched, a shard was removed, or a node has just started. So can they if the last write to an index, and a page, fall within the one message delay of the activation point.
 
-**Test.** `VersionSwitchTest`. `pagesWithNoWriteBetweenThemHaveTheSameStatistics` passes unchanged. `nodesAgreeWhileANewVersionIsTransferred` required the opposite, a switch with no write, and now writes once before it checks that all nodes have switched.
+**Test.** `VersionSwitchTest`, in which each of those five cases is expected to fail. `pagesWithNoWriteBetweenThemHaveTheSameStatistics` passes unchanged. `nodesAgreeWhileANewVersionIsTransferred` required the opposite, a switch with no write, and now writes once before it checks that all nodes have switched.

@@ -66,11 +66,9 @@ public final class StatisticsService {
   private void markVersionsOfEmptiedShards(ClusterMap map) {
     ClusterMap previous = lastMap.getAndSet(map);
     for (IndexMetadata index : map.getIndices()) {
-      StatisticsVersion version = store.findVersion(index.id());
-      if (version != null
-          && previous.findIndex(index.id()) != null
+      if (previous.findIndex(index.id()) != null
           && !getOwningShards(map, index).containsAll(getOwningShards(previous, index))) {
-        version.markChangesHidden();
+        store.markChangesHidden(index.id());
       }
     }
   }

@@ -104,7 +104,7 @@ final class VersionExchange {
     random = environment.random();
     transport.registerOneWay(
         ANNOUNCE, (sender, message) -> executor.execute(() -> handleAnnouncement(sender, message)));
-    transport.registerOneWay(SCHEDULE, (_, point) -> store.scheduleStagedVersion(point));
+    transport.registerOneWay(SCHEDULE, (_, point) -> receiveActivationPoint(point));
     transport.register(INSTALL, (_, version) -> receiveVersion(version, store::installVersion));
     transport.register(STAGE, (_, version) -> receiveVersion(version, store::stageVersion));
     environment.mapSource().addListener(_ -> executor.execute(this::startComparisons));
@@ -178,12 +178,22 @@ final class VersionExchange {
     }
     activateVersion(indexId, announcement.versionNumber());
     long localNumber = store.getVersionNumber(indexId);
+    ActivationPoint point = store.findActivationPoint(indexId);
     if (announcement.versionNumber() < localNumber) {
       queueInstallation(new Installation(indexId, sender));
     } else if (announcement.buildRequested()) {
       buildVersion(indexId, announcement.versionNumber());
     } else if (announcement.versionNumber() > localNumber) {
       announceVersion(indexId, sender);
+    } else if (point != null) {
+      transport.sendOneWay(sender, SCHEDULE, point);
+    }
+  }
+
+  /** A node without the version would not switch with the others, so it has another one staged. */
+  private void receiveActivationPoint(ActivationPoint point) {
+    if (!store.scheduleStagedVersion(point)) {
+      requestBuild(point.indexId());
     }
   }
 

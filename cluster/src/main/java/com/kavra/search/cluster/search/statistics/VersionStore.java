@@ -85,8 +85,11 @@ final class VersionStore {
     getEntry(version.getIndexId()).stagedVersion = version;
   }
 
-  /** Lets the staged version take effect after {@code point}, if that is its point. */
-  synchronized void scheduleStagedVersion(ActivationPoint point) {
+  /**
+   * Lets the staged version take effect after {@code point}, if that is its point. Returns false if
+   * this node lacks that version and has no newer one.
+   */
+  synchronized boolean scheduleStagedVersion(ActivationPoint point) {
     Entry entry = getEntry(point.indexId());
     StatisticsVersion staged = entry.stagedVersion;
     if (staged != null && staged.getNumber() == point.versionNumber()) {
@@ -95,6 +98,20 @@ final class VersionStore {
         entry.scheduledVersion = new ScheduledVersion(staged, point);
       }
     }
+    ActivationPoint heldPoint = findActivationPoint(point.indexId());
+    return point.versionNumber()
+        <= (heldPoint == null ? getVersionNumber(point.indexId()) : heldPoint.versionNumber());
+  }
+
+  /**
+   * Records that a shard has lost its last partition. Drops a scheduled version, because only that
+   * shard may have passed its point.
+   */
+  synchronized void markChangesHidden(IndexId indexId) {
+    Entry entry = getEntry(indexId);
+    Stream.concat(Stream.ofNullable(entry.version), Stream.ofNullable(entry.stagedVersion))
+        .forEach(StatisticsVersion::markChangesHidden);
+    entry.scheduledVersion = null;
   }
 
   /** Returns the point after which the next version takes effect, if there is such a version. */

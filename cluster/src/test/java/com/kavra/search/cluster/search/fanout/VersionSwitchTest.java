@@ -9,8 +9,10 @@ import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.search.statistics.StatisticsVersion;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,9 +25,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replacement of the statistics of an index that is large enough for the old ones to serve. */
 final class VersionSwitchTest {
+  private static final String REPLACED_AT_ONCE =
+      "an inaccurate version is replaced without a write";
+
   private final ReadCluster cluster = new ReadCluster(1);
   private final FakeSearcher searcher = new FakeSearcher();
   private final Map<ReadNode, StatisticsService> services = new LinkedHashMap<>();
@@ -34,20 +41,7 @@ final class VersionSwitchTest {
   @BeforeEach
   void buildFirstVersion() {
     cluster.shards.forEach(shard -> shard.documentCount = 100_000);
-    for (ReadNode node : cluster.nodes) {
-      SearchEnvironment environment =
-          new SearchEnvironment(
-              node.transport,
-              node.process.createSerialExecutor(),
-              node,
-              node.process.getFileExecutor(),
-              node,
-              searcher,
-              WaveSettings.DEFAULT,
-              /* tombstoneRetention= */ Duration.ofSeconds(1),
-              cluster.simulator.getRandom());
-      services.put(node, new StatisticsService(environment, node.dispatcher, node.server));
-    }
+    cluster.nodes.forEach(this::startService);
     searcher.tokenCount = 100;
     resolveStatistics(lastNode);
     cluster.simulator.runFor(Duration.ofSeconds(1));
@@ -138,6 +132,144 @@ final class VersionSwitchTest {
   @CsvSource({"1, 300", "3, 600"})
   void versionIsReplacedIfAShardWasFilledAndEmptiedBetweenTwoSearches(
       int temporaryOwnerIndex, long expectedTokenCount) {
+    moveFirstPartitionAndBack(temporaryOwnerIndex);
+
+    confirmVersion(/* textChangeCount= */ 0);
+
+    assertThat(cluster.nodes.stream().map(this::resolveTokenCount))
+        .containsOnly(expectedTokenCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"statistics.stage", "statistics.schedule"})
+  void nodeThatMissedAWaitingVersionSwitchesWithTheOthers(String lostTypeName) {
+    cluster.nodes.forEach(ReadNode::receiveMap);
+    Hold lostMessages =
+        cluster.network.holdMessages(
+            message ->
+                message.typeName().equals(lostTypeName)
+                    && message.toHost().equals(lastNode.id.toString()));
+    editDocuments(90_000);
+    runSearch(cluster.nodes.getFirst());
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(lostMessages.getHeldCount()).isPositive();
+    lostMessages.stopHolding();
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+
+    editDocuments(1);
+
+    assertThat(cluster.nodes.reversed().stream().map(this::runSearch)).containsOnly(600L);
+  }
+
+  @Test
+  void versionDoesNotWaitForAWriteThatAnEmptiedShardHasApplied() {
+    editDocuments(90_000);
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(300L);
+    cluster.shards.get(2).textChangeCount++;
+    searcher.tokenCount = 500;
+
+    emptyShard(2);
+
+    assertThat(searchOnAllNodesFor10Seconds()).endsWith(1000L);
+  }
+
+  @Test
+  void waitingVersionIsReplacedIfAShardWasFilledAndEmptied() {
+    editDocuments(90_000);
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(300L);
+    searcher.tokenCount = 300;
+
+    moveFirstPartitionAndBack(/* temporaryOwnerIndex= */ 3);
+    editDocuments(1);
+
+    assertThat(searchOnAllNodesFor10Seconds()).endsWith(900L);
+  }
+
+  @Test
+  @ExpectedToFail(value = REPLACED_AT_ONCE, withExceptions = AssertionError.class)
+  void pagesAgreeAfterALargeIndexHasGrown() {
+    addDocuments(900_000);
+    searchOnAllNodesFor10Seconds();
+
+    addDocuments(110_000);
+    searcher.tokenCount = 300;
+
+    assertPagesAgree(runSearch(lastNode));
+  }
+
+  @Test
+  @ExpectedToFail(value = REPLACED_AT_ONCE, withExceptions = AssertionError.class)
+  void pagesAgreeAfterARewriteDuringSearches() {
+    editDocuments(60_000);
+    cluster.nodes.forEach(this::runSearch);
+
+    editDocuments(40_000);
+
+    assertPagesAgree(runSearch(lastNode));
+  }
+
+  @Test
+  @ExpectedToFail(value = REPLACED_AT_ONCE, withExceptions = AssertionError.class)
+  void pagesAgreeAfterAShardIsEmptied() {
+    emptyShard(2);
+
+    assertPagesAgree(runSearch(lastNode));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node without a version counts the current terms",
+      withExceptions = AssertionError.class)
+  void pagesAgreeOnANodeThatHasJustStarted() {
+    ReadNode newNode = new ReadNode(cluster, new NodeId(cluster.nodes.size()));
+    for (ReadNode peer : cluster.nodes) {
+      newNode.transport.setAddress(peer.id, SimulatedNetwork.getAddress(peer.id.toString()));
+      peer.transport.setAddress(newNode.id, SimulatedNetwork.getAddress(newNode.id.toString()));
+    }
+    startService(newNode);
+    Hold transfers =
+        cluster.network.holdMessages(message -> message.body() instanceof StatisticsVersion);
+    cluster.simulator.schedule(Duration.ofMillis(500), transfers::release);
+
+    assertPagesAgree(runSearch(newNode));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node uses the old version until the activation point arrives",
+      withExceptions = AssertionError.class)
+  void pagesAgreeIfTheLastWriteOvertakesTheActivationPoint() {
+    Hold points =
+        cluster.network.holdMessages(message -> message.typeName().equals("statistics.schedule"));
+    requestNextVersion();
+    editDocuments(1);
+    long firstPageValue = runSearch(lastNode);
+
+    points.release();
+
+    assertPagesAgree(firstPageValue);
+  }
+
+  private void assertPagesAgree(long firstPageValue) {
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(firstPageValue);
+  }
+
+  private void startService(ReadNode node) {
+    SearchEnvironment environment =
+        new SearchEnvironment(
+            node.transport,
+            node.process.createSerialExecutor(),
+            node,
+            node.process.getFileExecutor(),
+            node,
+            searcher,
+            WaveSettings.DEFAULT,
+            /* tombstoneRetention= */ Duration.ofSeconds(1),
+            cluster.simulator.getRandom());
+    services.put(node, new StatisticsService(environment, node.dispatcher, node.server));
+  }
+
+  private void moveFirstPartitionAndBack(int temporaryOwnerIndex) {
     cluster.nodes.forEach(ReadNode::receiveMap);
     for (int ownerIndex : new int[] {temporaryOwnerIndex, 0}) {
       cluster
@@ -145,11 +277,20 @@ final class VersionSwitchTest {
           .forEach(Runnable::run);
       cluster.nodes.forEach(ReadNode::receiveMap);
     }
+  }
 
-    confirmVersion(/* textChangeCount= */ 0);
+  private void emptyShard(int shardIndex) {
+    cluster.nodes.forEach(ReadNode::receiveMap);
+    for (int slot : new int[] {shardIndex, shardIndex + 3}) {
+      cluster.startMove(new PartitionId(0, slot), cluster.shards.getFirst()).forEach(Runnable::run);
+    }
+    cluster.shards.getFirst().documentCount += cluster.shards.get(shardIndex).documentCount;
+    cluster.nodes.forEach(ReadNode::receiveMap);
+  }
 
-    assertThat(cluster.nodes.stream().map(this::resolveTokenCount))
-        .containsOnly(expectedTokenCount);
+  private void addDocuments(long countPerShard) {
+    cluster.shards.forEach(shard -> shard.documentCount += countPerShard);
+    editDocuments(countPerShard);
   }
 
   private void editDocuments(long countPerShard) {
@@ -169,13 +310,23 @@ final class VersionSwitchTest {
   private long runSearch(ReadNode node) {
     StatisticsService service = services.get(node);
     SearchStatistics statistics = resolveStatistics(node);
-    List<ShardProgress> shards = createProgress(cluster.shards.getFirst().textChangeCount);
+    List<ShardProgress> shards = readProgress();
     service.recordProgress(ReadCluster.INDEX_ID, shards);
     boolean isValid =
         !service.isSuperseded(ReadCluster.INDEX_ID, statistics, shards)
             && (statistics.version() == null
                 || service.confirmVersion(statistics.version(), shards));
     return isValid ? statistics.values()[0] : runSearch(node);
+  }
+
+  private List<ShardProgress> readProgress() {
+    return cluster.map.getRouting(ReadCluster.INDEX_ID).getPartitionsByShard().keySet().stream()
+        .map(
+            shardId -> {
+              FakeShard shard = cluster.shards.get(shardId.value());
+              return new ShardProgress(shardId, shard.textChangeCount, shard.documentCount, true);
+            })
+        .toList();
   }
 
   private static List<ShardProgress> createProgress(long textChangeCount) {
