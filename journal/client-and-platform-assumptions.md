@@ -16,6 +16,8 @@ On a 503, opensearch-js marks the node dead for 60 s and retries at once: a mock
 
 A timeout stays 503 if a replica failed meanwhile, and so does an unavailable shard: the coordinator may be the node that is cut off, and then another one can answer. Only the REST layer creates the new error type, so no message changes. A timeout still counts as a failed search, not a rejected one.
 
+The first rule missed that a cut-off node sees silence, not failures. With `timeout=1s`, such a node answered 7 of 18 searches with 429 while another answered 200. A timeout is now also 503 if, at the deadline, a sub-request is stalled or the read waits for the controller. An earlier stall does not count, because short ones are common under overload, when a retry does most harm. `FanOutTest` has the three cases.
+
 ## Resent writes
 
 The same client resends after its own timeout of 30 s, or a reset. One `index()` without an id stored three documents while the node was paused. The default deadline was also 30 s, so the client's timer always fired first; it is now 25 s. A server cannot tell a resent request without an id from a new one, so the API reference advises ids.

@@ -210,7 +210,7 @@ public final class ReadDispatcher {
         retryAfterSchemaChange(failure);
       } else if (failure.getType() == ErrorType.INDEX_NOT_FOUND && !mapRefreshed) {
         // The index may have been created through a node that has a newer map.
-        retryIfMapChanges(mapSource.confirmLatestMap(), usedMap, failure);
+        retryIfMapChanges(scope.confirmLatestMap(), usedMap, failure);
       } else if (failure.getType().getHttpStatus() == 400 && !mapRefreshed) {
         // So may a field that the request needs.
         retryIfMapChanges(mapSource.refreshMap(), usedMap, failure);

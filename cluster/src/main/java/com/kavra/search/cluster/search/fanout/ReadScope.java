@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.transport.MessageType;
@@ -47,6 +48,7 @@ public final class ReadScope implements Executor {
   private final AtomicLong temporaryBytes = new AtomicLong();
   private volatile boolean expensive;
   private volatile boolean hasReplicaFailed;
+  private volatile boolean isConfirmingMap;
   private volatile boolean needsPromptRelease;
   private @Nullable Thread ownerThread;
 
@@ -188,6 +190,12 @@ public final class ReadScope implements Executor {
     return prerequisite.thenComposeAsync(_ -> submitTask(task), this);
   }
 
+  /** Like {@link ReadDispatcher#confirmLatestMap}. A timeout meanwhile counts as unavailability. */
+  public CompletableFuture<ClusterMap> confirmLatestMap() {
+    isConfirmingMap = true;
+    return dispatcher.confirmLatestMap().whenCompleteAsync((_, _) -> isConfirmingMap = false, this);
+  }
+
   /** Exempts the read from early hedging. */
   public void markExpensive() {
     expensive = true;
@@ -208,10 +216,15 @@ public final class ReadScope implements Executor {
       String reason =
           "the request did not finish within its timeout of " + timeout.toMillis() + " ms";
       result.completeExceptionally(
-          hasReplicaFailed
+          hasReplicaFailed || isWaitingForAnotherNode()
               ? new KavraException(ErrorType.UNAVAILABLE, reason)
               : new ReadTimeoutException(reason));
     }
+  }
+
+  /** A request that a replica is working on does not count, since every replica is as slow. */
+  private boolean isWaitingForAnotherNode() {
+    return isConfirmingMap || getRequestsInFlight().stream().anyMatch(SubRequest::isStalled);
   }
 
   void recordReplicaFailure() {

@@ -63,9 +63,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
       return runPhases(scope, map);
     }
     // No shard could tell that this map lacks an index which the target includes.
-    return service
-        .getEnvironment()
-        .mapSource()
+    return scope
         .confirmLatestMap()
         .thenComposeAsync(latestMap -> runPhases(scope, latestMap), scope);
   }

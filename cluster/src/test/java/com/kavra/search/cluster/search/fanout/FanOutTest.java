@@ -301,6 +301,38 @@ class FanOutTest {
   }
 
   @Test
+  void timeoutOfACutOffCoordinatorIsRetryableOnAnotherNode() {
+    cluster
+        .nodes
+        .subList(0, 6)
+        .forEach(
+            node -> cluster.network.cutBothWays(node.id.toString(), coordinator.id.toString()));
+
+    assertRetryableTimeout(coordinator.read(1, Duration.ofMillis(500)));
+  }
+
+  @Test
+  void timeoutWithoutAControllerIsRetryableOnAnotherNode() {
+    coordinator.receivesMapConfirmations = false;
+
+    assertRetryableTimeout(
+        coordinator.dispatcher.runRead(
+            Duration.ofMillis(500),
+            (_, map) ->
+                CompletableFuture.completedFuture(
+                    map.getNameResolver().resolveExpression("new-index"))));
+  }
+
+  @Test
+  void timeoutOnHealthyReplicasIsNotRetryableOnAnotherNode() {
+    CompletableFuture<?> read = coordinator.read(10_000, Duration.ofMillis(500));
+
+    waitForFailure(read);
+
+    assertThat(read.exceptionNow()).isInstanceOf(ReadTimeoutException.class);
+  }
+
+  @Test
   void wideReadSurvivesOverloadUntilQueuesAreLongOrTheBudgetIsSpent() {
     cluster.startRollover().forEach(Runnable::run);
     for (int i = 0; i < ReadMessages.MIN_WIDE_READ_SHARD_COUNT; i++) {
@@ -480,6 +512,13 @@ class FanOutTest {
     long startNanos = cluster.simulator.getNowNanos();
     cluster.simulator.waitFor(startCheckedRead(node, 1));
     return Duration.ofNanos(cluster.simulator.getNowNanos() - startNanos);
+  }
+
+  private void assertRetryableTimeout(CompletableFuture<?> read) {
+    assertThat(waitForFailure(read)).isEqualTo(ErrorType.UNAVAILABLE);
+    assertThat(read.exceptionNow())
+        .hasMessageContaining("timeout of 500 ms")
+        .isNotInstanceOf(ReadTimeoutException.class);
   }
 
   private ErrorType waitForFailure(CompletableFuture<?> read) {

@@ -62,6 +62,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   Duration overloadDelay = Duration.ofMillis(40);
   boolean coordinatesExpensiveReads;
   boolean requiresPromptRelease;
+  boolean receivesMapConfirmations = true;
   int sliceCount;
   final Set<Integer> taskShapes = new HashSet<>();
   final Set<Object> searchKeys = new HashSet<>();
@@ -226,7 +227,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   @Override
   public CompletableFuture<ClusterMap> confirmLatestMap() {
     mapConfirmationCount++;
-    return refreshMap();
+    return receivesMapConfirmations ? refreshMap() : new CompletableFuture<>();
   }
 
   @Override
