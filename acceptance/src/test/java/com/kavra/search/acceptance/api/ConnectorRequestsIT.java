@@ -53,7 +53,9 @@ class ConnectorRequestsIT {
           /%s?ignore_throttled=false&expand_wildcards=open,closed&allow_no_indices=false | shop
           /%s?ignore_unavailable=true&allow_no_indices=false | shop
           /shop,%s*?allow_no_indices=false&expand_wildcards=hidden,open | sho
+          /%s?expand_wildcards=&ignore_unavailable=true&allow_no_indices=false | shop
           /_alias/%s?local=true&ignore_throttled=false | live
+          /_alias/%s,other*,-other1 | live
           """)
   void headReportsExistence(String pathTemplate, String existingName) {
     assertThat(sendRequest("HEAD " + pathTemplate.formatted(existingName), "").status())
@@ -89,12 +91,35 @@ class ConnectorRequestsIT {
           POST /shop/_msearch | {'routing': 'a', 'expand_wildcards': ['open']}¶{}¶ | /responses/0/hits/total/value | 1
           POST /shop/_explain/7?routing=a | {'query': {'match_all': {}}} | /matched | true
           POST /sho*/_count?expand_wildcards=closed | {} | /count | 0
+          POST /sho*/_count?expand_wildcards=open,none | {} | /count | 0
+          POST /sho*/_count?expand_wildcards=none,open | {} | /count | 1
+          GET /_alias/l*,-li* | `` | /shop | ``
+          GET /_alias/l*,-live,liv* | `` | /shop/aliases/live | {}
           POST /shop/_search | {'stored_fields': ['*'], '_source': true} | /hits/hits/0/_source/stock | 1
           POST /shop/_search | {'stored_fields': ['stock', '_source']} | /hits/hits/0/_source/stock | 1
           POST /shop/_search | {'stored_fields': ['*']} | /hits/hits/0/_source | ``
           """)
   void readHasTheResultOfOneShard(String request, String body, String pointer, String expected) {
     assertThat(sendRequest(request, body).requireSuccess().at(pointer)).hasToString(expected);
+  }
+
+  /** OpenSearch applies the exclusion, and Kavra Search refuses it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          DELETE /shop/_alias/tenant*,-tenant1 | ``
+          POST /_aliases | {'actions': [{'remove': {'index': 'shop', 'aliases': ['tenant*', '-tenant1']}}]}
+          """)
+  void removalKeepsAnExcludedAlias(String request, String body) {
+    sendRequest("PUT /shop/_alias/tenant1", "").requireSuccess();
+    sendRequest("PUT /shop/_alias/tenant2", "").requireSuccess();
+
+    assertThat(sendRequest(request, body).status()).isIn(200, 400);
+
+    assertThat(sendRequest("HEAD /_alias/tenant1", "").status()).isEqualTo(200);
   }
 
   @Test

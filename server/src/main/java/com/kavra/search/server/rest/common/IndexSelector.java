@@ -52,14 +52,18 @@ public record IndexSelector(
         indexStates == null || includesOpenIndices(indexStates));
   }
 
-  /** Parses the value of {@code expand_wildcards}. No index is closed or hidden. */
+  /**
+   * Parses the value of {@code expand_wildcards}. No index is closed or hidden, and {@code none}
+   * cancels the states before it.
+   */
   public static boolean includesOpenIndices(String indexStates) {
-    List<String> states = Splitter.on(',').splitToList(indexStates);
+    List<String> states = Splitter.on(',').omitEmptyStrings().splitToList(indexStates);
     if (!INDEX_STATES.containsAll(states)) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "[expand_wildcards] must list some of %s, got [%.200s]", INDEX_STATES, indexStates);
     }
-    return states.contains("open") || states.contains("all");
+    return Math.max(states.lastIndexOf("open"), states.lastIndexOf("all"))
+        > states.lastIndexOf("none");
   }
 
   @Override

@@ -140,6 +140,12 @@ public final class AliasEndpoints {
 
   private static List<AliasAction> createActions(
       AliasAction.Type type, String indexExpression, List<String> aliases) {
+    for (String alias : aliases) {
+      if (type == AliasAction.Type.REMOVE && alias.startsWith("-")) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "the removal of aliases does not support the exclusion [%.200s]", alias);
+      }
+    }
     return aliases.stream().map(alias -> new AliasAction(type, indexExpression, alias)).toList();
   }
 
@@ -181,14 +187,12 @@ public final class AliasEndpoints {
   private static RestResponse describeAliases(List<IndexMetadata> indices, @Nullable String names) {
     List<String> patterns = splitPatterns(names == null ? "*" : names);
     List<String> missingNames = new ArrayList<>(patterns);
-    missingNames.removeIf(IndexNameResolver::isPattern);
+    missingNames.removeIf(name -> IndexNameResolver.isPattern(name) || !isSelected(name, patterns));
     ObjectNode root = Json.MAPPER.createObjectNode();
     for (IndexMetadata index : indices) {
       CurrentTask.pollPreemption();
       List<String> aliases =
-          index.aliases().stream()
-              .filter(alias -> patterns.stream().anyMatch(p -> NamePatterns.matches(p, alias)))
-              .toList();
+          index.aliases().stream().filter(alias -> isSelected(alias, patterns)).toList();
       missingNames.removeAll(aliases);
       if (names == null || !aliases.isEmpty()) {
         aliases.forEach(root.putObject(index.name()).putObject("aliases")::putObject);
@@ -198,6 +202,18 @@ public final class AliasEndpoints {
       root.put("error", "alias " + missingNames + " missing").put("status", 404);
     }
     return RestResponse.ofJson(missingNames.isEmpty() ? 200 : 404, json -> json.writeTree(root));
+  }
+
+  /** The last pattern that matches decides. After the first one, {@code -pattern} excludes. */
+  private static boolean isSelected(String alias, List<String> patterns) {
+    for (int index = patterns.size() - 1; index >= 0; index--) {
+      String pattern = patterns.get(index);
+      boolean isExclusion = index > 0 && pattern.startsWith("-");
+      if (NamePatterns.matches(isExclusion ? pattern.substring(1) : pattern, alias)) {
+        return !isExclusion;
+      }
+    }
+    return false;
   }
 
   private static List<String> splitPatterns(String names) {
