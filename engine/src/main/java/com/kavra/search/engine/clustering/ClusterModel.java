@@ -5,9 +5,12 @@ import static com.kavra.search.engine.clustering.Classifier.NO_CLUSTER;
 import static com.kavra.search.engine.clustering.Classifier.TERM_STRIDE;
 
 import com.google.common.primitives.Ints;
+import com.kavra.search.engine.clustering.TextField.KnownTerm;
+import com.kavra.search.engine.parallel.StepRunner;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -45,9 +48,6 @@ final class ClusterModel {
 
   private static final double SHORT_SHARE = 0.1;
   private static final double TAIL_SHARE = 0.08;
-
-  /** A large leaf is read in several ranges, because the terms of a range are on the heap. */
-  private static final int MAX_RANGE_COUNT = 3;
 
   private static final int MIN_RANGE_SIZE = 1 << 18;
 
@@ -102,10 +102,9 @@ final class ClusterModel {
   }
 
   /** Returns the heap that {@link #computeRanks} takes for a leaf of {@code documentCount}. */
-  long estimateRankingBytes(int documentCount) {
-    return (long) Math.min(documentCount, computeRangeSize(documentCount))
-        * meanRowLength
-        * BYTES_PER_ENTRY;
+  long estimateRankingBytes(int documentCount, StepRunner runner) {
+    long concurrentCount = (long) computeRangeSize(runner) * (runner.getHelperCount() + 1);
+    return Math.min(documentCount, concurrentCount) * meanRowLength * BYTES_PER_ENTRY;
   }
 
   long getMemoryBytes() {
@@ -114,23 +113,36 @@ final class ClusterModel {
   }
 
   /** Sets {@code ranks[offset + document]} for every document of {@code field}. */
-  void computeRanks(TextField field, int[] ranks, int offset, Runnable cancellationCheck) {
-    Classifier classifier = new Classifier(termTable);
-    int rangeSize = computeRangeSize(field.documentCount());
-    for (int from = 0; from < field.documentCount(); from += rangeSize) {
-      int to = Math.min(field.documentCount(), from + rangeSize);
-      SparseMatrix terms = field.readRange(from, to, termIdsByHash, cancellationCheck);
-      for (int document = from; document < to; document++) {
-        cancellationCheck.run();
-        ranks[offset + document] =
-            computeRank(classifier, terms, document - from, field.lengths().get(document));
-      }
+  void computeRanks(TextField field, int[] ranks, int offset, StepRunner runner) {
+    List<KnownTerm> knownTerms = field.listKnownTerms(termIdsByHash, runner.getCancellationCheck());
+    int rangeSize = computeRangeSize(runner);
+    List<Runnable> steps = new ArrayList<>();
+    for (int start = 0; start < field.documentCount(); start += rangeSize) {
+      int from = start;
+      int to = from + Math.min(field.documentCount() - from, rangeSize);
+      steps.add(
+          () -> {
+            Runnable cancellationCheck = runner.getCancellationCheck();
+            SparseMatrix terms = field.readRange(from, to, knownTerms, cancellationCheck);
+            int[] lengths = new int[to - from];
+            field.lengths().copyLengths(from, lengths, lengths.length);
+            Classifier classifier = new Classifier(termTable);
+            for (int row = 0; row < lengths.length; row++) {
+              cancellationCheck.run();
+              ranks[offset + from + row] = computeRank(classifier, terms, row, lengths[row]);
+            }
+          });
     }
+    runner.runAll(steps);
   }
 
-  private int computeRangeSize(int documentCount) {
-    return Math.min(
-        maxRangeSize, Math.max(MIN_RANGE_SIZE, Math.ceilDiv(documentCount, MAX_RANGE_COUNT)));
+  /** A large leaf is read in ranges, because the terms of each thread's range are on the heap. */
+  private int computeRangeSize(StepRunner runner) {
+    long totalSize =
+        Math.min(
+            maxRangeSize,
+            Math.max(MIN_RANGE_SIZE, runner.getMaxHeapBytes() / BYTES_PER_ENTRY / meanRowLength));
+    return Math.max(1, (int) totalSize / (runner.getHelperCount() + 1));
   }
 
   private int computeRank(Classifier classifier, SparseMatrix terms, int row, int tokenCount) {

@@ -3,6 +3,7 @@ package com.kavra.search.engine.clustering;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.permutation.InputRanges;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -14,33 +15,39 @@ import org.jspecify.annotations.Nullable;
 
 /** The order of one merge's documents: by rank, then by tie key. Confined to the merge's thread. */
 public final class ClusteredOrder implements DocumentOrder {
+  private static final long ADDRESS_MASK = Integer.MAX_VALUE;
+
   private final TrainedModel model;
   private final List<LeafContent> leaves;
-  private final Runnable cancellationCheck;
+  private final StepRunner runner;
   private @Nullable RankRuns sortedRanks;
 
-  ClusteredOrder(TrainedModel model, List<LeafContent> leaves, Runnable cancellationCheck) {
+  ClusteredOrder(TrainedModel model, List<LeafContent> leaves, StepRunner runner) {
     this.model = model;
     this.leaves = leaves;
-    this.cancellationCheck = cancellationCheck;
+    this.runner = runner;
   }
 
   @Override
   public void sortAddresses(int[] addresses, int count, InputRanges ranges) {
-    sortedRanks =
-        sortByRankAndTieKey(
-            addresses,
-            count,
-            ClusteringPermits.callWithPermit(
-                model
-                    .model()
-                    .estimateRankingBytes(
-                        leaves.stream().mapToInt(LeafContent::getDocumentCount).max().orElse(0)),
-                () -> model.computeRanks(leaves, ranges, cancellationCheck)),
-            address -> {
-              int index = ranges.findInputIndex(address);
-              return leaves.get(index).getIdHash(address - ranges.getStart(index));
-            });
+    int[] ranks =
+        ClusteringPermits.callWithPermit(
+            model
+                .model()
+                .estimateRankingBytes(model.streamUnrankedCounts(leaves).max().orElse(0), runner),
+            () -> model.computeRanks(leaves, ranges, runner));
+    RankRuns runs = sortByRank(addresses, count, ranks);
+    IntToLongFunction tieKeys =
+        address -> {
+          int index = ranges.findInputIndex(address);
+          return leaves.get(index).getIdHash(address - ranges.getStart(index));
+        };
+    runner.forEachRange(
+        count,
+        (from, to) ->
+            runs.visitRunsEndingIn(
+                from, to, (start, end) -> sortByTieKey(addresses, start, end, tieKeys)));
+    sortedRanks = runs;
   }
 
   /**
@@ -51,29 +58,41 @@ public final class ClusteredOrder implements DocumentOrder {
     model.ranksBySegment().put(segment, requireNonNull(sortedRanks));
   }
 
-  /** Sorts on keys that hold a rank, as many high bits of the tie key as fit, and an address. */
-  private static RankRuns sortByRankAndTieKey(
-      int[] addresses, int count, int[] ranks, IntToLongFunction tieKeys) {
-    long addressMask = -1L >>> Long.numberOfLeadingZeros(ranks.length);
-    int prefixBits = 1 + ClusterModel.RANK_BITS;
-    long[] keys = new long[count];
-    for (int i = 0; i < count; i++) {
-      long unsignedTieKey = tieKeys.applyAsLong(addresses[i]) ^ Long.MIN_VALUE;
-      keys[i] =
-          (long) ranks[addresses[i]] << (Long.SIZE - prefixBits)
-              | (unsignedTieKey >>> prefixBits & ~addressMask)
-              | addresses[i];
+  /** A stable counting sort, so the documents of an ordered input stay in order of tie key. */
+  private static RankRuns sortByRank(int[] addresses, int count, int[] ranks) {
+    int[] unsorted = Arrays.copyOf(addresses, count);
+    int[] positions = new int[ClusterModel.LAST_RANK + 1];
+    for (int address : unsorted) {
+      positions[ranks[address]]++;
+    }
+    RankRuns runs = new RankRuns(positions);
+    for (int rank = 0, start = 0; rank < positions.length; rank++) {
+      int size = positions[rank];
+      positions[rank] = start;
+      start += size;
+    }
+    for (int address : unsorted) {
+      addresses[positions[ranks[address]]++] = address;
+    }
+    return runs;
+  }
+
+  /** Sorts on keys that hold the high bits of a tie key above an address. */
+  private static void sortByTieKey(int[] addresses, int from, int to, IntToLongFunction tieKeys) {
+    long[] keys = new long[to - from];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = (tieKeys.applyAsLong(addresses[from + i]) & ~ADDRESS_MASK) | addresses[from + i];
     }
     Arrays.sort(keys);
+
     IntComparator byTieKey =
         (first, second) -> Long.compare(tieKeys.applyAsLong(first), tieKeys.applyAsLong(second));
-    for (int i = 0, runStart = 0; i < count; i++) {
-      addresses[i] = (int) (keys[i] & addressMask);
-      if (i + 1 == count || (keys[i] ^ keys[i + 1]) > addressMask) {
-        IntArrays.quickSort(addresses, runStart, i + 1, byTieKey);
+    for (int i = 0, runStart = 0; i < keys.length; i++) {
+      addresses[from + i] = (int) (keys[i] & ADDRESS_MASK);
+      if (i + 1 == keys.length || ((keys[i] ^ keys[i + 1]) & ~ADDRESS_MASK) != 0) {
+        IntArrays.quickSort(addresses, from + runStart, from + i + 1, byTieKey);
         runStart = i + 1;
       }
     }
-    return new RankRuns(count, document -> (int) (keys[document] >>> (Long.SIZE - prefixBits)));
   }
 }

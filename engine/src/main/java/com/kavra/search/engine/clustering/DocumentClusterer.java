@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
@@ -17,8 +18,12 @@ import org.jspecify.annotations.Nullable;
  * not stored, and replicas may differ. Thread-safe.
  */
 public final class DocumentClusterer {
-  /** A model is replaced after this many documents, since the catalogue changes over time. */
-  private static final long MAX_ORDERED_COUNT = 32_000_000;
+  /**
+   * A model is replaced after it has classified this many new documents, since the catalogue
+   * changes over time. Until then a merge keeps the order of its large input, which makes it
+   * cheaper.
+   */
+  private static final long MAX_CLASSIFIED_COUNT = 32_000_000;
 
   /** The current model of each engine of the node. A merge trains an evicted one again. */
   private static final Cache<DocumentClusterer, TrainedModel> MODELS =
@@ -31,28 +36,23 @@ public final class DocumentClusterer {
           .build();
 
   @GuardedBy("this")
-  private long orderedCount;
+  private long classifiedCount;
 
-  /**
-   * Returns the order for a merge of all documents of {@code leaves}.
-   *
-   * @param cancellationCheck called often; it throws to stop the work
-   */
-  public DocumentOrder createOrder(
-      List<LeafContent> leaves, Mapping mapping, Runnable cancellationCheck) {
+  /** Returns the order for a merge of all documents of {@code leaves}. */
+  public DocumentOrder createOrder(List<LeafContent> leaves, Mapping mapping, StepRunner runner) {
     int ordinal = MainTextField.chooseOrdinal(leaves, mapping);
     if (ordinal == MainTextField.NONE) {
       // Not CONCATENATED, which would leave the segment due for another merge.
       return (_, _, _) -> {};
     }
     return new ClusteredOrder(
-        findOrTrainModel(leaves, ordinal, cancellationCheck), leaves, cancellationCheck);
+        findOrTrainModel(leaves, ordinal, runner.getCancellationCheck()), leaves, runner);
   }
 
   private TrainedModel findOrTrainModel(
       List<LeafContent> leaves, int ordinal, Runnable cancellationCheck) {
     int documentCount = leaves.stream().mapToInt(LeafContent::getDocumentCount).sum();
-    TrainedModel model = tryReuseModel(ordinal, documentCount);
+    TrainedModel model = tryReuseModel(leaves, ordinal, documentCount);
     if (model != null) {
       return model;
     }
@@ -70,19 +70,20 @@ public final class DocumentClusterer {
             documentCount);
     synchronized (this) {
       MODELS.put(this, model);
-      orderedCount = 0;
+      classifiedCount = 0;
     }
     return model;
   }
 
   /** Returns null if a merge of {@code documentCount} documents should train a better model. */
-  private synchronized @Nullable TrainedModel tryReuseModel(int ordinal, int documentCount) {
+  private synchronized @Nullable TrainedModel tryReuseModel(
+      List<LeafContent> leaves, int ordinal, int documentCount) {
     TrainedModel current = MODELS.getIfPresent(this);
     if (current == null || current.fieldOrdinal() != ordinal) {
       return null;
     }
-    orderedCount += documentCount;
-    double minSizeRatio = orderedCount > MAX_ORDERED_COUNT ? 0.25 : 2;
+    classifiedCount += current.streamUnrankedCounts(leaves).sum();
+    double minSizeRatio = classifiedCount > MAX_CLASSIFIED_COUNT ? 0.25 : 2;
     return documentCount >= minSizeRatio * current.documentCount() ? null : current;
   }
 }

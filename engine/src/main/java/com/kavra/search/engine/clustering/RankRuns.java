@@ -1,22 +1,32 @@
 package com.kavra.search.engine.clustering;
 
+import com.kavra.search.engine.parallel.StepRunner;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 
 /** The ranks of a clustered segment's live documents, run-length encoded. Immutable. */
 final class RankRuns {
   private final IntArrayList ranks = new IntArrayList();
   private final IntArrayList runEnds = new IntArrayList();
 
-  /** Encodes the ranks of the documents below {@code documentCount}. */
-  RankRuns(int documentCount, IntUnaryOperator rankByDocument) {
-    for (int document = 0; document < documentCount; document++) {
-      int rank = rankByDocument.applyAsInt(document);
-      if (document + 1 == documentCount || rankByDocument.applyAsInt(document + 1) != rank) {
+  /** Encodes documents in ascending order of rank, given how many have each rank. */
+  RankRuns(int[] countsByRank) {
+    for (int rank = 0, end = 0; rank < countsByRank.length; rank++) {
+      if (countsByRank[rank] > 0) {
+        end += countsByRank[rank];
         ranks.add(rank);
-        runEnds.add(document + 1);
+        runEnds.add(end);
       }
+    }
+  }
+
+  /** Visits the documents of each rank whose last one is from {@code from} to {@code to - 1}. */
+  void visitRunsEndingIn(int from, int to, StepRunner.RangeAction visitor) {
+    int index = Arrays.binarySearch(runEnds.elements(), 0, runEnds.size(), from + 1);
+    for (int run = index < 0 ? -index - 1 : index;
+        run < runEnds.size() && runEnds.getInt(run) <= to;
+        run++) {
+      visitor.run(run == 0 ? 0 : runEnds.getInt(run - 1), runEnds.getInt(run));
     }
   }
 

@@ -1,10 +1,16 @@
 package com.kavra.search.engine.clustering;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.TermDocuments;
 import com.kavra.search.engine.postings.TermIterator;
+import com.kavra.search.engine.postings.set.BlockSet;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -13,6 +19,8 @@ import org.apache.lucene.util.StringHelper;
  * identified by a hash, since a collision only makes a cluster less pure.
  */
 record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
+  /** A term that has the number {@code id} in a model. */
+  record KnownTerm(BytesRef bytes, int id) {}
 
   /**
    * Returns the terms of one in {@code 1 << strideShift} documents, and numbers new terms up to
@@ -44,20 +52,39 @@ record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
     return builder.build();
   }
 
-  /** Returns the known terms of the documents from {@code from} to {@code to}, exclusive. */
-  SparseMatrix readRange(int from, int to, Int2IntMap termIdsByHash, Runnable cancellationCheck) {
+  List<KnownTerm> listKnownTerms(Int2IntMap termIdsByHash, Runnable cancellationCheck) {
+    List<KnownTerm> knownTerms = new ArrayList<>();
+    TermIterator iterator = terms.openIterator();
+    for (BytesRef term = iterator.nextTerm(); term != null; term = iterator.nextTerm()) {
+      cancellationCheck.run();
+      int termId = termIdsByHash.getOrDefault(computeHash(term), -1);
+      if (termId >= 0) {
+        knownTerms.add(new KnownTerm(BytesRef.deepCopyOf(term), termId));
+      }
+    }
+    return knownTerms;
+  }
+
+  /** Returns the {@code knownTerms} of the documents from {@code from} to {@code to}, exclusive. */
+  SparseMatrix readRange(int from, int to, List<KnownTerm> knownTerms, Runnable cancellationCheck) {
+    BlockSet allBlocks = BlockSet.coverLeaf(documentCount);
+    BlockSet blocks = allBlocks.selectRange(BlockSet.getBlock(from), BlockSet.getBlock(to - 1) + 1);
+    boolean skipsBlocks = terms instanceof StoredField && blocks.getSize() < allBlocks.getSize();
     SparseMatrixBuilder builder = new SparseMatrixBuilder(to - from);
     TermDocuments documents = new TermDocuments();
     TermIterator iterator = terms.openIterator();
-    for (BytesRef term = iterator.nextTerm(); term != null; term = iterator.nextTerm()) {
-      int termId = termIdsByHash.getOrDefault(computeHash(term), -1);
-      if (termId >= 0) {
-        cancellationCheck.run();
+
+    for (KnownTerm term : knownTerms) {
+      cancellationCheck.run();
+      checkState(iterator.seekExact(term.bytes), "the field lacks its term %s", term.bytes);
+      if (skipsBlocks) {
+        documents.readBlocks(iterator, blocks);
+      } else {
         documents.read(iterator);
-        for (int i = 0; i < documents.getCount() && documents.get(i) < to; i++) {
-          if (documents.get(i) >= from && !builder.isFull(documents.get(i) - from)) {
-            builder.add(documents.get(i) - from, termId);
-          }
+      }
+      for (int i = 0; i < documents.getCount() && documents.get(i) < to; i++) {
+        if (documents.get(i) >= from && !builder.isFull(documents.get(i) - from)) {
+          builder.add(documents.get(i) - from, term.id);
         }
       }
     }

@@ -2,10 +2,12 @@ package com.kavra.search.engine.clustering;
 
 import com.google.common.collect.MapMaker;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.InputRanges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A model that was trained on a merge of {@code documentCount} documents. Thread-safe.
@@ -30,8 +32,15 @@ record TrainedModel(
     return model.getMemoryBytes() + runCount * 2 * Integer.BYTES;
   }
 
+  /** Returns the document count of each of {@code leaves} that {@link #computeRanks} classifies. */
+  IntStream streamUnrankedCounts(List<LeafContent> leaves) {
+    return leaves.stream()
+        .filter(leaf -> !ranksBySegment.containsKey(leaf))
+        .mapToInt(LeafContent::getDocumentCount);
+  }
+
   /** Returns the rank of each address of a live document of {@code leaves}. */
-  int[] computeRanks(List<LeafContent> leaves, InputRanges ranges, Runnable cancellationCheck) {
+  int[] computeRanks(List<LeafContent> leaves, InputRanges ranges, StepRunner runner) {
     int[] ranks = new int[ranges.getAddressCount()];
     Arrays.fill(ranks, ClusterModel.LAST_RANK);
     for (int index = 0; index < leaves.size(); index++) {
@@ -40,7 +49,7 @@ record TrainedModel(
       if (knownRanks != null) {
         knownRanks.copyRanks(ranks, ranges.getStart(index));
       } else if (field != null) {
-        model.computeRanks(field, ranks, ranges.getStart(index), cancellationCheck);
+        model.computeRanks(field, ranks, ranges.getStart(index), runner);
       }
     }
     return ranks;

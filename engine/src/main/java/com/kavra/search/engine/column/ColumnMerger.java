@@ -2,14 +2,19 @@ package com.kavra.search.engine.column;
 
 import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.permutation.DocumentPermutation.OutputRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the columns of a new segment from those of other leaves. Used once, by one thread. */
+/**
+ * Builds the columns of a new segment from those of other leaves. Used once, by one thread, whose
+ * helpers fill a column each.
+ */
 public final class ColumnMerger {
   /** One field of one input. */
   private record Source(MutableColumn column, NumericColumn values) {}
@@ -18,6 +23,8 @@ public final class ColumnMerger {
   private static final int SPARSE_DIVISOR = 8;
 
   private static final int MIN_EXPANSION_ENTRY_COUNT = 1 << 18;
+
+  private static final int DOCUMENTS_PER_CANCELLATION_CHECK = 64;
 
   private final LeafColumns[] inputs;
   private final DocumentPermutation permutation;
@@ -49,21 +56,51 @@ public final class ColumnMerger {
     remainingExpansionCount = Math.max(MIN_EXPANSION_ENTRY_COUNT, inputBytes / 4 / Long.BYTES);
   }
 
-  public LeafColumns mergeColumns() {
+  public LeafColumns mergeColumns(StepRunner runner) {
     LeafColumns columns =
         new LeafColumns(undoLog, output.documentCount(), output.liveDocumentLimit());
-    for (int document = 0; document < output.documentCount(); document++) {
-      columns.copyStatusAndRevision(
-          inputs[getInputIndex(document)], version, getOldDocument(document), document);
-    }
+    List<Runnable> steps = new ArrayList<>();
+    steps.add(() -> copyRevisions(columns, runner.getCancellationCheck()));
+
     int ordinalLimit = Arrays.stream(inputs).mapToInt(LeafColumns::getOrdinalLimit).max().orElse(0);
     for (int ordinal = 0; ordinal < ordinalLimit; ordinal++) {
-      MutableColumn column = mergeColumn(openSources(ordinal));
-      if (column != null) {
+      @Nullable Source[] sources = openSources(ordinal);
+      int[] documents = findSparseDocuments(sources);
+      if (documents == null) {
+        MutableColumn column = MutableColumn.createDense(undoLog, output.liveDocumentLimit());
         columns.addColumn(ordinal, column);
+        steps.add(() -> copyDenseValues(sources, column, runner.getCancellationCheck()));
+      } else if (documents.length > 0) {
+        MutableColumn column = MutableColumn.createSparse(undoLog, new SparseDocuments(documents));
+        columns.addColumn(ordinal, column);
+        steps.add(
+            () ->
+                Arrays.stream(documents)
+                    .forEach(document -> copyValues(sources, document, column)));
       }
     }
+    runner.runAll(steps);
     return columns;
+  }
+
+  private void copyRevisions(LeafColumns target, Runnable cancellationCheck) {
+    for (int document = 0; document < output.documentCount(); document++) {
+      if (document % DOCUMENTS_PER_CANCELLATION_CHECK == 0) {
+        cancellationCheck.run();
+      }
+      target.copyStatusAndRevision(
+          inputs[getInputIndex(document)], version, getOldDocument(document), document);
+    }
+  }
+
+  private void copyDenseValues(
+      @Nullable Source[] sources, MutableColumn target, Runnable cancellationCheck) {
+    for (int document = 0; document < output.liveDocumentLimit(); document++) {
+      if (document % DOCUMENTS_PER_CANCELLATION_CHECK == 0) {
+        cancellationCheck.run();
+      }
+      copyValues(sources, document, target);
+    }
   }
 
   /** Returns the field with {@code ordinal} of each input that has it. */
@@ -79,8 +116,8 @@ public final class ColumnMerger {
     return sources;
   }
 
-  /** Returns null if no document of the output has the field. */
-  private @Nullable MutableColumn mergeColumn(@Nullable Source[] sources) {
+  /** Returns the ascending documents that have a value, or null if the column is to be dense. */
+  private int @Nullable [] findSparseDocuments(@Nullable Source[] sources) {
     long inputEntryCount = 0;
     for (Source source : sources) {
       inputEntryCount += source == null ? 0 : source.column.getEntryCount();
@@ -91,23 +128,12 @@ public final class ColumnMerger {
             ? Integer.MAX_VALUE
             : Math.ceilDiv(output.liveDocumentLimit(), SPARSE_DIVISOR);
     int[] documents = findDocumentsWithValue(sources, minDenseCount);
-    if (documents.length == 0) {
-      return null;
-    }
-    if (documents.length < minDenseCount) {
+    if (documents.length == 0 || documents.length < minDenseCount) {
       Arrays.sort(documents);
-      MutableColumn column = MutableColumn.createSparse(undoLog, new SparseDocuments(documents));
-      for (int document : documents) {
-        copyValues(sources, document, column);
-      }
-      return column;
+      return documents;
     }
     remainingExpansionCount -= expansionCount;
-    MutableColumn column = MutableColumn.createDense(undoLog, output.liveDocumentLimit());
-    for (int document = 0; document < output.liveDocumentLimit(); document++) {
-      copyValues(sources, document, column);
-    }
-    return column;
+    return null;
   }
 
   /** Returns up to {@code maxCount} live documents of the output that have a value, unordered. */

@@ -3,7 +3,9 @@ package com.kavra.search.engine.column;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.parallel.StepRunner;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -220,19 +222,23 @@ public final class LeafColumns {
    * Builds the column indexes that searches use on {@code sources}, so that they need not do
    * without them when these unpublished columns replace the sources.
    */
-  public void buildIndexesOf(List<LeafColumns> sources, int documentCount) {
+  public void buildIndexesOf(List<LeafColumns> sources, int documentCount, StepRunner runner) {
+    List<Runnable> steps = new ArrayList<>();
     for (int ordinal = 0; ordinal < getOrdinalLimit(); ordinal++) {
       int fieldOrdinal = ordinal;
       MutableColumn column = getColumn(ordinal);
       if (column != null) {
-        column.buildIndexesOf(
-            sources.stream()
-                .map(source -> source.getColumn(fieldOrdinal))
-                .filter(Objects::nonNull)
-                .toList(),
-            documentCount);
+        steps.add(
+            () ->
+                column.buildIndexesOf(
+                    sources.stream()
+                        .map(source -> source.getColumn(fieldOrdinal))
+                        .filter(Objects::nonNull)
+                        .toList(),
+                    documentCount));
       }
     }
+    runner.runAll(steps);
   }
 
   /** Frees the column indexes that searches have built. Writer thread only. */

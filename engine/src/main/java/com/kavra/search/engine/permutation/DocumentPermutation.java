@@ -107,6 +107,10 @@ public final class DocumentPermutation {
     return documentCount;
   }
 
+  public int getInputCount() {
+    return newNumbersByInput.length;
+  }
+
   public List<OutputRange> getOutputs() {
     return outputs;
   }

@@ -4,20 +4,18 @@ import com.kavra.search.engine.permutation.DocumentPermutation;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
- * The {@link PostingKeys} of the documents of one merge input. The selected documents are also a
- * bit set, which stays in the processor's cache where the keys would not. Immutable.
+ * The new numbers of the documents of one merge input. The selected documents are also a bit set,
+ * which stays in the processor's cache where the numbers would not. Immutable.
  */
 final class DocumentMap {
-  private final int[] keys;
+  private final int[] newNumbers;
   private final FixedBitSet selectedDocuments;
   private final boolean isSparse;
 
-  DocumentMap(int[] newNumbers, FieldLengths lengths, PostingKeys postingKeys) {
-    keys = new int[newNumbers.length];
-    lengths.copyLengths(0, keys, keys.length);
+  DocumentMap(int[] newNumbers) {
+    this.newNumbers = newNumbers;
     selectedDocuments = new FixedBitSet(newNumbers.length);
     for (int document = 0; document < newNumbers.length; document++) {
-      keys[document] = postingKeys.createKey(newNumbers[document], keys[document]);
       if (newNumbers[document] != DocumentPermutation.SKIPPED) {
         selectedDocuments.set(document);
       }
@@ -44,15 +42,15 @@ final class DocumentMap {
     return matches;
   }
 
-  /** Returns the key of {@code document}, which is negative unless it is selected. */
+  /** Returns the new number of {@code document}, which is negative unless it is selected. */
   int get(int document) {
-    return keys[document];
+    return newNumbers[document];
   }
 
   /** Replaces the documents from index {@code from} to {@code to} with their {@link #get}. */
   void renumber(int[] documents, int from, int to) {
     for (int i = from; i < to; i++) {
-      documents[i] = keys[documents[i]];
+      documents[i] = newNumbers[documents[i]];
     }
   }
 }

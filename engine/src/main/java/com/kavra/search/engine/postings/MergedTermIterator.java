@@ -33,10 +33,25 @@ public final class MergedTermIterator {
   /** Moves to the next term, and returns it or null. */
   public @Nullable BytesRef nextTerm() {
     for (int i = 0; i < matchCount; i++) {
-      BytesRef term = inputs.get(matchIndexes[i]).nextTerm();
-      inputTerms[matchIndexes[i]] = term;
-      prefixes[matchIndexes[i]] = term == null ? 0 : readPrefix(term);
+      setInputTerm(matchIndexes[i], inputs.get(matchIndexes[i]).nextTerm());
     }
+    return findLowestTerm();
+  }
+
+  /** Moves to the first term that is at least {@code target}, and returns it or null. */
+  @Nullable BytesRef seekCeiling(BytesRef target) {
+    for (int index = 0; index < inputs.size(); index++) {
+      setInputTerm(index, inputs.get(index).seekCeiling(target));
+    }
+    return findLowestTerm();
+  }
+
+  private void setInputTerm(int index, @Nullable BytesRef term) {
+    inputTerms[index] = term;
+    prefixes[index] = term == null ? 0 : readPrefix(term);
+  }
+
+  private @Nullable BytesRef findLowestTerm() {
     // Leaves share most of their terms, so a linear pass compares less often than a heap would.
     BytesRef lowest = null;
     matchCount = 0;

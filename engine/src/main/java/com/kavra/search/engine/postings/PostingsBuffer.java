@@ -27,6 +27,9 @@ public final class PostingsBuffer {
   int[] laterPositions = NO_INTS;
   int repeatingCount;
 
+  /** Reused by {@link #buildTiers(OutputField)}. */
+  private float[] scratchSaturations = {};
+
   public PostingsBuffer(boolean hasPositions) {
     this.hasPositions = hasPositions;
   }
@@ -221,11 +224,28 @@ public final class PostingsBuffer {
     return buildTiers(saturations, bm25);
   }
 
+  /** Returns the tiers of the content, which is a term of {@code field}. */
+  ImpactTiers buildTiers(OutputField field) {
+    if (scratchSaturations.length < size) {
+      scratchSaturations = new float[documents.length];
+    }
+    float[] saturations = scratchSaturations;
+    // A loop of its own, so that the cache misses overlap.
+    for (int rank = 0; rank < size; rank++) {
+      saturations[rank] = (float) field.getStoredLength(documents[rank]);
+    }
+    for (int rank = 0; rank < size; rank++) {
+      int norm = Bm25.encodeLength(Math.max(0, (int) saturations[rank] - 1));
+      saturations[rank] = field.bm25().computeSaturation(1, norm);
+    }
+    return buildTiers(saturations, field.bm25());
+  }
+
   /**
    * Returns the tiers, given by rank the {@code saturations} of one occurrence, which it
    * overwrites.
    */
-  ImpactTiers buildTiers(float[] saturations, Bm25 bm25) {
+  private ImpactTiers buildTiers(float[] saturations, Bm25 bm25) {
     for (int rank = 0, repeatRank = 0; repeatRank < repeatingCount; rank++) {
       if (documents[rank] == repeatingDocuments[repeatRank]) {
         saturations[rank] *= (float) getRepeatFrequency(repeatRank++);

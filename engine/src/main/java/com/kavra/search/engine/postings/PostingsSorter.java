@@ -1,9 +1,10 @@
 package com.kavra.search.engine.postings;
 
+import com.kavra.search.engine.postings.file.PackedInts;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 
-/** Sorts postings by their {@link PostingKeys}, in arrays that it reuses. Not thread-safe. */
+/** Sorts postings by document, in arrays that it reuses. Not thread-safe. */
 final class PostingsSorter {
   private static final int MAX_INSERTION_SORT_SIZE = 24;
 
@@ -11,7 +12,7 @@ final class PostingsSorter {
   private static final int MAX_DIGIT_BITS = 11;
 
   private final int documentBits;
-  private final int codeBits;
+
   private final int[] bucketStarts = new int[1 << MAX_DIGIT_BITS];
   private int[] scratchKeys = {};
   private int[] scratchValues = {};
@@ -19,9 +20,8 @@ final class PostingsSorter {
   private int[] scratchStarts = {};
   private int[] scratchPositions = {};
 
-  PostingsSorter(PostingKeys keys) {
-    documentBits = keys.getDocumentBits();
-    codeBits = keys.getCodeBits();
+  PostingsSorter(int maxDocument) {
+    documentBits = PackedInts.computeBitWidth(maxDocument);
   }
 
   void sortPostings(PostingsBuffer buffer) {
@@ -108,7 +108,7 @@ final class PostingsSorter {
     int passCount = Math.ceilDiv(documentBits, maxDigitBits);
     int digitBits = Math.ceilDiv(documentBits, passCount);
     for (int pass = 0; pass < passCount; pass++) {
-      int shift = codeBits + pass * digitBits;
+      int shift = pass * digitBits;
       if (pass % 2 == 0) {
         distribute(keys, values, scratchKeys, scratchValues, from, to, shift, digitBits);
       } else {

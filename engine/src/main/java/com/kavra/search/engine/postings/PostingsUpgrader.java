@@ -4,7 +4,6 @@ import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.postings.file.PackedInts;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
@@ -105,19 +104,27 @@ final class PostingsUpgrader {
 
   private void copyField(OldField field, PostingsWriter writer) throws IOException {
     postings.seek(field.lengthsOffset);
-    int[] storedLengths = readPacked(field.maxDocument, field.lengthBits);
-    writer.startField(field.ordinal, storedLengths, field.hasPositions);
+    int[] oldLengths = readPacked(field.maxDocument, field.lengthBits);
+    char[] storedLengths = new char[oldLengths.length];
+    for (int document = 0; document < oldLengths.length; document++) {
+      storedLengths[document] = (char) oldLengths[document];
+    }
+    OutputField output =
+        OutputField.create(field.ordinal, field.hasPositions, storedLengths, 0, field.maxDocument);
+    writer.startField(output);
+    EncodedTerms encoded = new EncodedTerms(output);
     for (terms.seek(field.recordsOffset); terms.getFilePointer() < field.recordsEnd; ) {
       byte[] term = new byte[readVarInt(terms)];
       terms.readBytes(term, 0, term.length);
       int size = readVarInt(terms);
       postings.seek(readVarLong(terms));
-      PostingsBuffer buffer = readPostings(field, size);
-      int[] norms = new int[size];
-      Arrays.setAll(
-          norms, rank -> Bm25.encodeLength(Math.max(0, storedLengths[buffer.documents[rank]] - 1)));
-      writer.addTerm(new BytesRef(term), buffer, norms, 0);
+      encoded.addTerm(new BytesRef(term), readPostings(field, size));
+      if (encoded.isFull()) {
+        writer.addTerms(encoded);
+        encoded = new EncodedTerms(output);
+      }
     }
+    writer.addTerms(encoded);
     writer.finishField();
   }
 

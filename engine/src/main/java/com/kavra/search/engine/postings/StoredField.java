@@ -222,6 +222,15 @@ public final class StoredField implements AddressableTerms, FieldLengths {
     }
 
     @Override
+    public int countOccurrences() {
+      RecordReader record = cursor.getRecord();
+      int inlineSize = record.readByte();
+      return inlineSize == 0
+          ? new StoredPostings(postingsFile, record, layout).countOccurrences()
+          : inlineSize;
+    }
+
+    @Override
     public void readPostings(PostingsBuffer target) {
       RecordReader record = cursor.getRecord();
       int inlineSize = record.readByte();

@@ -2,14 +2,13 @@ package com.kavra.search.engine.postings;
 
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.postings.file.CheckedFile;
-import com.kavra.search.engine.postings.file.CheckedOutput;
 import com.kavra.search.engine.postings.file.IntSequence;
 import com.kavra.search.engine.postings.file.PackedInts;
 import com.kavra.search.engine.postings.file.RecordReader;
 import com.kavra.search.engine.postings.file.RecordWriter;
 import com.kavra.search.engine.postings.file.StoredInts;
+import com.kavra.search.engine.postings.file.UnitBuffer;
 import com.kavra.search.engine.postings.set.DocumentSet;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,26 +56,24 @@ final class StoredPostings implements TermPostings {
     tiers = layout.hasPositions() ? readTiers(header) : ImpactTiers.UNBOUNDED;
   }
 
-  /** Writes the terms of one field. Not thread-safe. */
+  /** Writes terms of one field. Not thread-safe. */
   static final class Writer {
     private final FieldLayout layout;
-    private final CheckedOutput output;
+    private final UnitBuffer output;
     private final RecordWriter record = new RecordWriter();
 
-    Writer(FieldLayout layout, CheckedOutput output) {
+    Writer(FieldLayout layout, UnitBuffer output) {
       this.layout = layout;
       this.output = output;
     }
 
     /**
-     * Writes the content of {@code buffer}, which it may overwrite, and appends its {@code header}.
+     * Writes the content of {@code buffer}, which it may overwrite, and appends the part of its
+     * {@code header} that follows the size and the offset.
      *
      * @param tiers ignored if the field has no positions
      */
-    void writeTerm(PostingsBuffer buffer, ImpactTiers tiers, RecordWriter header)
-        throws IOException {
-      header.writeVarLong(buffer.size);
-      header.writeVarLong(output.getOffset());
+    void writeTerm(PostingsBuffer buffer, ImpactTiers tiers, RecordWriter header) {
       writeSet(buffer.documents, buffer.size, header);
       if (!layout.hasPositions()) {
         return;
@@ -99,13 +96,13 @@ final class StoredPostings implements TermPostings {
       writeTiers(tiers, buffer.size, header);
     }
 
-    private void writeSet(int[] documents, int size, RecordWriter header) throws IOException {
+    private void writeSet(int[] documents, int size, RecordWriter header) {
       long offset = output.getOffset();
       layout.sets().writeSet(documents, size, record, output);
       header.writeVarLong(output.getOffset() - offset);
     }
 
-    private void writeTiers(ImpactTiers tiers, int size, RecordWriter header) throws IOException {
+    private void writeTiers(ImpactTiers tiers, int size, RecordWriter header) {
       header.writeVarLong(encodeBound(tiers.maxSaturations()[0]));
       if (size >= ImpactTiersBuilder.MIN_TIERED_SIZE) {
         header.writeByte(tiers.getTierCount());
@@ -195,6 +192,11 @@ final class StoredPostings implements TermPostings {
   @Override
   public long getMemoryBytes() {
     return getDocuments().getMemoryBytes();
+  }
+
+  @Override
+  public int countOccurrences() {
+    return size + laterPositionCount;
   }
 
   /** Loads the start of the documents into the cache. The result has no meaning. */

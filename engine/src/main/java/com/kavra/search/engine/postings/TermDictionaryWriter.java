@@ -7,32 +7,25 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
-import org.apache.lucene.util.BytesRef;
 
 /** Writes one {@link TermDictionary}. Not thread-safe. */
 final class TermDictionaryWriter {
   private final CheckedOutput output;
   private final long recordsOffset;
-  private final int hashSeed = ThreadLocalRandom.current().nextInt();
-  private final RecordWriter record = new RecordWriter();
+  private final int hashSeed;
   private final LongArrayList relativeOffsets = new LongArrayList();
   private final IntArrayList hashes = new IntArrayList();
 
-  TermDictionaryWriter(CheckedOutput output) {
+  TermDictionaryWriter(CheckedOutput output, int hashSeed) {
+    this.hashSeed = hashSeed;
     this.output = output;
     this.recordsOffset = output.getOffset();
   }
 
-  /** Starts a term that is higher than all earlier ones, and returns the record for its header. */
-  RecordWriter startTerm(BytesRef term) {
+  /** Writes and clears the {@code record} of a term that is higher than all earlier ones. */
+  void addTerm(RecordWriter record, int hash) throws IOException {
     relativeOffsets.add(output.getOffset() - recordsOffset);
-    hashes.add(TermDictionary.computeHash(term, hashSeed));
-    record.writeBytes(term);
-    return record;
-  }
-
-  void finishTerm() throws IOException {
+    hashes.add(hash);
     output.writePrefixedRecord(record);
   }
 

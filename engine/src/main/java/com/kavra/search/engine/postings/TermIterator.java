@@ -22,4 +22,9 @@ public interface TermIterator {
 
   /** Appends the postings of the current term to {@code target}. */
   void readPostings(PostingsBuffer target);
+
+  /** Returns {@link TermPostings#countOccurrences} of the current term. */
+  default int countOccurrences() {
+    return openPostings().countOccurrences();
+  }
 }

@@ -50,7 +50,7 @@ final class DocumentPartitions {
     }
   }
 
-  /** Called at most once for each document. */
+  /** Called at most once for each document, and by one thread for each group of 64. */
   void initializeOrdinal(int document, int ordinal) {
     long bitIndex = (long) document << bitShift;
     words[(int) (bitIndex / Long.SIZE)] |=

@@ -5,8 +5,10 @@ import static com.kavra.search.engine.segment.LinkedSourceFiles.WRITTEN_FILE_NUM
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.engine.source.SourceCompressor;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.Closeable;
 import java.io.IOException;
 import org.apache.lucene.store.DataOutput;
@@ -19,6 +21,13 @@ import org.apache.lucene.util.BytesRefBuilder;
  * Confined to one background thread.
  */
 final class DocumentsWriter implements Closeable {
+  /**
+   * The rows of consecutive documents. Those whose records are still to be compressed are blank.
+   */
+  private record RowBatch(int firstDocument, byte[] bytes, IntArrayList blankDocuments) {}
+
+  private record HashBatch(int firstDocument, long[] idHashes) {}
+
   /**
    * Decompressing takes twice a record's size, so the merges of a node do it for one large record
    * at a time.
@@ -71,15 +80,15 @@ final class DocumentsWriter implements Closeable {
   }
 
   /** Writes everything else, after the last {@link #copyRecord}. */
-  void finish(Runnable cancellationCheck) throws IOException {
+  void finish(StepRunner runner) throws IOException {
 
     SegmentMetadata.DOCUMENTS_FORMAT.write(
         directory,
         baseName + "." + SegmentMetadata.DOCUMENTS_EXTENSION,
         output -> {
-          writeRows(output, cancellationCheck);
+          writeRows(output, runner);
           CheckedLongs.Writer longs = new CheckedLongs.Writer(output);
-          writeHashesAndIdTable(longs);
+          writeHashesAndIdTable(longs, runner);
           selected.visitTombstones(
               (content, document) -> longs.add(content.getDeletedAtMillis(document)));
         });
@@ -94,24 +103,52 @@ final class DocumentsWriter implements Closeable {
     sources.close();
   }
 
-  private void writeRows(DataOutput output, Runnable cancellationCheck) throws IOException {
+  private void writeRows(DataOutput output, StepRunner runner) throws IOException {
     SourceCompressor compressor = metadata.dictionary().createCompressor();
-    for (int document = 0; document < selected.getDocumentCount(); document++) {
-      cancellationCheck.run();
-      selected.prefetchIfDue(document);
-      byte[] bytes = metadata.rowLayout().encode(createRow(document, compressor), document);
-      output.writeBytes(bytes, bytes.length);
-    }
+    Runnable cancellationCheck = runner.getCancellationCheck();
+    runner.mapRanges(
+        selected.getDocumentCount(),
+        this::encodeStoredRows,
+        batch -> {
+          for (int i = 0; i < batch.blankDocuments.size(); i++) {
+            cancellationCheck.run();
+            int document = batch.blankDocuments.getInt(i);
+            encodeRow(
+                compressRecord(
+                    selected.getContent(document), selected.getOldDocument(document), compressor),
+                document,
+                batch);
+          }
+          output.writeBytes(batch.bytes, batch.bytes.length);
+        });
     copiedLocations = new long[0];
   }
 
-  private DocumentRow createRow(int document, SourceCompressor compressor) throws IOException {
-    LeafContent content = selected.getContent(document);
-    int oldDocument = selected.getOldDocument(document);
-    if (!(content instanceof Segment input) || input.getDictionary() != metadata.dictionary()) {
-      return compressRecord(content, oldDocument, compressor);
+  /** Encodes the rows of a range whose records are linked or copied. Runs on any thread. */
+  private RowBatch encodeStoredRows(int from, int to) {
+    RowBatch batch =
+        new RowBatch(
+            from, new byte[(to - from) * metadata.rowLayout().getRowWidth()], new IntArrayList());
+    for (int document = from; document < to; document++) {
+      selected.prefetchIfDue(document);
+      if (selected.getContent(document) instanceof Segment input
+          && input.getDictionary() == metadata.dictionary()) {
+        encodeRow(relocateRow(input, document), document, batch);
+      } else {
+        batch.blankDocuments.add(document);
+      }
     }
-    DocumentRow row = input.getRows().readRow(oldDocument);
+    return batch;
+  }
+
+  private void encodeRow(DocumentRow row, int document, RowBatch batch) {
+    byte[] bytes = metadata.rowLayout().encode(row, document);
+    System.arraycopy(
+        bytes, 0, batch.bytes, (document - batch.firstDocument) * bytes.length, bytes.length);
+  }
+
+  private DocumentRow relocateRow(Segment input, int document) {
+    DocumentRow row = input.getRows().readRow(selected.getOldDocument(document));
     int fileNumber = linkedFiles.getNewFileNumber(input, row.stored().fileNumber());
     if (fileNumber != WRITTEN_FILE_NUMBER) {
       return row.withLocation(fileNumber, row.stored().offset());
@@ -143,32 +180,49 @@ final class DocumentsWriter implements Closeable {
         isInline ? id : BytesRef.EMPTY_BYTES, id.length, recordLength, output.toStoredRecord());
   }
 
-  private void writeHashesAndIdTable(CheckedLongs.Writer longs) throws IOException {
+  private void writeHashesAndIdTable(CheckedLongs.Writer longs, StepRunner runner)
+      throws IOException {
     IdSlots layout = IdSlots.forCapacity(selected.getDocumentCount());
     int[] slots = new int[layout.slotCount()];
-    long[] hashes = new long[SelectedSegment.PREFETCH_COUNT];
-    for (int start = 0; start < selected.getDocumentCount(); start += hashes.length) {
-      int count = Math.min(hashes.length, selected.getDocumentCount() - start);
-      // Short loops, so that their cache misses overlap.
-      for (int i = 0; i < count; i++) {
-        hashes[i] = selected.getContent(start + i).getIdHash(selected.getOldDocument(start + i));
-      }
+    runner.mapRanges(
+        selected.getDocumentCount(),
+        this::readIdHashes,
+        batch -> {
+          insertIds(batch, layout, slots);
+          for (long idHash : batch.idHashes) {
+            longs.add(idHash);
+          }
+        });
+    for (int slot = 0; slot < slots.length; slot += 2) {
+      longs.add((long) slots[slot + 1] << Integer.SIZE | Integer.toUnsignedLong(slots[slot]));
+    }
+  }
+
+  private HashBatch readIdHashes(int from, int to) {
+    long[] idHashes = new long[to - from];
+    for (int i = 0; i < idHashes.length; i++) {
+      idHashes[i] = selected.getContent(from + i).getIdHash(selected.getOldDocument(from + i));
+    }
+    return new HashBatch(from, idHashes);
+  }
+
+  private static void insertIds(HashBatch batch, IdSlots layout, int[] slots) {
+    long[] idHashes = batch.idHashes;
+    for (int start = 0; start < idHashes.length; start += SelectedSegment.PREFETCH_COUNT) {
+      int end = Math.min(idHashes.length, start + SelectedSegment.PREFETCH_COUNT);
+      // A loop of its own, so that the cache misses overlap.
       long sum = 0;
-      for (int i = 0; i < count; i++) {
-        sum += slots[layout.getFirstSlot(hashes[i])];
+      for (int i = start; i < end; i++) {
+        sum += slots[layout.getFirstSlot(idHashes[i])];
       }
       Prefetch.consume(sum);
-      for (int i = 0; i < count; i++) {
-        longs.add(hashes[i]);
-        int slot = layout.getFirstSlot(hashes[i]);
+      for (int i = start; i < end; i++) {
+        int slot = layout.getFirstSlot(idHashes[i]);
         while (slots[slot] != IdSlots.EMPTY) {
           slot = layout.getNextSlot(slot);
         }
-        slots[slot] = layout.createEntry(hashes[i], start + i);
+        slots[slot] = layout.createEntry(idHashes[i], batch.firstDocument + i);
       }
-    }
-    for (int slot = 0; slot < slots.length; slot += 2) {
-      longs.add((long) slots[slot + 1] << Integer.SIZE | Integer.toUnsignedLong(slots[slot]));
     }
   }
 }

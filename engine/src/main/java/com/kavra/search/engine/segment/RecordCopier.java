@@ -1,5 +1,6 @@
 package com.kavra.search.engine.segment;
 
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,15 +19,14 @@ final class RecordCopier {
 
   private final DocumentPermutation permutation;
   private final List<DocumentsWriter> writers;
-  private final Runnable cancellationCheck;
+  private final StepRunner runner;
   private final byte[] buffer = new byte[32 << 10];
 
   /** Creates a copier with one of {@code writers} for each output of {@code permutation}. */
-  RecordCopier(
-      DocumentPermutation permutation, List<DocumentsWriter> writers, Runnable cancellationCheck) {
+  RecordCopier(DocumentPermutation permutation, List<DocumentsWriter> writers, StepRunner runner) {
     this.permutation = permutation;
     this.writers = writers;
-    this.cancellationCheck = cancellationCheck;
+    this.runner = runner;
   }
 
   void copyRecords(Segment input, int inputIndex) throws IOException {
@@ -52,22 +52,37 @@ final class RecordCopier {
     DocumentRows rows = input.getRows();
     List<LongArrayList> keysByFile =
         Stream.generate(LongArrayList::new).limit(rows.getSourceFileCount()).toList();
-    for (int document = 0; document < newNumbers.length; document++) {
+    runner.mapRanges(
+        newNumbers.length,
+        (from, to) -> listRange(input, newNumbers, from, to),
+        pairs -> {
+          for (int i = 0; i < pairs.size(); i += 2) {
+            keysByFile.get((int) pairs.getLong(i)).add(pairs.getLong(i + 1));
+          }
+        });
+    return keysByFile;
+  }
+
+  /** Returns the file number and the key of each record to copy, in a range of old documents. */
+  private LongArrayList listRange(Segment input, int[] newNumbers, int from, int to) {
+    LongArrayList pairs = new LongArrayList();
+    for (int document = from; document < to; document++) {
       int newNumber = newNumbers[document];
       if (newNumber != DocumentPermutation.SKIPPED) {
-        StoredRecord stored = rows.readRow(document).stored();
+        StoredRecord stored = input.getRows().readRow(document).stored();
         DocumentsWriter writer = writers.get(permutation.findOutputIndex(newNumber));
         if (writer.copiesFrom(input, stored.fileNumber())) {
-          long page = stored.offset() >>> PAGE_SHIFT;
-          keysByFile.get(stored.fileNumber()).add(page << Integer.SIZE | newNumber);
+          pairs.add(stored.fileNumber());
+          pairs.add(stored.offset() >>> PAGE_SHIFT << Integer.SIZE | newNumber);
         }
       }
     }
-    return keysByFile;
+    return pairs;
   }
 
   private void copyFromFile(DocumentRows rows, MappedFile file, LongArrayList keys)
       throws IOException {
+    Runnable cancellationCheck = runner.getCancellationCheck();
     Arrays.sort(keys.elements(), 0, keys.size());
     for (int i = 0; i < keys.size(); i++) {
       cancellationCheck.run();

@@ -13,6 +13,14 @@ final class RecordStatistics {
           new int[input.getRows().getSourceFileCount()],
           new long[input.getRows().getSourceFileCount()]);
     }
+
+    private FileUsage addAll(FileUsage other) {
+      for (int fileNumber = 0; fileNumber < recordCounts.length; fileNumber++) {
+        recordCounts[fileNumber] += other.recordCounts[fileNumber];
+        storedBytes[fileNumber] += other.storedBytes[fileNumber];
+      }
+      return this;
+    }
   }
 
   private final Map<Segment, FileUsage> usageByInput = new LinkedHashMap<>();
@@ -20,7 +28,25 @@ final class RecordStatistics {
   private int maxRecordLength;
   private long recordBytes;
 
-  void addDocument(LeafContent content, int document) {
+  /** Measures the documents of {@code selected} from {@code from} to {@code to}, exclusive. */
+  static RecordStatistics measureRange(SelectedSegment selected, int from, int to) {
+    RecordStatistics statistics = new RecordStatistics();
+    for (int document = from; document < to; document++) {
+      selected.prefetchIfDue(document);
+      statistics.addDocument(selected.getContent(document), selected.getOldDocument(document));
+    }
+    return statistics;
+  }
+
+  void addAll(RecordStatistics other) {
+    other.usageByInput.forEach(
+        (input, usage) -> usageByInput.merge(input, usage, FileUsage::addAll));
+    maxIdLength = Math.max(maxIdLength, other.maxIdLength);
+    maxRecordLength = Math.max(maxRecordLength, other.maxRecordLength);
+    recordBytes += other.recordBytes;
+  }
+
+  private void addDocument(LeafContent content, int document) {
     if (content instanceof Segment input) {
       DocumentRow row = input.getRows().readRow(document);
       FileUsage usage = usageByInput.computeIfAbsent(input, FileUsage::new);

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.segment;
 
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,10 +34,14 @@ record SegmentPlan(
   static SegmentPlan create(
       SelectedSegment selected,
       @Nullable SourceDictionary sharedDictionary,
-      SourceFileLimits sourceLimits)
+      SourceFileLimits sourceLimits,
+      StepRunner runner)
       throws IOException {
     RecordStatistics statistics = new RecordStatistics();
-    selected.visitAll(statistics::addDocument);
+    runner.mapRanges(
+        selected.getDocumentCount(),
+        (from, to) -> RecordStatistics.measureRange(selected, from, to),
+        statistics::addAll);
     long sampleBytes = Math.min(statistics.getRecordBytes(), SourceDictionary.MAX_SAMPLE_BYTES);
     SourceDictionary dictionary =
         sharedDictionary != null
@@ -56,7 +61,7 @@ record SegmentPlan(
                 .toList(),
             linkedFiles.getUnreferencedBytes(),
             dictionary,
-            selected.copyPartitions());
+            selected.copyPartitions(runner));
     return new SegmentPlan(
         selected,
         metadata,

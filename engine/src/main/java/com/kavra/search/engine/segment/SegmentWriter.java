@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.Closer;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.PostingsMerger;
@@ -46,7 +47,6 @@ public final class SegmentWriter {
    *
    * @param output the view of the working directory through which files are written
    * @param sharedDictionary the dictionary to use, unless the selection can train a better one
-   * @param cancellationCheck called often; it throws to stop the work
    */
   public static List<Segment> write(
       WorkingDirectory workingDirectory,
@@ -54,7 +54,7 @@ public final class SegmentWriter {
       DocumentSelection selection,
       @Nullable SourceDictionary sharedDictionary,
       SourceFileLimits sourceLimits,
-      Runnable cancellationCheck)
+      StepRunner runner)
       throws IOException {
     List<SegmentWriter> writers = new ArrayList<>();
     for (SelectedSegment selected : selection.getSegments()) {
@@ -62,15 +62,15 @@ public final class SegmentWriter {
           new SegmentWriter(
               workingDirectory,
               output,
-              SegmentPlan.create(selected, sharedDictionary, sourceLimits)));
+              SegmentPlan.create(selected, sharedDictionary, sourceLimits, runner)));
     }
     List<Segment> segments = new ArrayList<>();
     try {
       for (SegmentWriter writer : writers) {
         writer.linkSourceFiles();
       }
-      writeDocuments(selection, writers, cancellationCheck);
-      writePostings(selection, writers, cancellationCheck);
+      writeDocuments(selection, writers, runner);
+      writePostings(selection, writers, runner);
       for (SegmentWriter writer : writers) {
         segments.add(Segment.open(workingDirectory, writer.listCreatedFiles()));
       }
@@ -87,7 +87,7 @@ public final class SegmentWriter {
   }
 
   private static void writeDocuments(
-      DocumentSelection selection, List<SegmentWriter> writers, Runnable cancellationCheck)
+      DocumentSelection selection, List<SegmentWriter> writers, StepRunner runner)
       throws IOException {
     try (Closer closer = Closer.create()) {
       List<DocumentsWriter> outputs = new ArrayList<>();
@@ -95,15 +95,14 @@ public final class SegmentWriter {
         outputs.add(
             closer.register(new DocumentsWriter(writer.directory, writer.baseName, writer.plan)));
       }
-      RecordCopier copier =
-          new RecordCopier(selection.getPermutation(), outputs, cancellationCheck);
+      RecordCopier copier = new RecordCopier(selection.getPermutation(), outputs, runner);
       for (int index = 0; index < selection.getInputs().size(); index++) {
         if (selection.getInputs().get(index).content() instanceof Segment input) {
           copier.copyRecords(input, index);
         }
       }
       for (DocumentsWriter output : outputs) {
-        output.finish(cancellationCheck);
+        output.finish(runner);
       }
     }
   }
@@ -126,7 +125,7 @@ public final class SegmentWriter {
   }
 
   private static void writePostings(
-      DocumentSelection selection, List<SegmentWriter> writers, Runnable cancellationCheck)
+      DocumentSelection selection, List<SegmentWriter> writers, StepRunner runner)
       throws IOException {
     try (Closer closer = Closer.create()) {
       List<PostingsWriter> outputs = new ArrayList<>();
@@ -136,8 +135,7 @@ public final class SegmentWriter {
                 PostingsWriter.create(
                     writer.directory, writer.baseName, writer.plan.metadata().documentCount())));
       }
-      PostingsMerger merger =
-          new PostingsMerger(selection.getPermutation(), outputs, cancellationCheck);
+      PostingsMerger merger = new PostingsMerger(selection.getPermutation(), outputs, runner);
       for (Map.Entry<Integer, List<FieldInput>> field : groupFields(selection).entrySet()) {
         merger.mergeField(field.getKey(), field.getValue());
       }

@@ -5,6 +5,7 @@ import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.permutation.DocumentPermutation.OutputRange;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
@@ -50,9 +51,9 @@ public final class SelectedSegment {
   }
 
   /** Returns the columns of the new segment as of {@code version}. */
-  public LeafColumns copyColumns(UndoLog undoLog, long version) {
+  public LeafColumns copyColumns(UndoLog undoLog, long version, StepRunner runner) {
     List<LeafColumns> columns = inputs.stream().map(Input::columns).toList();
-    return new ColumnMerger(columns, permutation, range, version, undoLog).mergeColumns();
+    return new ColumnMerger(columns, permutation, range, version, undoLog).mergeColumns(runner);
   }
 
   boolean isClustered() {
@@ -63,11 +64,6 @@ public final class SelectedSegment {
     return range.liveDocumentLimit();
   }
 
-  /** Visits the documents and tombstones in the new order. */
-  void visitAll(DocumentVisitor visitor) throws IOException {
-    visitRange(0, range.documentCount(), visitor);
-  }
-
   void visitLiveDocuments(DocumentVisitor visitor) throws IOException {
     visitRange(0, range.liveDocumentLimit(), visitor);
   }
@@ -76,14 +72,18 @@ public final class SelectedSegment {
     visitRange(range.liveDocumentLimit(), range.documentCount(), visitor);
   }
 
-  DocumentPartitions copyPartitions() {
+  DocumentPartitions copyPartitions(StepRunner runner) {
     DocumentPartitions partitions =
         new DocumentPartitions(
             partitionOrdinals.intStream().sorted().toArray(), range.documentCount());
-    for (int document = 0; document < range.documentCount(); document++) {
-      partitions.initializeOrdinal(
-          document, getContent(document).getPartitionOrdinal(getOldDocument(document)));
-    }
+    runner.forEachRange(
+        range.documentCount(),
+        (from, to) -> {
+          for (int document = from; document < to; document++) {
+            partitions.initializeOrdinal(
+                document, getContent(document).getPartitionOrdinal(getOldDocument(document)));
+          }
+        });
     return partitions;
   }
 

@@ -13,6 +13,7 @@ import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.ReferenceCount;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader.LoadedContent;
 import com.kavra.search.engine.storage.checkpoint.CheckpointWriter;
@@ -381,7 +382,12 @@ final class LeafShardEngine implements ShardEngine {
         () -> {
           try {
             LoadedContent content = CheckpointReader.load(context, directory, purpose);
-            content.leaves().forEach(leaf -> leaf.prepareForSearches(searchedColumns));
+            content
+                .leaves()
+                .forEach(
+                    leaf ->
+                        leaf.prepareForSearches(
+                            searchedColumns, StepRunner.createSerial(() -> {})));
             preparedImports.add(content);
             if (context.closed().get()) {
               content.discard();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.io.DamageRecorder;
 import com.kavra.search.engine.io.DamagedFileException;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.postings.PostingsMerger.FieldInput;
 import com.kavra.search.engine.postings.set.BlockSet;
@@ -185,7 +186,8 @@ class SegmentPostingsTest {
       String baseName = "segment" + segments.size();
       try (PostingsWriter writer =
           PostingsWriter.create(directory, baseName, permutation.getDocumentCount())) {
-        new PostingsMerger(permutation, List.of(writer), () -> {}).mergeField(FIELD, inputs);
+        new PostingsMerger(permutation, List.of(writer), StepRunner.createSerial(() -> {}))
+            .mergeField(FIELD, inputs);
         writer.finish();
       }
       segments.add(SegmentPostings.open(directory, baseName, new DamageRecorder()));

@@ -10,6 +10,8 @@ public final class LineInts implements IntSequence {
   private static final int PAYLOAD_BITS =
       (CheckedFile.LINE_BYTES - CheckedFile.CHECKSUM_BYTES) * Byte.SIZE;
 
+  private static final int BATCH_LINE_COUNT = 32;
+
   private final CheckedFile file;
   private final long firstOffset;
   private final int bitWidth;
@@ -24,14 +26,29 @@ public final class LineInts implements IntSequence {
   }
 
   /** Writes the first {@code count} of {@code values}. */
-  public static void writeValues(int[] values, int count, int bitWidth, CheckedOutput output)
-      throws IOException {
-    writeValues(index -> values[index], count, bitWidth, output);
+  public static void writeValues(int[] values, int count, int bitWidth, UnitBuffer output) {
+    writeLines(index -> values[index], count, bitWidth, output);
   }
 
-  /** Writes the values of the indexes below {@code count}. */
+  /** Writes the values of the indexes below {@code count}, a bounded number at a time. */
   public static void writeValues(
       IntToLongFunction values, int count, int bitWidth, CheckedOutput output) throws IOException {
+    int batchSize = BATCH_LINE_COUNT * (PAYLOAD_BITS / bitWidth);
+    long[] batch = new long[Math.min(count, batchSize)];
+    UnitBuffer lines = new UnitBuffer();
+    for (int from = 0; from < count; from += batchSize) {
+      int size = Math.min(count - from, batchSize);
+      // With a third kind of function, the JIT would not inline the call in writeLines.
+      for (int i = 0; i < size; i++) {
+        batch[i] = values.applyAsLong(from + i);
+      }
+      writeLines(index -> batch[index], size, bitWidth, lines);
+      output.writeUnits(lines);
+    }
+  }
+
+  private static void writeLines(
+      IntToLongFunction values, int count, int bitWidth, UnitBuffer output) {
     long[] words = CheckedFile.createLineBuffer();
     int valuesPerLine = PAYLOAD_BITS / bitWidth;
     for (int start = 0; start < count; start += valuesPerLine) {

@@ -26,9 +26,12 @@ public final class RecordWriter {
   /** Writes the length and the bytes of {@code value}. */
   public void writeBytes(BytesRef value) {
     writeVarLong(value.length);
-    reserveBytes(value.length);
-    System.arraycopy(value.bytes, value.offset, bytes, length, value.length);
-    length += value.length;
+    appendBytes(value.bytes, value.offset, value.length);
+  }
+
+  /** Copies the content of {@code source} from offset {@code from} to {@code to}, exclusive. */
+  public void copyRange(RecordWriter source, int from, int to) {
+    appendBytes(source.bytes, from, to - from);
   }
 
   /** Writes {@code count} of {@code values} from {@code start}, in {@code bitWidth} bits each. */
@@ -49,16 +52,22 @@ public final class RecordWriter {
     length += byteCount;
   }
 
-  int getLength() {
+  public int getLength() {
     return length;
   }
 
-  long getWord(int offset) {
-    return (long) BitUtil.VH_LE_LONG.get(bytes, offset);
+  byte[] getBytes() {
+    return bytes;
   }
 
   void clear() {
     length = 0;
+  }
+
+  private void appendBytes(byte[] source, int offset, int byteCount) {
+    reserveBytes(byteCount);
+    System.arraycopy(source, offset, bytes, length, byteCount);
+    length += byteCount;
   }
 
   private void writeLowBytes(long value, int byteCount) {

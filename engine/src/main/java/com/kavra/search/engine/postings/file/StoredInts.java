@@ -1,7 +1,5 @@
 package com.kavra.search.engine.postings.file;
 
-import java.io.IOException;
-
 /** Stores a sequence of ints as one record if it is short, and otherwise as {@link LineInts}. */
 public final class StoredInts {
   private static final int MAX_RECORD_BITS = 512 * Byte.SIZE;
@@ -10,8 +8,7 @@ public final class StoredInts {
 
   /** Writes the first {@code count} of {@code values}, by way of the empty {@code record}. */
   public static void write(
-      int[] values, int count, int bitWidth, RecordWriter record, CheckedOutput output)
-      throws IOException {
+      int[] values, int count, int bitWidth, RecordWriter record, UnitBuffer output) {
     if (isRecord(count, bitWidth)) {
       record.writePacked(values, 0, count, bitWidth);
       output.writeRecord(record);

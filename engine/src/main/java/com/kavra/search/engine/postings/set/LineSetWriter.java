@@ -1,10 +1,9 @@
 package com.kavra.search.engine.postings.set;
 
 import com.kavra.search.engine.postings.file.CheckedFile;
-import com.kavra.search.engine.postings.file.CheckedOutput;
 import com.kavra.search.engine.postings.file.RecordWriter;
+import com.kavra.search.engine.postings.file.UnitBuffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -38,8 +37,7 @@ final class LineSetWriter {
 
   /** Writes the first {@code size} of {@code members}, by way of the empty {@code record}. */
   static void writeSet(
-      int[] members, int size, SetLayout layout, RecordWriter record, CheckedOutput output)
-      throws IOException {
+      int[] members, int size, SetLayout layout, RecordWriter record, UnitBuffer output) {
     LineSetWriter writer = new LineSetWriter(members, size, layout.maxDocument());
     writer.planContainers(layout.minBitmapBlockSize());
     writer.writeIndex(record, output);
@@ -117,7 +115,7 @@ final class LineSetWriter {
     return rank;
   }
 
-  private void writeIndex(RecordWriter record, CheckedOutput output) throws IOException {
+  private void writeIndex(RecordWriter record, UnitBuffer output) {
     for (int i = 0; i < blocks.length; i++) {
       record.writeLong(blocks[i]);
       record.writeLong(denseBlocks[i]);
@@ -130,7 +128,7 @@ final class LineSetWriter {
     }
   }
 
-  private void writeContainers(CheckedOutput output) throws IOException {
+  private void writeContainers(UnitBuffer output) {
     long[] words = CheckedFile.createLineBuffer();
     for (Container container : containers) {
       if (container.isBitmap) {

@@ -1,11 +1,10 @@
 package com.kavra.search.engine.postings.set;
 
 import com.kavra.search.engine.postings.file.CheckedFile;
-import com.kavra.search.engine.postings.file.CheckedOutput;
 import com.kavra.search.engine.postings.file.PackedInts;
 import com.kavra.search.engine.postings.file.RecordReader;
 import com.kavra.search.engine.postings.file.RecordWriter;
-import java.io.IOException;
+import com.kavra.search.engine.postings.file.UnitBuffer;
 
 /**
  * Writes and opens the document sets of one field of a segment. A small set is one record of the
@@ -25,8 +24,7 @@ public record SetLayout(int maxDocument, int maxRecordSize, int minBitmapBlockSi
    * Writes the first {@code size} of {@code documents}, by way of the empty {@code record}, and may
    * overwrite them.
    */
-  public void writeSet(int[] documents, int size, RecordWriter record, CheckedOutput output)
-      throws IOException {
+  public void writeSet(int[] documents, int size, RecordWriter record, UnitBuffer output) {
     if (size > maxRecordSize) {
       LineSetWriter.writeSet(documents, size, this, record, output);
       return;

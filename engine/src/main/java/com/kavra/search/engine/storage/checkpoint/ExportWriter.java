@@ -4,6 +4,7 @@ import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.segment.DocumentSelection;
 import com.kavra.search.engine.segment.Segment;
@@ -44,6 +45,7 @@ public final class ExportWriter implements SnapshotWriter {
   private static final double MAX_BATCH_FREE_SPACE_SHARE = 0.5;
 
   private final EngineContext context;
+  private final StepRunner runner;
   private final List<Request> requests;
   private final List<CheckpointDirectory> directories;
   private final @Nullable SourceDictionary dictionary;
@@ -54,6 +56,7 @@ public final class ExportWriter implements SnapshotWriter {
   public ExportWriter(
       EngineContext context, List<Request> requests, @Nullable SourceDictionary dictionary) {
     this.context = context;
+    this.runner = StepRunner.createSerial(context::checkNotClosed);
     this.requests = requests;
     this.directories =
         requests.stream()
@@ -76,7 +79,7 @@ public final class ExportWriter implements SnapshotWriter {
       SelectedSegment selected = selection.getSegments().get(index);
       if (selected.getDocumentCount() > 0) {
         directory.addColumns(
-            selected.copyColumns(context.undoLog(), snapshot.getVersion()),
+            selected.copyColumns(context.undoLog(), snapshot.getVersion(), runner),
             selected.getDocumentCount(),
             LATEST);
       }
@@ -107,7 +110,7 @@ public final class ExportWriter implements SnapshotWriter {
           requireNonNull(selection),
           dictionary,
           context.settings().getSourceFileLimits(),
-          context::checkNotClosed);
+          runner);
     }
   }
 

@@ -6,6 +6,7 @@ import com.kavra.search.engine.column.VersionedArray;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.segment.DocumentSelection;
 import com.kavra.search.engine.segment.Segment;
@@ -121,7 +122,8 @@ final class LeafLoader {
     if (selected.getDocumentCount() == 0) {
       return Optional.empty();
     }
-    LeafColumns columns = selected.copyColumns(context.undoLog(), VersionedArray.LATEST);
+    StepRunner runner = StepRunner.createSerial(context::checkNotClosed);
+    LeafColumns columns = selected.copyColumns(context.undoLog(), VersionedArray.LATEST, runner);
     Segment segment =
         SegmentWriter.write(
                 workingDirectory,
@@ -129,7 +131,7 @@ final class LeafLoader {
                 selection,
                 sharedDictionary,
                 context.settings().getSourceFileLimits(),
-                context::checkNotClosed)
+                runner)
             .getFirst();
     return Optional.of(
         new OpenLeaf(segment, columns, selected.getPartitionOrdinals(), context.closeExecutor()));

@@ -480,7 +480,7 @@ public final class MergeScheduler {
     try {
       try {
         SharedHeap.PROCESS.trimCache();
-        task.buildSegment(createPacer(task.isFlush()));
+        task.buildSegment(() -> createPacer(task.isFlush()));
       } finally {
         measureFreeDisk();
         if (!task.isFlush()) {

@@ -5,6 +5,7 @@ import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import com.kavra.search.engine.clustering.ClusteredOrder;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.segment.DocumentSelection;
@@ -22,6 +23,7 @@ import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +39,12 @@ final class MergeTask {
   private static final int MAX_CHANGES_FOR_WRITER = 1_000;
   private static final int STEPS_PER_CANCELLATION_CHECK = 256;
 
+  /** The limit of the steps that a task and its helpers run at a time. */
+  static final int STEP_HEAP_BYTES_PER_DOCUMENT = 20;
+
   /** Creates the new order of the documents of {@code leaves}. */
   interface OrderFactory {
-    DocumentOrder createOrder(List<LeafContent> leaves, Runnable cancellationCheck);
+    DocumentOrder createOrder(List<LeafContent> leaves, StepRunner runner);
   }
 
   private record Output(OpenLeaf leaf, DocumentSelection selection) {}
@@ -51,7 +56,6 @@ final class MergeTask {
   private final SourceFileLimits sourceLimits;
   private final List<ChangedDocuments> changedDocuments;
   private @Nullable Output output;
-  private int stepCount;
 
   MergeTask(
       EngineContext context,
@@ -85,21 +89,20 @@ final class MergeTask {
   /**
    * Writes the new segment, unless nothing in the inputs is current.
    *
-   * @param pacer runs between the steps, and may sleep
+   * @param pacers creates an action for each thread, which runs between its steps and may sleep
    */
-  void buildSegment(Runnable pacer) throws IOException {
+  void buildSegment(Supplier<Runnable> pacers) throws IOException {
     checkNotObsolete();
-
-    Runnable cancellationCheck =
-        () -> {
-          if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {
-            checkNotObsolete();
-          }
-          pacer.run();
-        };
+    long documentCount =
+        inputLeaves.stream().mapToLong(leaf -> leaf.getContent().getDocumentCount()).sum();
+    StepRunner runner =
+        new StepRunner(
+            context.indexingExecutor(),
+            context.settings().getHelperCount(documentCount),
+            documentCount * STEP_HEAP_BYTES_PER_DOCUMENT,
+            () -> createCancellationCheck(pacers.get()));
     DocumentOrder order =
-        orderFactory.createOrder(
-            inputLeaves.stream().map(OpenLeaf::getContent).toList(), cancellationCheck);
+        orderFactory.createOrder(inputLeaves.stream().map(OpenLeaf::getContent).toList(), runner);
     DocumentSelection selection =
         new DocumentSelection(
             inputLeaves.stream().map(MergeTask::createInput).toList(),
@@ -118,17 +121,23 @@ final class MergeTask {
                 selection,
                 dictionary,
                 sourceLimits,
-                cancellationCheck)
+                runner)
             .getFirst();
     if (order instanceof ClusteredOrder clustered) {
       clustered.recordSegment(segment);
     }
     changedDocuments.forEach(changed -> changed.drain(_ -> {}));
-    LeafColumns columns = selected.copyColumns(context.undoLog(), LATEST);
+    LeafColumns columns;
+    try {
+      columns = selected.copyColumns(context.undoLog(), LATEST, runner);
+    } catch (RuntimeException e) {
+      segment.delete();
+      throw e;
+    }
     OpenLeaf leaf =
         new OpenLeaf(segment, columns, selected.getPartitionOrdinals(), context.closeExecutor());
     output = new Output(leaf, selection);
-    leaf.prepareForSearches(inputLeaves.stream().map(OpenLeaf::getColumns).toList());
+    leaf.prepareForSearches(inputLeaves.stream().map(OpenLeaf::getColumns).toList(), runner);
     int round = 0;
     while (copyChanges(output) > MAX_CHANGES_FOR_WRITER && round < MAX_CATCH_UP_ROUNDS) {
       round++;
@@ -169,6 +178,20 @@ final class MergeTask {
     if (output != null) {
       output.leaf.release();
     }
+  }
+
+  private Runnable createCancellationCheck(Runnable pacer) {
+    return new Runnable() {
+      private int stepCount;
+
+      @Override
+      public void run() {
+        if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {
+          checkNotObsolete();
+        }
+        pacer.run();
+      }
+    };
   }
 
   private void checkNotObsolete() {

@@ -36,6 +36,12 @@ public record EngineSettings(
   private static final long MEBIBYTE = 1 << 20;
   private static final double MERGE_JITTER = 0.15;
 
+  /** A merge of fewer chunks takes a few seconds on one thread. */
+  private static final int CHUNKS_PER_HELPER = 64;
+
+  /** With more, a merge waits for the one thread that writes its files. */
+  private static final int MAX_HELPER_COUNT = 8;
+
   public EngineSettings {
     checkArgument(
         chunkDocumentCount > 0 && chunkDocumentCount <= BufferChunk.MAX_DOCUMENT_COUNT,
@@ -77,6 +83,14 @@ public record EngineSettings(
         maxDeadShare,
         minClusteredDocumentCount,
         maxDocumentMemoryBytes);
+  }
+
+  /**
+   * Returns the threads that help to write or open a segment of {@code documentCount} documents.
+   */
+  public int getHelperCount(long documentCount) {
+    int maxCount = Math.min(MAX_HELPER_COUNT, Runtime.getRuntime().availableProcessors() / 2);
+    return (int) Math.min(maxCount, documentCount / chunkDocumentCount / CHUNKS_PER_HELPER);
   }
 
   /** Returns limits under which a merge links the source file of most flushes. */

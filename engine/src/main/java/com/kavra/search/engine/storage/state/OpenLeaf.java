@@ -9,6 +9,7 @@ import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.ReferenceCount;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.model.PartitionId;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -219,9 +220,9 @@ public final class OpenLeaf {
    * Does what the first searches of an unpublished leaf would wait for: maps its pages, and builds
    * the column indexes that searches use on {@code searchedColumns}.
    */
-  public void prepareForSearches(List<LeafColumns> searchedColumns) {
+  public void prepareForSearches(List<LeafColumns> searchedColumns, StepRunner runner) {
     content.prefaultPages();
-    columns.buildIndexesOf(searchedColumns, content.getDocumentCount());
+    columns.buildIndexesOf(searchedColumns, content.getDocumentCount(), runner);
   }
 
   public void markDead(int document) {
