@@ -26,6 +26,9 @@ public interface EngineSnapshot {
   /** Hints that the sources of {@code hits}, at most about 64, are read next. */
   default void prefetchSources(List<DocumentAddress> hits) {}
 
+  /** Counts a search of every leaf. The more there are, the fewer segments the engine keeps. */
+  default void recordSearch() {}
+
   /** Returns the number of live documents in all partitions. */
   long getLiveDocumentCount();
 

@@ -51,7 +51,8 @@ final class TermRangeEncoder<E extends Exception> {
     List<TermIterator> iterators =
         inputs.stream().map(input -> input.terms.openIterator()).toList();
     MergedTermIterator merged = new MergedTermIterator(iterators);
-    BytesRef term = merged.seekCeiling(range.firstTerm());
+    BytesRef term =
+        range.firstTerm().length == 0 ? merged.nextTerm() : merged.seekCeiling(range.firstTerm());
     for (long count = 0;
         term != null && count < range.termCount();
         count++, term = merged.nextTerm()) {

@@ -63,6 +63,7 @@ public final class LeafSearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<QueryResult> startSearch(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
+    snapshot.recordSearch();
     if (snapshot.getIncompleteDocumentIds().isEmpty()) {
       return startExecution(search, statistics, snapshot, scope);
     }

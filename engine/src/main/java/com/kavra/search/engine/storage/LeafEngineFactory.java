@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.NIOFSDirectory;
@@ -166,6 +167,7 @@ public final class LeafEngineFactory implements EngineFactory {
         mergePacers,
         memory,
         new AtomicReference<>(schema.featureVersion()),
+        new LongAdder(),
         new AtomicBoolean());
   }
 }

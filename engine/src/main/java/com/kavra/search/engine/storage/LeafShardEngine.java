@@ -201,6 +201,7 @@ final class LeafShardEngine implements ShardEngine {
             views,
             store.getMapping(),
             context.undoLog(),
+            context.searchCounter(),
             totals.publishShardTotals(),
             store.getTextChangeCount());
     keepVersion(version, snapshot.getReferences());

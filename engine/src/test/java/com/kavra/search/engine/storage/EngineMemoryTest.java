@@ -16,6 +16,7 @@ import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.engine.storage.state.LeafSnapshot;
 import com.kavra.search.engine.storage.state.LeafView;
+import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
@@ -186,7 +187,8 @@ final class EngineMemoryTest {
         SharedHeap.PROCESS.registerHolders(
             new SharedHeap.Holders(Runtime.getRuntime()::maxMemory, () -> 0, () -> 0, _ -> {}))) {
       assertThat(memory.getBufferLimitBytes()).isEqualTo(1 << 20);
-      assertThat(memory.getMergeBudget().getAvailable(0).heapBytes()).isEqualTo(768 << 10);
+      assertThat(memory.getMergeBudget().getAvailable(new MergeBudget.FreeDisk(0, 0)).heapBytes())
+          .isEqualTo(768 << 10);
     }
   }
 

@@ -2,6 +2,7 @@ package com.kavra.search.engine.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dead documents are removed from a segment whose copy does not fit the free disk space. */
 final class ScarceDiskMergeTest {
@@ -54,6 +54,41 @@ final class ScarceDiskMergeTest {
       for (int number = 0; number < DOCUMENT_COUNT; number += 2) {
         assertThat(harness.getSource(Integer.toString(number))).isEqualTo(createSource(number));
       }
+    }
+  }
+
+  @Test
+  void searchedSegmentsMergeWithoutRoomForACopyOfTheirSources(@TempDir Path directory)
+      throws IOException {
+    EngineSettings settings =
+        new EngineSettings(
+            DOCUMENT_COUNT, 128 << 20, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30);
+    try (EngineHarness harness =
+        new EngineHarness(ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes), settings)) {
+      for (int number = 0; number < DOCUMENT_COUNT; number++) {
+        harness.index(Integer.toString(number), createSource(number));
+      }
+      // A quarter of the first segment dies, which makes its source file worth a copy.
+      for (int number = 0; number < DOCUMENT_COUNT; number++) {
+        harness.index(Integer.toString(number / 4), "{\"brand\":\"b%d\"}".formatted(number));
+      }
+      harness.runAllTasks();
+      long loadedBytes = harness.getEngine().getStatistics().diskBytes();
+      freeDiskBytes = loadedBytes / 5;
+      harness.reopen(harness.writeCheckpoint());
+      assertThat(runMergesAndGetDiskBytes(harness)).isEqualTo(loadedBytes);
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(2);
+      long capacityBytes = measureUsedBytes(directory) + freeDiskBytes;
+
+      EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+      IntStream.range(0, 100_000).forEach(_ -> snapshot.recordSearch());
+      snapshot.release();
+      harness.getEngine().runPeriodicChecks(/* nowNanos= */ 0);
+      harness.runAllTasks();
+
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(1);
+      assertThat(measureUsedBytes(directory)).isLessThan(capacityBytes);
+      assertThat(harness.getSource("3999")).isEqualTo(createSource(3_999));
     }
   }
 
@@ -115,9 +150,6 @@ final class ScarceDiskMergeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a step for a segment that is 5% dead may take the disk reserve",
-      withExceptions = AssertionError.class)
   void rewriteOfADroppedPartitionLeavesTheDiskReserve(@TempDir Path directory) throws IOException {
     long diskReserveBytes = 64 << 20;
     try (EngineHarness harness = openWithTenPartitions(directory)) {

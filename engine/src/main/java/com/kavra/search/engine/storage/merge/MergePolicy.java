@@ -18,6 +18,9 @@ final class MergePolicy {
    * @param currentCount its live documents and tombstones
    * @param deadShare the share of its disk bytes that a merge would free
    * @param deadDocumentShare the share of its columns that a merge would free
+   * @param maxEntryCount its documents, dead ones included, plus the later positions of its most
+   *     repeated term
+   * @param searchCount the searches that have read it
    */
   record Candidate<T>(
       T segment,
@@ -25,7 +28,9 @@ final class MergePolicy {
       double deadShare,
       double deadDocumentShare,
       boolean isClustered,
-      Cost mergeCost) {
+      Cost mergeCost,
+      long maxEntryCount,
+      long searchCount) {
     Candidate<T> withDiskBytes(long diskBytes) {
       return new Candidate<>(
           segment,
@@ -33,7 +38,9 @@ final class MergePolicy {
           deadShare,
           deadDocumentShare,
           isClustered,
-          new Cost(diskBytes, mergeCost.heapBytes()));
+          new Cost(diskBytes, mergeCost.heapBytes()),
+          maxEntryCount,
+          searchCount);
     }
   }
 
@@ -45,6 +52,9 @@ final class MergePolicy {
 
   /** The share of dead documents that is worth a rewrite while the heap is scarce. */
   static final double MIN_RECLAIMED_SHARE = 0.05;
+
+  /** Id tables, revisions and the positions of a term are arrays of up to twice this length. */
+  static final int MAX_ENTRY_COUNT = 1_000_000_000;
 
   private final EngineSettings settings;
 
@@ -110,8 +120,11 @@ final class MergePolicy {
       List<Candidate<T>> candidates, Cost limit) {
     List<Candidate<T>> selected = new ArrayList<>();
     Cost total = Cost.NONE;
+    long entryCount = 0;
     for (Candidate<T> candidate : candidates) {
-      if (total.add(candidate.mergeCost).fits(limit)) {
+      if (total.add(candidate.mergeCost).fits(limit)
+          && entryCount + candidate.maxEntryCount <= MAX_ENTRY_COUNT) {
+        entryCount += candidate.maxEntryCount;
         total = total.add(candidate.mergeCost);
         selected.add(candidate);
       } else if (selected.isEmpty()) {
@@ -142,6 +155,7 @@ final class MergePolicy {
       case SERVING ->
           isWasteful
               || isOutgrown
+              || SearchCostModel.isMergeRepaid(merge)
               || (!largest.isClustered
                   && largest.currentCount >= settings.minClusteredDocumentCount());
     };

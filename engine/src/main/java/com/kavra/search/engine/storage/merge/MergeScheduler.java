@@ -2,11 +2,7 @@ package com.kavra.search.engine.storage.merge;
 
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
-import com.kavra.search.engine.permutation.DocumentOrder;
-import com.kavra.search.engine.segment.Segment;
-import com.kavra.search.engine.segment.SourceFileLimits;
 import com.kavra.search.engine.source.SourceDictionary;
-import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.LeafSet;
@@ -22,8 +18,6 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -49,14 +43,6 @@ public final class MergeScheduler {
   /** Bounds how long a backlog's memory stays held before the first of it is freed. */
   private static final int MAX_CHUNKS_PER_FLUSH = 2;
 
-  /** The permutation and one sort or table at a time, beside the copy of the columns. */
-  private static final int MERGE_HEAP_BYTES_PER_DOCUMENT = 20;
-
-  /**
-   * A merge sorts the positions of a term in two arrays, which need contiguous heap as they grow.
-   */
-  private static final long MERGE_HEAP_BYTES_PER_POSITION = 16;
-
   /** So many segments cost searches more than merges do, so no merge sleeps for them. */
   private static final int MIN_URGENT_SEGMENT_COUNT = 7;
 
@@ -67,9 +53,6 @@ public final class MergeScheduler {
 
   /** The share past which the node runs only {@link #MAX_MERGE_COUNT} merges. */
   private static final double FLUSH_PRIORITY_BACKLOG_SHARE = 0.125;
-
-  /** The share of the node's column limit from which merges remove dead documents early. */
-  private static final double RECLAIMING_COLUMN_SHARE = 0.9;
 
   private static final long RECENT_FREEZE_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -90,23 +73,19 @@ public final class MergeScheduler {
   private final DocumentClusterer clusterer = new DocumentClusterer();
   private final WriterActivity writerActivity =
       new WriterActivity(System::nanoTime, LockSupport::parkNanos);
-  private final MergePolicy policy;
+  private final FreeDiskMonitor disk;
+  private final MergePlanner planner;
   private final SpaceReclaimer reclaimer;
   private final Runnable installListener;
   private final Deque<StartedTask> unfinishedFlushes = new ArrayDeque<>();
   private final Set<StartedTask> unfinishedTasks = new LinkedHashSet<>();
-  private Future<?> diskMeasurement = Futures.immediateVoidFuture();
+
   private int mergeCount;
   private volatile int pendingMergeCount;
   private volatile long segmentCount;
   private volatile boolean isFlushUrgent;
   private boolean isRetryPending;
   private long failureNanos;
-
-  /** Measured in the background, because the writer thread does no file I/O. */
-  private volatile long measuredDiskBytes;
-
-  private volatile long freeDiskBytes;
 
   public MergeScheduler(
       EngineContext context,
@@ -120,10 +99,10 @@ public final class MergeScheduler {
     this.account = context.memory().openAccount();
     this.mappingSupplier = mappingSupplier;
     this.workloadDetector = new WorkloadDetector(isEmpty);
-    this.policy = new MergePolicy(context.settings());
+    this.disk = new FreeDiskMonitor(context, leaves);
     this.reclaimer = new SpaceReclaimer(mergeBudget);
+    this.planner = new MergePlanner(context, leaves, disk, reclaimer);
     this.installListener = installListener;
-    measureFreeDisk();
   }
 
   /** Starts whatever is due, unless the delay after a failure is still running. */
@@ -136,11 +115,7 @@ public final class MergeScheduler {
     isFlushUrgent =
         countRecentFrozenChunks() > (leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE) ? 0 : 1);
     for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
-      long documentCount = flush.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
-      start(
-          flush,
-          Cost.NONE,
-          policy.shouldClusterFlush(documentCount, workloadDetector.getWorkload()));
+      startTask(planner.planFlush(flush, workloadDetector.getWorkload()));
     }
     if (unfinishedFlushes.isEmpty()) {
       account.setFlushFailing(false);
@@ -149,8 +124,7 @@ public final class MergeScheduler {
       mergeCount++;
     }
     boolean isMergeDeferred =
-        workloadDetector.getWorkload() != Workload.SERVING
-            && !findMerge(Workload.SERVING).isEmpty();
+        workloadDetector.getWorkload() != Workload.SERVING && planner.isMergeDue(Workload.SERVING);
     pendingMergeCount = mergeCount + (isMergeDeferred ? 1 : 0);
   }
 
@@ -178,14 +152,10 @@ public final class MergeScheduler {
         leaves.getLeaves().stream().mapToLong(leaf -> leaf.getColumns().getLiveCount()).sum();
     workloadDetector.recordSample(nowNanos, liveCount, textChangeCount);
     reclaimer.recordSample();
-    long diskBytes =
-        leaves.getLeaves().stream().mapToLong(leaf -> leaf.getContent().getDiskBytes()).sum();
-    // A merge may be waiting for space, which other work frees.
-    if ((diskBytes > mergeBudget.getAvailable(freeDiskBytes).diskBytes()
-            || !listReclaimable().isEmpty())
-        && diskMeasurement.isDone()) {
-      diskMeasurement =
-          CompletableFuture.runAsync(this::measureFreeDisk, context.backgroundExecutor());
+    long searchCount = context.searchCounter().sumThenReset();
+    leaves.getLeaves().forEach(leaf -> leaf.addSearches(searchCount));
+    if (planner.mayLackDiskSpace()) {
+      disk.startMeasurement();
     }
   }
 
@@ -195,7 +165,7 @@ public final class MergeScheduler {
 
   /** Returns the free disk space as of the last flush or merge, or later. */
   public long getMeasuredDiskBytes() {
-    return measuredDiskBytes;
+    return disk.getMeasuredBytes();
   }
 
   public SpaceReclaimer getSpaceReclaimer() {
@@ -217,12 +187,9 @@ public final class MergeScheduler {
     finish(flush);
   }
 
-  /** Returns the dictionary of the largest segment, so that merges copy records undecoded. */
+  /** See {@link MergePlanner#findSharedDictionary}. */
   public @Nullable SourceDictionary findSharedDictionary() {
-    List<OpenLeaf> current = leaves.getLeaves();
-    return !current.isEmpty() && current.getFirst().getContent() instanceof Segment largest
-        ? largest.getDictionary()
-        : null;
+    return planner.findSharedDictionary();
   }
 
   private List<OpenLeaf> findFlush() {
@@ -238,181 +205,25 @@ public final class MergeScheduler {
     return unfinishedFlushes.size() == MAX_FLUSH_COUNT ? List.of() : chunks;
   }
 
-  private List<Candidate<OpenLeaf>> listCandidates() {
-    return leaves.getLeaves().stream()
-        .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
-        .map(this::createCandidate)
-        .toList();
-  }
-
-  private List<Candidate<OpenLeaf>> listReclaimable() {
-    return listCandidates().stream().filter(SpaceReclaimer::isReclaimable).toList();
-  }
-
-  private List<Candidate<OpenLeaf>> findMerge(Workload workload) {
-    List<Candidate<OpenLeaf>> candidates = listCandidates();
-    Cost limit = mergeBudget.getAvailable(freeDiskBytes);
-    List<Candidate<OpenLeaf>> merge = policy.findMerge(candidates, workload, limit);
-    if (!merge.isEmpty() || !mergeBudget.permitsLargeRewrite()) {
-      return merge;
-    }
-    List<Candidate<OpenLeaf>> rewrite = findRewrite(candidates, workload, limit.diskBytes());
-    List<Candidate<OpenLeaf>> wasteful =
-        candidates.stream()
-            .filter(candidate -> candidate.deadShare() > context.settings().maxDeadShare())
-            .toList();
-    return !rewrite.isEmpty() || wasteful.isEmpty()
-        ? rewrite
-        : findRewrite(
-            wasteful, workload, mergeBudget.getAvailable(computeRewriteDiskBytes()).diskBytes());
-  }
-
-  /**
-   * Returns the free space for a rewrite that frees more. It leaves out only this engine's next
-   * checkpoint without the dead documents, whose columns would otherwise prevent their own removal.
-   */
-  private long computeRewriteDiskBytes() {
-    long checkpointBytes = 0;
-    for (OpenLeaf leaf : leaves.getLeaves()) {
-      checkpointBytes +=
-          leaf.isBuffered()
-              ? leaf.getMemoryBytes()
-              : leaf.getMemoryBytes()
-                  / leaf.getContent().getDocumentCount()
-                  * leaf.getCurrentCount();
-    }
-    return Math.max(freeDiskBytes, measuredDiskBytes - checkpointBytes);
-  }
-
-  private List<Candidate<OpenLeaf>> findRewrite(
-      List<Candidate<OpenLeaf>> candidates, Workload workload, long maxDiskBytes) {
-    return policy.findRewrite(
-        candidates.stream().map(candidate -> limitSourceCopies(candidate, maxDiskBytes)).toList(),
-        workload,
-        new Cost(maxDiskBytes, context.memory().getMaxRewriteBytes()),
-        context.memory().hasReachedColumnLimit(RECLAIMING_COLUMN_SHARE));
-  }
-
-  /**
-   * Returns {@code candidate} with a cost of {@code maxDiskBytes}, if its full rewrite needs more
-   * but a rewrite of only some of its source files makes progress.
-   */
-  private static Candidate<OpenLeaf> limitSourceCopies(
-      Candidate<OpenLeaf> candidate, long maxDiskBytes) {
-    if (candidate.mergeCost().diskBytes() <= maxDiskBytes) {
-      return candidate;
-    }
-    Segment segment = (Segment) candidate.segment().getContent();
-    long minCopiedBytes =
-        candidate.deadDocumentShare() > MergePolicy.MIN_RECLAIMED_SHARE
-            ? 0
-            : segment.getMaxSourceFileCopyBytes();
-    return segment.estimateLinkingMergeBytes(candidate.currentCount()) + minCopiedBytes
-            > maxDiskBytes
-        ? candidate
-        : candidate.withDiskBytes(maxDiskBytes);
-  }
-
-  private long computeMaxCopiedBytes(List<OpenLeaf> inputs, Cost reservedCost) {
-    int currentCount = inputs.getFirst().getCurrentCount();
-    return inputs.getFirst().getContent() instanceof Segment segment
-            && reservedCost.diskBytes()
-                < segment.estimateMergeBytes(currentCount, context.settings().getSourceFileLimits())
-        ? reservedCost.diskBytes() - segment.estimateLinkingMergeBytes(currentCount)
-        : SourceFileLimits.UNLIMITED_BYTES;
-  }
-
   private boolean tryStartMerge() {
     // Flushes wait for the same threads, and the merges of many shards would let the buffer fill.
     if (leaves.isNodeBacklogOver(FLUSH_PRIORITY_BACKLOG_SHARE)
         && mergeBudget.getMergeCount() >= MAX_MERGE_COUNT) {
       return false;
     }
-    List<Candidate<OpenLeaf>> merge = findMerge(workloadDetector.getWorkload());
-    if (merge.isEmpty()) {
-      return tryStartReclaimingStep();
+    MergePlan plan = planner.reserveMerge(workloadDetector.getWorkload());
+    if (plan != null) {
+      startTask(plan);
     }
-    Cost cost = merge.stream().map(Candidate::mergeCost).reduce(Cost.NONE, Cost::add);
-    boolean isRewrite = merge.size() == 1;
-    if (!mergeBudget.tryReserve(
-        cost, isRewrite, isRewrite ? computeRewriteDiskBytes() : freeDiskBytes)) {
-      return false;
-    }
-    start(
-        merge.stream().map(Candidate::segment).toList(),
-        cost,
-        policy.shouldCluster(merge, workloadDetector.getWorkload()));
-    return true;
+    return plan != null;
   }
 
-  private boolean tryStartReclaimingStep() {
-    List<Candidate<OpenLeaf>> candidates = listReclaimable();
-    if (candidates.isEmpty()) {
-      return false;
-    }
-    long freeBytes = computeRewriteDiskBytes();
-    SpaceReclaimer.Step step =
-        reclaimer.findStep(candidates, freeBytes, context.memory().getMaxRewriteBytes());
-    if (step == null || !mergeBudget.tryReserve(step.cost(), /* isRewrite= */ true, freeBytes)) {
-      return false;
-    }
-    Segment segment = (Segment) step.leaf().getContent();
-    reclaimer.startStep(step);
-    startTask(
-        List.of(step.leaf()),
-        step.cost(),
-        segment.isClustered(),
-        step.applyLimits(context.settings().getSourceFileLimits()));
-    return true;
-  }
-
-  private Candidate<OpenLeaf> createCandidate(OpenLeaf leaf) {
-    Segment segment = (Segment) leaf.getContent();
-    int currentCount = leaf.getCurrentCount();
-    long documentBytes =
-        currentCount
-            * (leaf.getMemoryBytes() / segment.getDocumentCount() + MERGE_HEAP_BYTES_PER_DOCUMENT);
-    long heapBytes =
-        Math.max(documentBytes, MERGE_HEAP_BYTES_PER_POSITION * segment.getMaxLaterPositionCount());
-    return new Candidate<>(
-        leaf,
-        currentCount,
-        1 - segment.estimateUsedShare(currentCount),
-        1 - (double) currentCount / segment.getDocumentCount(),
-        segment.isClustered(),
-        new Cost(
-            segment.estimateMergeBytes(currentCount, context.settings().getSourceFileLimits()),
-            heapBytes));
-  }
-
-  private void start(List<OpenLeaf> inputs, Cost reservedCost, boolean isClustered) {
-    long maxCopiedBytes = computeMaxCopiedBytes(inputs, reservedCost);
-    startTask(
-        inputs,
-        reservedCost,
-        isClustered,
-        context.settings().getSourceFileLimits().withMaxCopiedBytes(maxCopiedBytes));
-  }
-
-  private void startTask(
-      List<OpenLeaf> inputs,
-      Cost reservedCost,
-      boolean isClustered,
-      SourceFileLimits sourceLimits) {
+  private void startTask(MergePlan plan) {
     Mapping mapping = mappingSupplier.get();
+    Cost reservedCost = plan.reservedCost();
     MergeTask task =
         new MergeTask(
-            context,
-            inputs,
-            (contents, cancellationCheck) ->
-                isClustered
-                    ? clusterer.createOrder(contents, mapping, cancellationCheck)
-                    : DocumentOrder.CONCATENATED,
-            sourceLimits.maxCopiedBytes() == SourceFileLimits.UNLIMITED_BYTES
-                ? findSharedDictionary()
-                : ((Segment) inputs.getFirst().getContent()).getDictionary(),
-            sourceLimits);
-
+            context, plan, (contents, runner) -> clusterer.createOrder(contents, mapping, runner));
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
@@ -482,7 +293,7 @@ public final class MergeScheduler {
         SharedHeap.PROCESS.trimCache();
         task.buildSegment(() -> createPacer(task.isFlush()));
       } finally {
-        measureFreeDisk();
+        disk.measure();
         if (!task.isFlush()) {
           mergeBudget.release(reservedCost);
         }
@@ -521,11 +332,5 @@ public final class MergeScheduler {
     task.release();
     reclaimer.recordTaskEnd();
     installListener.run();
-  }
-
-  /** Leaves out the space for the next checkpoints, which are what frees a merge's inputs. */
-  private void measureFreeDisk() {
-    measuredDiskBytes = context.workingDirectory().readFreeBytes();
-    freeDiskBytes = Math.max(0, measuredDiskBytes - context.memory().getUnflushedBytes());
   }
 }

@@ -13,8 +13,6 @@ import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.segment.SegmentWriter;
 import com.kavra.search.engine.segment.SelectedSegment;
-import com.kavra.search.engine.segment.SourceFileLimits;
-import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.state.ChangedDocuments;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
@@ -52,22 +50,15 @@ final class MergeTask {
   private final EngineContext context;
   private final List<OpenLeaf> inputLeaves;
   private final OrderFactory orderFactory;
-  private final @Nullable SourceDictionary dictionary;
-  private final SourceFileLimits sourceLimits;
+  private final MergePlan plan;
   private final List<ChangedDocuments> changedDocuments;
   private @Nullable Output output;
 
-  MergeTask(
-      EngineContext context,
-      List<OpenLeaf> inputLeaves,
-      OrderFactory orderFactory,
-      @Nullable SourceDictionary dictionary,
-      SourceFileLimits sourceLimits) {
-    this.sourceLimits = sourceLimits;
+  MergeTask(EngineContext context, MergePlan plan, OrderFactory orderFactory) {
     this.context = context;
-    this.inputLeaves = inputLeaves;
+    this.inputLeaves = plan.inputs();
     this.orderFactory = orderFactory;
-    this.dictionary = dictionary;
+    this.plan = plan;
     this.changedDocuments = inputLeaves.stream().map(OpenLeaf::startMerge).toList();
     inputLeaves.forEach(OpenLeaf::retain);
   }
@@ -102,7 +93,10 @@ final class MergeTask {
             documentCount * STEP_HEAP_BYTES_PER_DOCUMENT,
             () -> createCancellationCheck(pacers.get()));
     DocumentOrder order =
-        orderFactory.createOrder(inputLeaves.stream().map(OpenLeaf::getContent).toList(), runner);
+        plan.isClustered()
+            ? orderFactory.createOrder(
+                inputLeaves.stream().map(OpenLeaf::getContent).toList(), runner)
+            : DocumentOrder.CONCATENATED;
     DocumentSelection selection =
         new DocumentSelection(
             inputLeaves.stream().map(MergeTask::createInput).toList(),
@@ -119,8 +113,8 @@ final class MergeTask {
                 context.workingDirectory(),
                 context.workingDirectory().getDirectory(),
                 selection,
-                dictionary,
-                sourceLimits,
+                plan.dictionary(),
+                plan.sourceLimits(),
                 runner)
             .getFirst();
     if (order instanceof ClusteredOrder clustered) {
@@ -137,7 +131,11 @@ final class MergeTask {
     OpenLeaf leaf =
         new OpenLeaf(segment, columns, selected.getPartitionOrdinals(), context.closeExecutor());
     output = new Output(leaf, selection);
-    leaf.prepareForSearches(inputLeaves.stream().map(OpenLeaf::getColumns).toList(), runner);
+    leaf.prepareForSearches(
+        plan.buildsColumnIndexes()
+            ? inputLeaves.stream().map(OpenLeaf::getColumns).toList()
+            : List.of(),
+        runner);
     int round = 0;
     while (copyChanges(output) > MAX_CHANGES_FOR_WRITER && round < MAX_CATCH_UP_ROUNDS) {
       round++;

@@ -5,6 +5,7 @@ import com.kavra.search.engine.segment.SourceFileLimits;
 import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
 import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
+import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +34,10 @@ public final class SpaceReclaimer {
   /** The disk reserve of writes and a margin. Only a step of the minimum size leaves less. */
   private static final long MIN_FREE_BYTES = 72 << 20;
 
-  /** A step that leaves under {@link #MIN_FREE_BYTES} delays writes, so it must free this share. */
+  /**
+   * A step that leaves under {@link #MIN_FREE_BYTES} may prolong a refusal of writes, so it must
+   * free this share.
+   */
   private static final double MIN_URGENT_DEAD_SHARE = 0.05;
 
   private final MergeBudget mergeBudget;
@@ -98,11 +102,12 @@ public final class SpaceReclaimer {
   }
 
   /** Returns the step that is due for the {@link #isReclaimable} {@code candidates}, or null. */
-  @Nullable Step findStep(List<Candidate<OpenLeaf>> candidates, long freeBytes, long maxHeapBytes) {
+  @Nullable Step findStep(List<Candidate<OpenLeaf>> candidates, FreeDisk disk, long maxHeapBytes) {
+    long freeBytes = disk.usableBytes();
     if (reclaimingBytes > 0 || !(isSpaceRequested || isDiskScarce(candidates, freeBytes))) {
       return null;
     }
-    Cost limit = new Cost(mergeBudget.getAvailable(freeBytes).diskBytes(), maxHeapBytes);
+    Cost limit = new Cost(mergeBudget.getAvailable(disk).diskBytes(), maxHeapBytes);
     long preferredBytes = Math.min(limit.diskBytes(), freeBytes - MIN_FREE_BYTES);
     return candidates.stream()
         .map(candidate -> createStep(candidate, preferredBytes))

@@ -9,6 +9,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
  * @param backgroundExecutor runs checkpoints, exports and imports
  * @param closeExecutor frees unused leaves
  * @param mergePacers creates an action that a merge runs between its steps, and that may sleep
+ * @param searchCounter the searches since the merge policy last took a sample
  */
 public record EngineContext(
     EngineSettings settings,
@@ -33,6 +35,7 @@ public record EngineContext(
     Supplier<Runnable> mergePacers,
     EngineMemory memory,
     AtomicReference<FeatureVersion> featureVersion,
+    LongAdder searchCounter,
     AtomicBoolean closed) {
   /** Returns the version of the files to write. It only rises, so a task reads it once. */
   public FeatureVersion getFeatureVersion() {

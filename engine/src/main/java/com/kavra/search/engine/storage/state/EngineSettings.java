@@ -89,7 +89,7 @@ public record EngineSettings(
    * Returns the threads that help to write or open a segment of {@code documentCount} documents.
    */
   public int getHelperCount(long documentCount) {
-    int maxCount = Math.min(MAX_HELPER_COUNT, Runtime.getRuntime().availableProcessors() / 2);
+    int maxCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_HELPER_COUNT);
     return (int) Math.min(maxCount, documentCount / chunkDocumentCount / CHUNKS_PER_HELPER);
   }
 

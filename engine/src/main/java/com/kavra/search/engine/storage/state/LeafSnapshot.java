@@ -17,6 +17,7 @@ import com.kavra.search.model.mapping.Mapping;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class LeafSnapshot implements EngineSnapshot {
   private final List<Leaf> leaves;
   private final Mapping mapping;
   private final UndoLog undoLog;
+  private final LongAdder searchCounter;
   private final long version;
   private final FieldTotals fieldTotals;
   private final long textChangeCount;
@@ -36,12 +38,14 @@ public final class LeafSnapshot implements EngineSnapshot {
       List<LeafView> views,
       Mapping mapping,
       UndoLog undoLog,
+      LongAdder searchCounter,
       FieldTotals fieldTotals,
       long textChangeCount) {
     this.views = views;
     this.leaves = Collections.unmodifiableList(views);
     this.mapping = mapping;
     this.undoLog = undoLog;
+    this.searchCounter = searchCounter;
     this.version = undoLog.getPosition();
     this.fieldTotals = fieldTotals;
     this.textChangeCount = textChangeCount;
@@ -59,6 +63,7 @@ public final class LeafSnapshot implements EngineSnapshot {
     this.leaves = Collections.unmodifiableList(views);
     this.mapping = snapshot.mapping;
     this.undoLog = snapshot.undoLog;
+    this.searchCounter = snapshot.searchCounter;
     this.version = snapshot.version;
     this.fieldTotals = snapshot.fieldTotals;
     this.textChangeCount = snapshot.textChangeCount;
@@ -123,6 +128,11 @@ public final class LeafSnapshot implements EngineSnapshot {
           views.get(hit.leafIndex()).getOpenLeaf().getColumns().touchUpdatedValues(hit.document());
     }
     Prefetch.consume(sum);
+  }
+
+  @Override
+  public void recordSearch() {
+    searchCounter.increment();
   }
 
   @Override

@@ -19,6 +19,21 @@ public final class MergeBudget {
     }
   }
 
+  /**
+   * The free space of a disk.
+   *
+   * @param usableBytes without the space of the next checkpoints
+   * @param spareBytes without the space that the node needs to accept writes. Negative if it
+   *     refuses them.
+   */
+  public record FreeDisk(long usableBytes, long spareBytes) {}
+
+  /** What the log and the flushes of a node may need during a long merge, at least. */
+  private static final long MIN_HEADROOM_BYTES = 4L << 30;
+
+  /** The inverse of the share of a larger free space that stays for them. */
+  private static final int HEADROOM_DIVISOR = 8;
+
   /** This share is always available, so that large merges block no small one. */
   private static final int SMALL_MERGE_DIVISOR = 16;
 
@@ -73,11 +88,22 @@ public final class MergeBudget {
     return reserved.heapBytes <= heapLimitSupplier.getAsLong() / SMALL_MERGE_DIVISOR;
   }
 
-  /** Returns what one more merge may take. Half of the disk space stays for the log and flushes. */
-  public synchronized Cost getAvailable(long freeDiskBytes) {
+  /** Returns what one more merge may take. It never makes the node refuse writes. */
+  public synchronized Cost getAvailable(FreeDisk disk) {
+    long unreservedBytes = disk.usableBytes - reserved.diskBytes;
+    long headroomBytes =
+        Math.min(
+            unreservedBytes / 2, Math.max(MIN_HEADROOM_BYTES, unreservedBytes / HEADROOM_DIVISOR));
+    long diskBytes =
+        Math.max(unreservedBytes - headroomBytes, disk.usableBytes / SMALL_MERGE_DIVISOR);
+    // Once writes are refused, only a merge can end that.
+    long maxDiskBytes =
+        disk.spareBytes < 0
+            ? diskBytes
+            : Math.max(disk.spareBytes - reserved.diskBytes, disk.spareBytes / SMALL_MERGE_DIVISOR);
     long heapLimitBytes = heapLimitSupplier.getAsLong();
     return new Cost(
-        Math.max((freeDiskBytes - reserved.diskBytes) / 2, freeDiskBytes / SMALL_MERGE_DIVISOR),
+        Math.min(diskBytes, maxDiskBytes),
         Math.max(heapLimitBytes - reserved.heapBytes, heapLimitBytes / SMALL_MERGE_DIVISOR));
   }
 
@@ -86,9 +112,9 @@ public final class MergeBudget {
    *
    * @param isRewrite whether the merge has one input; see {@link #permitsLargeRewrite}
    */
-  public synchronized boolean tryReserve(Cost cost, boolean isRewrite, long freeDiskBytes) {
+  public synchronized boolean tryReserve(Cost cost, boolean isRewrite, FreeDisk disk) {
     Cost limitedCost = isRewrite && permitsLargeRewrite() ? new Cost(cost.diskBytes, 0) : cost;
-    boolean isAvailable = limitedCost.fits(getAvailable(freeDiskBytes));
+    boolean isAvailable = limitedCost.fits(getAvailable(disk));
     reserved = isAvailable ? reserved.add(cost) : reserved;
     mergeCount += isAvailable ? 1 : 0;
     return isAvailable;

@@ -59,6 +59,7 @@ public final class OpenLeaf {
   private long frozenNanos = System.nanoTime();
   private long verifiedNanos = System.nanoTime();
   private boolean isVerificationRequested;
+  private long searchCount;
 
   /** Initially true, because the files of a loaded segment do not show why a document is dead. */
   private boolean mayHoldDroppedPartition = true;
@@ -192,6 +193,15 @@ public final class OpenLeaf {
 
   public void setMayHoldDroppedPartition(boolean mayHoldDroppedPartition) {
     this.mayHoldDroppedPartition = mayHoldDroppedPartition;
+  }
+
+  /** Returns the searches of the engine since it has had this leaf, as of the last sample. */
+  public long getSearchCount() {
+    return searchCount;
+  }
+
+  public void addSearches(long count) {
+    searchCount += count;
   }
 
   public long getFrozenNanos() {

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class MergePolicyTest {
   private static final Cost UNLIMITED = new Cost(Long.MAX_VALUE, Long.MAX_VALUE);
@@ -39,7 +41,7 @@ final class MergePolicyTest {
   @Test
   void deadDocumentsAreRemovedUnlessPartitionsAreLeaving() {
     List<Candidate<Integer>> wasteful =
-        List.of(new Candidate<>(0, 10, 0.5, 0.5, true, new Cost(1, 1)));
+        List.of(new Candidate<>(0, 10, 0.5, 0.5, true, new Cost(1, 1), 20, 0));
 
     assertThat(policy.findMerge(wasteful, Workload.LOADING, UNLIMITED)).isEqualTo(wasteful);
     assertThat(policy.findMerge(wasteful, Workload.EXPORTING, UNLIMITED)).isEmpty();
@@ -48,10 +50,32 @@ final class MergePolicyTest {
   @Test
   void largeSegmentInArrivalOrderIsRewritten() {
     List<Candidate<Integer>> old =
-        List.of(new Candidate<>(0, 1_000_000, 0, 0, false, new Cost(1, 1)));
+        List.of(new Candidate<>(0, 1_000_000, 0, 0, false, new Cost(1, 1), 1_000_000, 0));
 
     assertThat(policy.findMerge(old, Workload.SERVING, UNLIMITED)).isEqualTo(old);
     assertThat(findMerge(Workload.SERVING, UNLIMITED, 1_000_000)).isEmpty();
+  }
+
+  @Test
+  void mergeLeavesOutSegmentsThatWouldOverflowItsArrays() {
+    assertThat(findMerge(Workload.SERVING, UNLIMITED, 600_000_000, 500_000_000, 400_000_000))
+        .containsExactly(600_000_000, 400_000_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0", "10000000, 100000, 0", "10000000, 10000000, 2", "200000000, 0, 3"})
+  void searchesBringMergesForward(
+      long largestSearchCount, long secondSearchCount, int expectedInputCount) {
+    List<Candidate<Integer>> candidates =
+        List.of(
+            createSearched(150_000_000, largestSearchCount),
+            createSearched(2_000_000, secondSearchCount),
+            createSearched(200_000, 0));
+
+    assertThat(policy.findMerge(candidates, Workload.SERVING, UNLIMITED))
+        .hasSize(expectedInputCount);
+    assertThat(policy.findMerge(candidates, Workload.LOADING, UNLIMITED)).isEmpty();
+    assertThat(policy.findMerge(candidates.subList(0, 1), Workload.SERVING, UNLIMITED)).isEmpty();
   }
 
   @Test
@@ -66,11 +90,16 @@ final class MergePolicyTest {
     assertThat(detector.getWorkload()).isEqualTo(Workload.SERVING);
   }
 
+  private static Candidate<Integer> createSearched(int size, long searchCount) {
+    return new Candidate<>(size, size, 0, 0, true, new Cost(150L * size, size), size, searchCount);
+  }
+
   /** Each document costs one byte of disk and one of heap. */
   private List<Integer> findMerge(Workload workload, Cost limit, int... sizes) {
     List<Candidate<Integer>> candidates =
         Arrays.stream(sizes)
-            .mapToObj(size -> new Candidate<>(size, size, 0, 0, true, new Cost(size, size)))
+            .mapToObj(
+                size -> new Candidate<>(size, size, 0, 0, true, new Cost(size, size), size, 0))
             .toList();
     return policy.findMerge(candidates, workload, limit).stream().map(Candidate::segment).toList();
   }

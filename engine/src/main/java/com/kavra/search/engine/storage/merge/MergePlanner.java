@@ -1,0 +1,282 @@
+package com.kavra.search.engine.storage.merge;
+
+import com.kavra.search.engine.segment.Segment;
+import com.kavra.search.engine.segment.SourceFileLimits;
+import com.kavra.search.engine.source.SourceDictionary;
+import com.kavra.search.engine.storage.merge.MergePolicy.Candidate;
+import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.MergeBudget;
+import com.kavra.search.engine.storage.state.MergeBudget.Cost;
+import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
+import com.kavra.search.engine.storage.state.OpenLeaf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fits the merges that {@link MergePolicy} and {@link SpaceReclaimer} choose into the node's disk
+ * space and heap. A merge needs room only for the new index and columns. With more, it also copies
+ * the source files that have many dead records, and builds column indexes. Confined to the writer
+ * thread.
+ */
+final class MergePlanner {
+  /** The permutation, and the lengths of one field. */
+  private static final int BASE_HEAP_BYTES_PER_DOCUMENT = 12;
+
+  /**
+   * A merge sorts the positions of a term in two arrays, which need contiguous heap as they grow.
+   */
+  private static final long HEAP_BYTES_PER_POSITION = 16;
+
+  /** The share of the node's column limit from which merges remove dead documents early. */
+  private static final double RECLAIMING_COLUMN_SHARE = 0.9;
+
+  private final EngineContext context;
+  private final LeafSet leaves;
+  private final FreeDiskMonitor disk;
+  private final SpaceReclaimer reclaimer;
+  private final MergeBudget budget;
+  private final MergePolicy policy;
+  private final SourceFileLimits sourceLimits;
+
+  MergePlanner(
+      EngineContext context, LeafSet leaves, FreeDiskMonitor disk, SpaceReclaimer reclaimer) {
+    this.context = context;
+    this.leaves = leaves;
+    this.disk = disk;
+    this.reclaimer = reclaimer;
+    this.budget = context.memory().getMergeBudget();
+    this.policy = new MergePolicy(context.settings());
+    this.sourceLimits = context.settings().getSourceFileLimits();
+  }
+
+  MergePlan planFlush(List<OpenLeaf> chunks, Workload workload) {
+    long documentCount = chunks.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
+    return new MergePlan(
+        chunks,
+        Cost.NONE,
+        policy.shouldClusterFlush(documentCount, workload),
+        findSharedDictionary(),
+        sourceLimits,
+        /* buildsColumnIndexes= */ true);
+  }
+
+  /** Returns a merge that is due, with its cost reserved, or null. */
+  @Nullable MergePlan reserveMerge(Workload workload) {
+    List<Candidate<OpenLeaf>> merge = findMerge(workload);
+    if (merge.isEmpty()) {
+      return reserveReclaimingStep();
+    }
+    List<OpenLeaf> inputs = merge.stream().map(Candidate::segment).toList();
+    boolean isRewrite = merge.size() == 1;
+    FreeDisk space = isRewrite ? disk.getRewriteSpace() : disk.getMergeSpace();
+    Cost minimum = merge.stream().map(Candidate::mergeCost).reduce(Cost.NONE, Cost::add);
+    long fullDiskBytes = inputs.stream().mapToLong(this::estimateFullDiskBytes).sum();
+    long diskBytes =
+        Math.max(
+            minimum.diskBytes(),
+            Math.min(fullDiskBytes, budget.getAvailable(disk.getMergeSpace()).diskBytes()));
+    boolean buildsColumnIndexes = hasRoomForIndexes(inputs, minimum);
+    Cost cost =
+        new Cost(
+            diskBytes, minimum.heapBytes() + (buildsColumnIndexes ? sumIndexBytes(inputs) : 0));
+    if (!budget.tryReserve(cost, isRewrite, space)) {
+      return null;
+    }
+
+    boolean limitsCopies = diskBytes < fullDiskBytes;
+    long requiredBytes =
+        inputs.stream().mapToLong(input -> estimateRequiredBytes(input, isRewrite)).sum();
+    return new MergePlan(
+        inputs,
+        cost,
+        policy.shouldCluster(merge, workload),
+        limitsCopies && isRewrite
+            ? getSegment(inputs.getFirst()).getDictionary()
+            : findSharedDictionary(),
+        limitsCopies ? sourceLimits.withMaxCopiedBytes(diskBytes - requiredBytes) : sourceLimits,
+        buildsColumnIndexes);
+  }
+
+  /** Returns whether {@link #reserveMerge} would choose a merge under {@code workload}. */
+  boolean isMergeDue(Workload workload) {
+    return !findMerge(workload).isEmpty();
+  }
+
+  /** Returns whether a merge may be waiting for disk space, which other work frees. */
+  boolean mayLackDiskSpace() {
+    long diskBytes =
+        leaves.getLeaves().stream().mapToLong(leaf -> leaf.getContent().getDiskBytes()).sum();
+    return diskBytes > budget.getAvailable(disk.getMergeSpace()).diskBytes()
+        || !listReclaimable().isEmpty();
+  }
+
+  /** Returns the dictionary of the largest segment, so that merges copy records undecoded. */
+  @Nullable SourceDictionary findSharedDictionary() {
+    List<OpenLeaf> current = leaves.getLeaves();
+    return !current.isEmpty() && current.getFirst().getContent() instanceof Segment largest
+        ? largest.getDictionary()
+        : null;
+  }
+
+  private List<Candidate<OpenLeaf>> findMerge(Workload workload) {
+    List<Candidate<OpenLeaf>> candidates = listCandidates();
+    Cost limit = budget.getAvailable(disk.getMergeSpace());
+    boolean isDiskScarce =
+        candidates.stream().mapToLong(candidate -> candidate.mergeCost().diskBytes()).sum()
+            > limit.diskBytes();
+    List<Candidate<OpenLeaf>> merge =
+        policy.findMerge(
+            candidates.stream()
+                .map(
+                    candidate ->
+                        isDiskScarce && hasSharedDictionary(candidate.segment())
+                            ? limitSourceCopies(candidate)
+                            : candidate)
+                .toList(),
+            workload,
+            limit);
+    if (!merge.isEmpty() || !budget.permitsLargeRewrite()) {
+      return merge;
+    }
+    List<Candidate<OpenLeaf>> rewrite = findRewrite(candidates, workload, limit.diskBytes());
+    List<Candidate<OpenLeaf>> wasteful =
+        candidates.stream()
+            .filter(candidate -> candidate.deadShare() > context.settings().maxDeadShare())
+            .toList();
+    return !rewrite.isEmpty() || wasteful.isEmpty()
+        ? rewrite
+        : findRewrite(wasteful, workload, budget.getAvailable(disk.getRewriteSpace()).diskBytes());
+  }
+
+  /** A rewrite that does not fit {@code maxDiskBytes} in full takes all of those, if it can. */
+  private List<Candidate<OpenLeaf>> findRewrite(
+      List<Candidate<OpenLeaf>> candidates, Workload workload, long maxDiskBytes) {
+    return policy.findRewrite(
+        candidates.stream()
+            .map(
+                candidate ->
+                    candidate.withDiskBytes(
+                        Math.clamp(
+                            maxDiskBytes,
+                            limitSourceCopies(candidate).mergeCost().diskBytes(),
+                            candidate.mergeCost().diskBytes())))
+            .toList(),
+        workload,
+        new Cost(maxDiskBytes, context.memory().getMaxRewriteBytes()),
+        context.memory().hasReachedColumnLimit(RECLAIMING_COLUMN_SHARE));
+  }
+
+  private @Nullable MergePlan reserveReclaimingStep() {
+    List<Candidate<OpenLeaf>> candidates = listReclaimable();
+    if (candidates.isEmpty()) {
+      return null;
+    }
+    FreeDisk space = disk.getRewriteSpace();
+    SpaceReclaimer.Step step =
+        reclaimer.findStep(candidates, space, context.memory().getMaxRewriteBytes());
+    if (step == null) {
+      return null;
+    }
+    List<OpenLeaf> inputs = List.of(step.leaf());
+    boolean buildsColumnIndexes = hasRoomForIndexes(inputs, step.cost());
+    Cost cost = step.cost().add(new Cost(0, buildsColumnIndexes ? sumIndexBytes(inputs) : 0));
+    if (!budget.tryReserve(cost, /* isRewrite= */ true, space)) {
+      return null;
+    }
+    reclaimer.startStep(step);
+    Segment segment = getSegment(step.leaf());
+    return new MergePlan(
+        inputs,
+        cost,
+        segment.isClustered(),
+        segment.getDictionary(),
+        step.applyLimits(sourceLimits),
+        buildsColumnIndexes);
+  }
+
+  private boolean hasRoomForIndexes(List<OpenLeaf> inputs, Cost cost) {
+    return cost.heapBytes() + sumIndexBytes(inputs)
+        <= budget.getAvailable(disk.getMergeSpace()).heapBytes();
+  }
+
+  private static long sumIndexBytes(List<OpenLeaf> inputs) {
+    return inputs.stream().mapToLong(input -> input.getColumns().getIndexBytes()).sum();
+  }
+
+  private List<Candidate<OpenLeaf>> listCandidates() {
+    return leaves.getLeaves().stream()
+        .filter(leaf -> !leaf.isBuffered() && !leaf.isMerging())
+        .map(this::createCandidate)
+        .toList();
+  }
+
+  private List<Candidate<OpenLeaf>> listReclaimable() {
+    return listCandidates().stream().filter(SpaceReclaimer::isReclaimable).toList();
+  }
+
+  private Candidate<OpenLeaf> createCandidate(OpenLeaf leaf) {
+    Segment segment = getSegment(leaf);
+    int currentCount = leaf.getCurrentCount();
+    long leafBytesPerDocument =
+        (leaf.getMemoryBytes() - leaf.getColumns().getIndexBytes()) / segment.getDocumentCount();
+    // The steps have ended when the new columns are allocated.
+    long documentBytes =
+        currentCount
+            * (BASE_HEAP_BYTES_PER_DOCUMENT
+                + Math.max(MergeTask.STEP_HEAP_BYTES_PER_DOCUMENT, leafBytesPerDocument));
+    long heapBytes =
+        Math.max(documentBytes, HEAP_BYTES_PER_POSITION * segment.getMaxLaterPositionCount());
+    return new Candidate<>(
+        leaf,
+        currentCount,
+        1 - segment.estimateUsedShare(currentCount),
+        1 - (double) currentCount / segment.getDocumentCount(),
+        segment.isClustered(),
+        new Cost(estimateFullDiskBytes(leaf), heapBytes),
+        (long) segment.getDocumentCount() + segment.getMaxLaterPositionCount(),
+        leaf.getSearchCount());
+  }
+
+  /** Returns what a merge writes for {@code leaf} if the disk has room for all source copies. */
+  private long estimateFullDiskBytes(OpenLeaf leaf) {
+    Segment segment = getSegment(leaf);
+    return hasSharedDictionary(leaf)
+        ? segment.estimateMergeBytes(leaf.getCurrentCount(), sourceLimits)
+        : (long)
+            (segment.estimateUsedShare(leaf.getCurrentCount()) * (double) segment.getDiskBytes());
+  }
+
+  /** Returns what a merge writes for {@code leaf} if it links every source file that it can. */
+  private long estimateRequiredBytes(OpenLeaf leaf, boolean isRewrite) {
+    return isRewrite || hasSharedDictionary(leaf)
+        ? getSegment(leaf).estimateLinkingMergeBytes(leaf.getCurrentCount())
+        : estimateFullDiskBytes(leaf);
+  }
+
+  /** A merge compresses the sources of any other segment again. */
+  private boolean hasSharedDictionary(OpenLeaf leaf) {
+    return getSegment(leaf).getDictionary() == findSharedDictionary();
+  }
+
+  /**
+   * Returns {@code candidate} with the least disk space in which a merge frees some of its dead
+   * bytes: the new index, and one source file unless it has dead documents to drop.
+   */
+  private static Candidate<OpenLeaf> limitSourceCopies(Candidate<OpenLeaf> candidate) {
+    if (candidate.deadShare() < MergePolicy.MIN_RECLAIMED_SHARE) {
+      return candidate;
+    }
+    Segment segment = getSegment(candidate.segment());
+    long minCopiedBytes =
+        candidate.deadDocumentShare() > MergePolicy.MIN_RECLAIMED_SHARE
+            ? 0
+            : segment.getMaxSourceFileCopyBytes();
+    long minBytes = segment.estimateLinkingMergeBytes(candidate.currentCount()) + minCopiedBytes;
+    return candidate.withDiskBytes(Math.min(minBytes, candidate.mergeCost().diskBytes()));
+  }
+
+  private static Segment getSegment(OpenLeaf leaf) {
+    return (Segment) leaf.getContent();
+  }
+}

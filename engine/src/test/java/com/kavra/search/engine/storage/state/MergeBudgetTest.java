@@ -1,0 +1,32 @@
+package com.kavra.search.engine.storage.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.storage.state.MergeBudget.Cost;
+import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class MergeBudgetTest {
+  @ParameterizedTest
+  @CsvSource({
+    "80000, 80000, 0, 70000",
+    "28000, 28000, 0, 23904",
+    "28000, 28000, 20000, 4000",
+    "1000, 936, 0, 500",
+    "100, 36, 0, 36",
+    "100, 36, 20, 16",
+    "40, -24, 0, 20"
+  })
+  void mergesLeaveHeadroomAndTheSpaceThatWritesNeed(
+      long usableMebibytes, long spareMebibytes, long reservedMebibytes, long expectedMebibytes) {
+    MergeBudget budget = new MergeBudget(() -> 0);
+    FreeDisk disk = new FreeDisk(usableMebibytes << 20, spareMebibytes << 20);
+
+    assertThat(
+            budget.tryReserve(new Cost(reservedMebibytes << 20, 0), /* isRewrite= */ false, disk))
+        .isTrue();
+
+    assertThat(budget.getAvailable(disk).diskBytes()).isEqualTo(expectedMebibytes << 20);
+  }
+}
