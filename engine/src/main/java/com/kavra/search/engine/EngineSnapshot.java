@@ -3,6 +3,8 @@ package com.kavra.search.engine;
 import com.kavra.search.model.PartitionId;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,20 @@ public interface EngineSnapshot {
 
   /** Returns the live document with {@code id} in one of {@code partitions}, if there is one. */
   @Nullable DocumentState getDocument(String id, Predicate<PartitionId> partitions);
+
+  /**
+   * Starts to read from the disk what the ids of {@code hits} need, and their sources if {@code
+   * includesSources}. The result is complete if all is in memory, and fails with a 429 if the disk
+   * is overloaded.
+   */
+  default CompletableFuture<Void> loadHits(List<DocumentAddress> hits, boolean includesSources) {
+    return CompletableFuture.allOf();
+  }
+
+  /** Like {@link #loadHits}, for {@code ids}, and the sources of those at an accepted index. */
+  default CompletableFuture<Void> loadDocuments(List<String> ids, IntPredicate includesSource) {
+    return CompletableFuture.allOf();
+  }
 
   /** Hints that the sources of {@code hits}, at most about 64, are read next. */
   default void prefetchSources(List<DocumentAddress> hits) {}

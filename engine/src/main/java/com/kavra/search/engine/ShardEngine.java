@@ -103,6 +103,13 @@ public interface ShardEngine extends AutoCloseable {
   /** Asks all of the node's engines to free the disk space of dropped partitions. Thread-safe. */
   default void requestNodeDiskSpace() {}
 
+  /**
+   * Returns whether {@link EngineSnapshot#loadDocuments} is likely to read anything. Thread-safe.
+   */
+  default boolean hasUncachedSources() {
+    return false;
+  }
+
   /** Counts the heap of the shard's sessions and moves against the node's limit. */
   default void setMetadataBytes(long byteCount) {}
 

@@ -45,6 +45,13 @@ public record WriteOperation(
         && update.upsert() == null;
   }
 
+  /**
+   * Returns whether this operation is certain to read the source of its document, if that exists.
+   */
+  public boolean patchesSource() {
+    return columnValues.isEmpty() && action instanceof WriteAction.Update;
+  }
+
   /** Returns the whole content of {@code patch} if it changes only columns, else an empty list. */
   public static List<ColumnValue> extractColumnValues(ParsedDocument patch) {
     if (!patch.hasOnlyMappedScalars()) {

@@ -3,7 +3,9 @@ package com.kavra.search.replication;
 import com.kavra.search.replication.files.FileSet;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The deterministic state that a {@link ReplicatedGroup} replicates.
@@ -22,6 +24,12 @@ public interface StateMachine<R> {
    *     the command needs; the group then installs a peer's checkpoint at or past {@code index}
    */
   R apply(long index, byte[] command);
+
+  /**
+   * Shows commands that are appended but may not be committed, so that the disk can read what they
+   * need meanwhile. Called on any thread, and must not block.
+   */
+  default void prefetchCommands(Supplier<List<byte[]>> commands) {}
 
   /**
    * Shows the committed commands before the first of them is applied. They are read on demand.

@@ -26,6 +26,9 @@ final class Libc {
   static final MethodHandle ADVISE_FILE =
       link("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
+  static final MethodHandle ADVISE_MEMORY = link("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
+  static final MethodHandle GET_PAGE_SIZE = link("getpagesize");
+
   private Libc() {}
 
   private static MethodHandle link(String name, MemoryLayout... parameters) {

@@ -2,14 +2,39 @@ package com.kavra.search.scheduler;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 
 /**
- * Keeps sequential passes over files, such as copies, from evicting the searched pages from the
- * kernel's page cache. It has no effect outside Linux. See journal/file-copies.md.
+ * Advises the kernel's page cache: keeps sequential passes over files, such as copies, from
+ * evicting the searched pages, and reads mapped pages ahead. It has no effect outside Linux. See
+ * journal/file-copies.md and journal/source-reads.md.
  */
 public final class PageCache {
+  /** How a mapped range will be read. The codes are those of {@code madvise}. */
+  public enum Advice {
+    /**
+     * A page fault loads no further pages. The kernel evicts the pages before other mapped ones.
+     */
+    RANDOM(1),
+    /** A page fault loads many pages, which are evicted like those of {@link #RANDOM}. */
+    SEQUENTIAL(2),
+    /** Starts to read the pages, and does not wait. */
+    WILL_NEED(3),
+    /**
+     * Waits until the pages are read and mapped. Unlike a page fault, that delays no safepoint. It
+     * needs Linux 5.14.
+     */
+    POPULATE(22);
+
+    private final int code;
+
+    Advice(int code) {
+      this.code = code;
+    }
+  }
+
   /** A sequential pass releases its pages in ranges of this size. */
   public static final int RELEASE_INTERVAL_BYTES = 8 << 20;
 
@@ -27,6 +52,11 @@ public final class PageCache {
   public static boolean isMemoryScarce() {
     return (double) SYSTEM.getFreeMemorySize()
         < MIN_FREE_SHARE * (double) SYSTEM.getTotalMemorySize();
+  }
+
+  /** Returns the memory of this machine or container, without this process's heap. */
+  public static long estimateCapacityBytes() {
+    return SYSTEM.getTotalMemorySize() - Runtime.getRuntime().maxMemory();
   }
 
   /** Returns whether {@code position} ends an interval of a file that is worth releasing. */
@@ -49,7 +79,25 @@ public final class PageCache {
     }
   }
 
-  static void releaseRange(Path file, long offset, long length) {
+  /**
+   * Applies {@code advice} to a range of the whole {@code mapping} of a file. A failure is
+   * harmless.
+   */
+  public static void adviseRange(MemorySegment mapping, long offset, long length, Advice advice) {
+    if (!KernelPriority.isSupported()) {
+      return;
+    }
+    try {
+      long start = offset & -(int) Libc.GET_PAGE_SIZE.invokeExact();
+      MemorySegment pages = mapping.asSlice(start, offset + length - start);
+      int _ = (int) Libc.ADVISE_MEMORY.invokeExact(pages, pages.byteSize(), advice.code);
+    } catch (Throwable e) {
+      throw new IllegalStateException("madvise failed for " + mapping, e);
+    }
+  }
+
+  /** Evicts the pages of a range of {@code file} that are neither dirty nor mapped. */
+  public static void releaseRange(Path file, long offset, long length) {
     if (!KernelPriority.isSupported()) {
       return;
     }

@@ -1,6 +1,7 @@
 package com.kavra.search.scheduler;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Tells a running {@link SearchTask} when to return control to the scheduler. */
 @FunctionalInterface
@@ -28,4 +29,24 @@ public interface TimeSlice {
    * no scheduler owns ignores it, so the task must check the event again.
    */
   default void suspendUntil(CompletableFuture<?> event) {}
+
+  /**
+   * Returns true once {@code event} has completed, or throws its failure. Returns false if the task
+   * must return and call again in its next slice, which follows the event. A slice that no
+   * scheduler owns blocks instead.
+   */
+  default boolean tryAwait(CompletableFuture<?> event) {
+    if (!event.isDone()) {
+      suspendUntil(event);
+      if (isExpired()) {
+        return false;
+      }
+    }
+    try {
+      event.join();
+      return true;
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
 }

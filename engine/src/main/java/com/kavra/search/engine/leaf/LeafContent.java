@@ -49,6 +49,12 @@ public interface LeafContent {
   /** Loads a source record into the cache. See {@link Prefetch}. */
   long touchSourceRecord(int document);
 
+  /** Adds what {@link #readSourceRecord} would read from the disk to {@code batch}. */
+  default void addSourceTo(ReadBatch batch, int document) {}
+
+  /** Adds what {@link #getId} would read from a source file on the disk to {@code batch}. */
+  default void addIdTo(ReadBatch batch, int document) {}
+
   byte[] getId(int document);
 
   long getIdHash(int document);

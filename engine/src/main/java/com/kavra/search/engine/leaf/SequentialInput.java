@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.store.BufferedIndexInput;
 
 /**
@@ -31,16 +32,14 @@ final class SequentialInput extends BufferedIndexInput {
     this.channel = FileChannel.open(path);
   }
 
-  /** Reads the file into the page cache. Returns false if it stops because memory is scarce. */
-  boolean tryLoadPages() throws IOException {
+  /** Reads the file into the page cache, until {@code shouldStop}. */
+  void loadPages(BooleanSupplier shouldStop) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     do {
-      if (channel.position() % PageCache.RELEASE_INTERVAL_BYTES == 0
-          && PageCache.isMemoryScarce()) {
-        return false;
+      if (channel.position() % PageCache.RELEASE_INTERVAL_BYTES == 0 && shouldStop.getAsBoolean()) {
+        return;
       }
     } while (channel.read(buffer.clear()) >= 0);
-    return true;
   }
 
   boolean isResident() throws IOException {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.lucene.store.BufferedChecksumIndexInput;
 import org.apache.lucene.store.FSDirectory;
@@ -99,23 +100,29 @@ public final class WorkingDirectory {
    */
   public void verifyChecksums(LeafFiles files, Predicate<String> isPreloaded) throws IOException {
     for (String fileName : files.getFileNames()) {
-      FileFormat.verifyChecksum(
-          new BufferedChecksumIndexInput(
-              new SequentialInput(path.resolve(fileName), isPreloaded.test(fileName))));
+      verifyChecksum(fileName, isPreloaded.test(fileName));
     }
   }
 
-  /** Reads {@code files} into memory. Returns false if it stops because memory is scarce. */
-  public boolean tryLoadFiles(LeafFiles files) throws IOException {
-    for (String fileName : files.getFileNames()) {
+  /** Like {@link #verifyChecksums}, for one file. */
+  public void verifyChecksum(String fileName, boolean isPreloaded) throws IOException {
+    FileFormat.verifyChecksum(
+        new BufferedChecksumIndexInput(new SequentialInput(path.resolve(fileName), isPreloaded)));
+  }
+
+  /**
+   * Reads those of {@code files} that {@code filter} accepts into memory, until {@code shouldStop}.
+   */
+  public void loadFiles(LeafFiles files, Predicate<String> filter, BooleanSupplier shouldStop)
+      throws IOException {
+    for (String fileName : files.getFileNames().stream().filter(filter).toList()) {
       try (SequentialInput input =
           new SequentialInput(path.resolve(fileName), /* keepsPages= */ true)) {
-        if (!input.isResident() && !input.tryLoadPages()) {
-          return false;
+        if (!input.isResident()) {
+          input.loadPages(shouldStop);
         }
       }
     }
-    return true;
   }
 
   /** Returns the size of each of {@code files} by its identity, which its hard links share. */

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -18,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,6 +179,26 @@ public final class StepRunner {
                         }))
             .iterator(),
         _ -> {});
+  }
+
+  /** Like {@link #runAll}, for actions that read files. */
+  public void runAllReads(List<IORunnable> actions) throws IOException {
+    runSteps(
+        actions.stream().map(action -> new Step<>(0, _ -> catchFailure(action))).iterator(),
+        failure -> {
+          if (failure.isPresent()) {
+            throw failure.get();
+          }
+        });
+  }
+
+  private static Optional<IOException> catchFailure(IORunnable action) {
+    try {
+      action.run();
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e);
+    }
   }
 
   private static <T> Step<T> createRangeStep(RangeFunction<T> function, int from, int to) {

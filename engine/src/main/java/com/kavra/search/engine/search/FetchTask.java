@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the stored data of hits, and highlights it. */
+/** Reads the stored data of hits, and highlights it. It is suspended while the disk reads any. */
 final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   private static final int PREFETCH_COUNT = 32;
 
@@ -30,6 +32,9 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
 
   /** By leaf index, the contexts in which hits that are nested elements were read. */
   private final Map<Integer, LeafContext> contexts = new HashMap<>();
+
+  /** The reads for the next {@link #PREFETCH_COUNT} hits, while the task is suspended for them. */
+  private @Nullable CompletableFuture<Void> pendingLoad;
 
   FetchTask(
       CompiledSearch search, SearchCache cache, EngineSnapshot snapshot, List<RankedHit> hits) {
@@ -45,8 +50,8 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   public boolean run(TimeSlice slice) {
     int documentsPerStep = search.getRequest().highlight() == null ? 16 : 1;
     while (documents.size() < hits.size()) {
-      if (documents.size() % PREFETCH_COUNT == 0 && search.getRequest().source().fetch()) {
-        prefetchSources(documents.size());
+      if (documents.size() % PREFETCH_COUNT == 0 && !tryLoadHits(slice)) {
+        return false;
       }
       FetchedDocument document = fetchDocument(hits.get(documents.size()).address());
       CurrentTask.reserveMemory(document.estimateMemoryBytes());
@@ -64,7 +69,20 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     return documents;
   }
 
-  private void prefetchSources(int firstIndex) {
+  /** Loads the next hits into memory and the cache. Returns false if it suspends the task. */
+  private boolean tryLoadHits(TimeSlice slice) {
+    List<DocumentAddress> addresses = listAddresses(documents.size());
+    boolean readsSources = search.getContent(hits.get(documents.size()).address()).readsSource();
+    CompletableFuture<Void> load =
+        pendingLoad != null ? pendingLoad : snapshot.loadHits(addresses, readsSources);
+    pendingLoad = slice.tryAwait(load) ? null : load;
+    if (pendingLoad == null && readsSources) {
+      snapshot.prefetchSources(addresses);
+    }
+    return pendingLoad == null;
+  }
+
+  private List<DocumentAddress> listAddresses(int firstIndex) {
     List<DocumentAddress> addresses = new ArrayList<>(PREFETCH_COUNT);
     for (int i = firstIndex; i < Math.min(hits.size(), firstIndex + PREFETCH_COUNT); i++) {
       long address = hits.get(i).address();
@@ -73,7 +91,7 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
             new DocumentAddress(TopHits.getLeafIndex(address), TopHits.getDocument(address)));
       }
     }
-    snapshot.prefetchSources(addresses);
+    return addresses;
   }
 
   private FetchedDocument fetchDocument(long address) {

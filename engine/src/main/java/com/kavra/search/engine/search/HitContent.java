@@ -60,10 +60,14 @@ record HitContent(
     return contents;
   }
 
+  boolean readsSource() {
+    return options.source().fetch() || highlighter != null;
+  }
+
   /** Reads a hit from {@code leaf}, which is of this content's level. */
   FetchedDocument fetchDocument(Leaf leaf, int document) {
     byte[] source =
-        options.source().fetch() || highlighter != null
+        readsSource()
             ? mappedSource.applyAtPath(level, leaf.getSource(document), CurrentTask::pollPreemption)
             : null;
     FetchedDocument fetched =

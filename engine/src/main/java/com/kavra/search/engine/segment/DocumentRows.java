@@ -1,6 +1,7 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.leaf.ReadBatch;
 import com.kavra.search.engine.source.SourceDecompressor;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.util.List;
@@ -59,6 +60,18 @@ final class DocumentRows {
         SourceDecompressor.acquire(Math.max(row.stored().length(), row.recordLength()));
     sourceFiles[row.stored().fileNumber()].readRecord(row.stored(), decompressor.getInput());
     return decompressor.decompress(dictionary, row.getStoredIdLength(), row.recordLength());
+  }
+
+  void addRecordTo(ReadBatch batch, int document) {
+    DocumentRow row = readRow(document);
+    sourceFiles[row.stored().fileNumber()].addRecordTo(batch, row.stored());
+  }
+
+  /** Adds the record if {@link #getId} reads it. */
+  void addStoredIdTo(ReadBatch batch, int document) {
+    if (RowLayout.getIdLength(layout.readUnverifiedLocation(rows, document)) > layout.idWidth()) {
+      addRecordTo(batch, document);
+    }
   }
 
   /** Loads both ends of a row into the cache. See {@link Prefetch}. */

@@ -3,103 +3,91 @@ package com.kavra.search.engine.segment;
 import com.kavra.search.engine.io.DamageRecorder;
 import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.io.FileFormat;
-import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.leaf.ReadBatch;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.model.codec.Crc32c;
-import java.io.Closeable;
+import com.kavra.search.scheduler.PageCache;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
 import org.apache.lucene.codecs.CodecUtil;
-import org.apache.lucene.store.DataAccessHint;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.store.RandomAccessInput;
-import org.apache.lucene.util.IOUtils;
 
 /**
  * Positional reads of a memory-mapped file, with offsets that count from the end of its header.
- * Thread-safe, because a mapped input's positional reads keep no state.
+ * Thread-safe.
+ *
+ * @param mapping the whole file
+ * @param body the part of it after the header
  */
 record MappedFile(
-    String name, IndexInput input, RandomAccessInput body, DamageRecorder damageRecorder)
-    implements Closeable {
+    String name, MemorySegment mapping, MemorySegment body, DamageRecorder damageRecorder) {
   private static final int PAGE_BYTES = 4 << 10;
+private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-  /**
-   * Maps a file.
-   *
-   * @param hints with {@link DataAccessHint#RANDOM} a page fault loads no further pages; with
-   *     {@link DataAccessHint#SEQUENTIAL} it loads many. With either, the kernel evicts the pages
-   *     before those of the inverted index.
-   */
+  /** Maps a file until {@code arena} is closed. */
   static MappedFile open(
-      WorkingDirectory directory, String fileName, FileFormat format, DataAccessHint... hints)
+      WorkingDirectory directory, String fileName, FileFormat format, Arena arena)
       throws IOException {
-    IndexInput input =
-        directory.getDirectory().openInput(fileName, IOContext.DEFAULT.withHints(hints));
-    try {
-      format.checkHeader(input);
-      long start = input.getFilePointer();
+    try (IndexInput header = directory.getDirectory().openInput(fileName, IOContext.READONCE);
+        FileChannel channel =
+            FileChannel.open(directory.getDirectory().getDirectory().resolve(fileName))) {
+      format.checkHeader(header);
+      MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
       return new MappedFile(
           fileName,
-          input,
-          input.randomAccessSlice(start, input.length() - start),
+          mapping,
+          mapping.asSlice(header.getFilePointer()),
           directory.getDamageRecorder());
-    } catch (IOException | RuntimeException e) {
-      IOUtils.closeWhileHandlingException(input);
-      throw e;
     }
+  }
+
+  void adviseAccess(PageCache.Advice advice) {
+    PageCache.adviseRange(mapping, 0, mapping.byteSize(), advice);
   }
 
   /** Returns the size of the file between its header and its footer. */
   long getBodyBytes() {
-    return body.length() - CodecUtil.footerLength();
+    return body.byteSize() - CodecUtil.footerLength();
   }
 
   /** Maps the pages now instead of at their first use, if all of them are in the page cache. */
   void prefaultPages() {
-    if (input.isLoaded().orElse(false)) {
-      long sum = 0;
-      for (long offset = 0; offset < body.length(); offset += PAGE_BYTES) {
-        sum += readUnsignedByte(offset);
-      }
-      Prefetch.consume(sum);
+    if (mapping.isLoaded()) {
+      mapping.load();
     }
   }
 
   int readUnsignedByte(long offset) {
-    try {
-      return Byte.toUnsignedInt(body.readByte(offset));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Byte.toUnsignedInt(body.get(ValueLayout.JAVA_BYTE, offset));
   }
 
   int readInt(long offset) {
-    try {
-      return body.readInt(offset);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return body.get(INT, offset);
   }
 
   long readLong(long offset) {
-    try {
-      return body.readLong(offset);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return body.get(LONG, offset);
   }
 
   /** Copies {@code length} bytes to the start of {@code target}. */
   void readBytes(long offset, byte[] target, int length) {
-    try {
-      body.readBytes(offset, target, 0, length);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    MemorySegment.copy(body, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+  }
+
+  /** Adds a record of this source file to {@code batch}. */
+  void addRecordTo(ReadBatch batch, StoredRecord stored) {
+    batch.addRange(
+        mapping, mapping.byteSize() - body.byteSize() + stored.offset(), stored.length());
   }
 
   /** Copies a record of this source file to the start of {@code target}, and verifies the copy. */
@@ -147,10 +135,5 @@ record MappedFile(
   /** Records that the data at {@code offset} failed its checksum. The caller throws the result. */
   DamagedFileException recordDamage(long offset) {
     return damageRecorder.recordDamage(name, "checksum mismatch at offset " + offset);
-  }
-
-  @Override
-  public void close() throws IOException {
-    input.close();
   }
 }

@@ -3,8 +3,10 @@ package com.kavra.search.engine.segment;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
+import com.kavra.search.scheduler.PageCache;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,8 +42,11 @@ final class RecordCopier {
     List<LongArrayList> keysByFile = listRecords(input, permutation.getNewNumbers(inputIndex));
     for (int fileNumber = 0; fileNumber < keysByFile.size(); fileNumber++) {
       if (!keysByFile.get(fileNumber).isEmpty()) {
-        try (MappedFile file = input.openSourceFile(fileNumber)) {
-          copyFromFile(rows, file, keysByFile.get(fileNumber));
+        try (Arena arena = Arena.ofConfined()) {
+          copyFromFile(
+              rows,
+              input.mapSourceFile(fileNumber, PageCache.Advice.SEQUENTIAL, arena),
+              keysByFile.get(fileNumber));
         }
       }
     }

@@ -1,19 +1,21 @@
 package com.kavra.search.engine.segment;
 
 import com.kavra.search.engine.IdHashIndex;
-import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.IdSlots;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
+import com.kavra.search.engine.leaf.ReadBatch;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.SegmentPostings;
 import com.kavra.search.engine.source.SourceDictionary;
+import com.kavra.search.scheduler.PageCache;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +25,6 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.lucene.store.DataAccessHint;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
@@ -47,6 +48,7 @@ public final class Segment implements LeafContent, IdHashIndex {
   private final long diskBytes;
   private final SegmentPostings postings;
 
+  @SuppressWarnings("MustBeClosedChecker") // The resources own the arena.
   private Segment(WorkingDirectory workingDirectory, LeafFiles files, List<Closeable> resources)
       throws IOException {
     this.workingDirectory = workingDirectory;
@@ -58,15 +60,18 @@ public final class Segment implements LeafContent, IdHashIndex {
             directory,
             files.getFileName(SegmentMetadata.METADATA_EXTENSION),
             SegmentMetadata::readFrom);
+    // Closing a shared arena interrupts every thread, so all source files have the same one.
+    Arena arena = Arena.ofShared();
+    resources.add(arena::close);
     MappedFile documents =
-        mapFile(SegmentMetadata.DOCUMENTS_FORMAT, SegmentMetadata.DOCUMENTS_EXTENSION);
+        MappedFile.open(
+            workingDirectory,
+            files.getFileName(SegmentMetadata.DOCUMENTS_EXTENSION),
+            SegmentMetadata.DOCUMENTS_FORMAT,
+            arena);
     List<MappedFile> sourceFiles = new ArrayList<>();
     for (int fileNumber = 0; fileNumber < metadata.sourceWriterIds().size(); fileNumber++) {
-      sourceFiles.add(
-          mapFile(
-              SegmentMetadata.SOURCE_FORMAT,
-              SegmentMetadata.getSourceExtension(fileNumber),
-              DataAccessHint.RANDOM));
+      sourceFiles.add(mapSourceFile(fileNumber, PageCache.Advice.RANDOM, arena));
     }
     rows = new DocumentRows(metadata, documents, sourceFiles);
     documentCount = metadata.documentCount();
@@ -134,13 +139,23 @@ public final class Segment implements LeafContent, IdHashIndex {
     postings.prefaultPages();
   }
 
-  /** Reads the files into memory and maps their pages. Returns false if they do not fit. Blocks. */
-  public boolean tryLoadPages() throws IOException {
-    if (!workingDirectory.tryLoadFiles(files)) {
-      return false;
+  /**
+   * Reads the files that every search needs into memory, at the expense of cached sources, unless
+   * they would take most of the page cache. Blocks.
+   */
+  public void loadIndexPages() throws IOException {
+    if (diskBytes - streamSourceFileBytes().sum() < PageCache.estimateCapacityBytes() / 4 * 3) {
+      workingDirectory.loadFiles(files, fileName -> !isSourceFile(fileName), () -> false);
     }
+  }
+
+  /** Reads all files into memory and maps their pages. Returns false if they do not fit. Blocks. */
+  public boolean tryLoadPages() throws IOException {
+    workingDirectory.loadFiles(
+        files, fileName -> !isSourceFile(fileName), PageCache::isMemoryScarce);
+    workingDirectory.loadFiles(files, Segment::isSourceFile, PageCache::isMemoryScarce);
     prefaultPages();
-    return true;
+    return !PageCache.isMemoryScarce();
   }
 
   /** Returns the size of each file by its identity, which hard links to one file share. */
@@ -248,6 +263,16 @@ public final class Segment implements LeafContent, IdHashIndex {
   }
 
   @Override
+  public void addSourceTo(ReadBatch batch, int document) {
+    rows.addRecordTo(batch, document);
+  }
+
+  @Override
+  public void addIdTo(ReadBatch batch, int document) {
+    rows.addStoredIdTo(batch, document);
+  }
+
+  @Override
   public byte[] getId(int document) {
     return rows.getId(document);
   }
@@ -346,13 +371,14 @@ public final class Segment implements LeafContent, IdHashIndex {
     return rows;
   }
 
-  /** Maps a source file again, to read it from start to end. The caller closes it. */
-  MappedFile openSourceFile(int fileNumber) throws IOException {
-    return MappedFile.open(
-        workingDirectory,
-        getSourceFileName(fileNumber),
-        SegmentMetadata.SOURCE_FORMAT,
-        DataAccessHint.SEQUENTIAL);
+  /** Maps a source file until {@code arena} is closed. */
+  MappedFile mapSourceFile(int fileNumber, PageCache.Advice advice, Arena arena)
+      throws IOException {
+    MappedFile file =
+        MappedFile.open(
+            workingDirectory, getSourceFileName(fileNumber), SegmentMetadata.SOURCE_FORMAT, arena);
+    file.adviseAccess(advice);
+    return file;
   }
 
   String getSourceFileName(int fileNumber) {
@@ -379,13 +405,5 @@ public final class Segment implements LeafContent, IdHashIndex {
 
   private int readIdEntry(int slot) {
     return (int) (longs.get(getSlotIndex(slot)) >>> (slot & 1) * Integer.SIZE);
-  }
-
-  private MappedFile mapFile(FileFormat format, String extension, DataAccessHint... hints)
-      throws IOException {
-    MappedFile file =
-        MappedFile.open(workingDirectory, files.getFileName(extension), format, hints);
-    resources.add(file);
-    return file;
   }
 }

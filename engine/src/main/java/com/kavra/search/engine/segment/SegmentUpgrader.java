@@ -14,6 +14,7 @@ import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.model.codec.Crc32c;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -63,7 +64,7 @@ final class SegmentUpgrader {
   private final MappedFile documents;
   private final List<MappedFile> sourceFiles = new ArrayList<>();
 
-  private SegmentUpgrader(WorkingDirectory workingDirectory, LeafFiles files, Closer closer)
+  private SegmentUpgrader(WorkingDirectory workingDirectory, LeafFiles files, Arena arena)
       throws IOException {
     old =
         METADATA_FORMAT.read(
@@ -71,12 +72,11 @@ final class SegmentUpgrader {
             files.getFileName(METADATA_EXTENSION),
             OldMetadata::readFrom);
     documents =
-        closer.register(
-            MappedFile.open(
-                workingDirectory, files.getFileName(DOCUMENTS_EXTENSION), OLD_DOCUMENTS_FORMAT));
+        MappedFile.open(
+            workingDirectory, files.getFileName(DOCUMENTS_EXTENSION), OLD_DOCUMENTS_FORMAT, arena);
     for (int fileNumber = 0; fileNumber < old.sourceFileCount; fileNumber++) {
       String fileName = files.getFileName(SegmentMetadata.getSourceExtension(fileNumber));
-      sourceFiles.add(closer.register(MappedFile.open(workingDirectory, fileName, SOURCE_FORMAT)));
+      sourceFiles.add(MappedFile.open(workingDirectory, fileName, SOURCE_FORMAT, arena));
     }
   }
 
@@ -91,9 +91,10 @@ final class SegmentUpgrader {
     LeafFiles upgraded =
         new LeafFiles(
             workingDirectory.createBaseName(), List.of(METADATA_EXTENSION, DOCUMENTS_EXTENSION));
-    try (Closer closer = Closer.create()) {
+    try (Closer closer = Closer.create();
+        Arena arena = Arena.ofConfined()) {
       closer.register(() -> workingDirectory.delete(upgraded));
-      new SegmentUpgrader(workingDirectory, files, closer).writeFiles(directory, upgraded);
+      new SegmentUpgrader(workingDirectory, files, arena).writeFiles(directory, upgraded);
       // Otherwise damage since the files were opened would have received valid checksums.
       workingDirectory.verifyChecksums(files, _ -> false);
       for (String extension : upgraded.extensions()) {

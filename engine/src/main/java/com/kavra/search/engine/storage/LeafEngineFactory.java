@@ -10,6 +10,7 @@ import com.kavra.search.engine.storage.checkpoint.CheckpointReader.LoadedContent
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.engine.storage.state.SourceLoader;
 import com.kavra.search.engine.storage.state.TokenPipeline;
 import com.kavra.search.engine.storage.write.DocumentMemory;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -35,6 +36,7 @@ public final class LeafEngineFactory implements EngineFactory {
   private final Supplier<Runnable> mergePacers;
   private final EngineSettings settings;
   private final EngineMemory memory;
+  private final SourceLoader sourceLoader = new SourceLoader();
 
   /**
    * Creates a factory.
@@ -167,6 +169,7 @@ public final class LeafEngineFactory implements EngineFactory {
         mergePacers,
         memory,
         new AtomicReference<>(schema.featureVersion()),
+        sourceLoader,
         new LongAdder(),
         new AtomicBoolean());
   }

@@ -149,7 +149,8 @@ final class LeafShardEngine implements ShardEngine {
             version,
             store.getPreparer(),
             budgetMeter.getBudget().entryVersion(),
-            context.memory());
+            context.memory(),
+            context.sourceLoader());
     ReferenceCount references = new ReferenceCount(preparer::release);
     keepVersion(version, references);
     return new PreparedWriteSequence(
@@ -200,8 +201,7 @@ final class LeafShardEngine implements ShardEngine {
         new LeafSnapshot(
             views,
             store.getMapping(),
-            context.undoLog(),
-            context.searchCounter(),
+            context,
             totals.publishShardTotals(),
             store.getTextChangeCount());
     keepVersion(version, snapshot.getReferences());
@@ -231,6 +231,11 @@ final class LeafShardEngine implements ShardEngine {
   @Override
   public EngineStatistics getStatistics() {
     return meter.getStatistics(mergeScheduler.getPendingMergeCount());
+  }
+
+  @Override
+  public boolean hasUncachedSources() {
+    return context.sourceLoader().hasRecentMiss();
   }
 
   @Override

@@ -21,8 +21,8 @@ final class CommittedCommands extends AbstractIterator<byte[]> {
     for (List<LogEntry> entries = log.readCommitted(nextIndex++, 1);
         !entries.isEmpty();
         entries = log.readCommitted(nextIndex++, 1)) {
-      if (entries.getFirst() instanceof LogEntry.Data data
-          && GroupRecord.decode(data.payload()) instanceof GroupRecord.Command(byte[] command)) {
+      byte[] command = GroupRecord.findCommand(entries.getFirst());
+      if (command != null) {
         return command;
       }
     }

@@ -4,9 +4,11 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.NodeIdCodecs;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The payload of a log entry. Its first byte identifies the kind and the format version. */
 sealed interface GroupRecord {
@@ -60,6 +62,14 @@ sealed interface GroupRecord {
       case VotersConfirmed(long votersIndex) ->
           new BinaryWriter().writeByte(VOTERS_CONFIRMED_V1).writeLong(votersIndex).toByteArray();
     };
+  }
+
+  /** Returns the command in {@code entry}, or null if it has another kind of content. */
+  static byte @Nullable [] findCommand(LogEntry entry) {
+    return entry instanceof LogEntry.Data data
+            && decode(data.payload()) instanceof Command(byte[] command)
+        ? command
+        : null;
   }
 
   static GroupRecord decode(byte[] payload) {

@@ -16,9 +16,11 @@ import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
 import com.kavra.search.replication.group.GroupMessages.ProgressReport;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.replication.log.LogListener;
 import com.kavra.search.replication.log.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -36,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * everything but the volatile fields is confined.
  */
 final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.Target {
+  /** No memory limit counts the decoded form of a prefetched entry. */
+  private static final int MAX_PREFETCHED_ENTRY_BYTES = 128 << 10;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
@@ -432,6 +437,17 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     leadership.forgetLeaderNode();
     stopWork("stopped: " + cause);
     updateStatus();
+  }
+
+  /** Implements {@link LogListener#onAppend}. Thread-safe. */
+  void prefetchEntries(List<LogEntry> entries) {
+    stateMachine.prefetchCommands(
+        () ->
+            entries.stream()
+                .filter(entry -> entry.getSizeBytes() <= MAX_PREFETCHED_ENTRY_BYTES)
+                .map(GroupRecord::findCommand)
+                .filter(Objects::nonNull)
+                .toList());
   }
 
   /** Like {@link #applyRun}, but postpones the run while other replicas use the node's budget. */

@@ -2,6 +2,7 @@ package com.kavra.search.replication.group;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogListener;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.util.ArrayList;
@@ -19,9 +20,11 @@ final class LogEvents implements LogListener {
   private final SerialExecutor executor;
   private final AtomicBoolean isApplyScheduled = new AtomicBoolean();
 
+  /** Set on the executor. */
+  private volatile @Nullable GroupReplica<?> replica;
+
   // Confined to the executor.
   private final List<Consumer<GroupReplica<?>>> earlyEvents = new ArrayList<>();
-  private @Nullable GroupReplica<?> replica;
 
   LogEvents(SerialExecutor executor) {
     this.executor = executor;
@@ -33,6 +36,14 @@ final class LogEvents implements LogListener {
     openedReplica.start();
     earlyEvents.forEach(event -> event.accept(openedReplica));
     earlyEvents.clear();
+  }
+
+  @Override
+  public void onAppend(List<LogEntry> entries) {
+    GroupReplica<?> target = replica;
+    if (target != null) {
+      target.prefetchEntries(entries);
+    }
   }
 
   @Override

@@ -1,11 +1,15 @@
 package com.kavra.search.replication.log;
 
 import com.kavra.search.model.NodeId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Events of a {@link ReplicatedLog}. Called on any thread; implementations must not block. */
 public interface LogListener {
+  /** {@code entries} were appended to the local log, and are likely to be committed soon. */
+  default void onAppend(List<LogEntry> entries) {}
+
   /** More entries can be read with {@link ReplicatedLog#readCommitted}. */
   void onCommit();
 

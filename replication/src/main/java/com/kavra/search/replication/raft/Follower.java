@@ -138,6 +138,7 @@ final class Follower implements Role {
       } else {
         store.append(newEntries);
       }
+      member.announceAppend(newEntries);
     }
     if (append.isHeartbeat()) {
       store.startWriting();

@@ -339,6 +339,7 @@ final class Leader implements Role {
   private void appendEntry(LogEntry entry) {
     store.append(List.of(entry));
     replicators.values().forEach(Replicator::sendUpdates);
+    member.announceAppend(List.of(entry));
   }
 
   private void sendHeartbeats() {

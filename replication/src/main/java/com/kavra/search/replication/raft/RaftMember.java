@@ -5,6 +5,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.log.LogCheckpoint;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogListener;
 import com.kavra.search.replication.raft.RaftMessage.Append;
 import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
@@ -221,6 +222,10 @@ final class RaftMember implements LogStore.Listener {
     leaderlessTermCount += term > getTerm() ? 1 : 0;
     isVoteResponsePending = false;
     store.setVote(store.getVote().withTerm(term, votedFor));
+  }
+
+  void announceAppend(List<LogEntry> entries) {
+    listener.onAppend(entries);
   }
 
   void advanceCommitIndex(long index) {

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private final Executor fileExecutor;
   private final CheckpointStore checkpoints;
   private final ImportStore imports;
+  private final SourcePrefetcher prefetcher;
 
   private final byte @Nullable [] recoveredGroupState;
   private final List<Listener> listeners = new ArrayList<>();
@@ -95,6 +97,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     this.engineFactory = engineFactory;
     this.writerExecutor = writerExecutor;
     this.fileExecutor = fileExecutor;
+    prefetcher = new SourcePrefetcher(fileExecutor, this::acquireSnapshot);
     directory.prepareForOpen();
     replayLimit = ReplayLimit.loadOrCreate(directory, storedCommands);
     checkpoints =
@@ -255,6 +258,13 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     }
     isReplayLimitWaived = true;
     return true;
+  }
+
+  @Override
+  public void prefetchCommands(Supplier<List<byte[]>> commands) {
+    if (getEngine().hasUncachedSources()) {
+      prefetcher.prefetchCommands(commands);
+    }
   }
 
   @Override

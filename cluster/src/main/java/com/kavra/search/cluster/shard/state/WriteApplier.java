@@ -23,6 +23,7 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -51,13 +52,12 @@ final class WriteApplier {
   EntryResult.Writes applyEntry(long logIndex, ShardEntry.Writes entry) {
     List<PartitionId> firstPartitions = new ArrayList<>();
     List<WriteOperation> operations = new ArrayList<>();
-    for (WriteBatch batch : entry.batches()) {
-      BinaryReader reader = new BinaryReader(batch.encodedWrites());
-      for (int i = 0; i < batch.writeCount(); i++) {
-        firstPartitions.add(PartitionId.fromOrdinal(reader.readVarInt()));
-        operations.add(WriteOperation.CODEC.read(reader));
-      }
-    }
+    visitWrites(
+        entry,
+        (partition, operation) -> {
+          firstPartitions.add(partition);
+          operations.add(operation);
+        });
     List<BatchResult> results = new ArrayList<>(entry.batches().size());
     try (WriteSequence sequence =
         engine.startWrites(operations, entry.timestampMillis(), entry.budget())) {
@@ -75,6 +75,18 @@ final class WriteApplier {
       }
     }
     return new EntryResult.Writes(results);
+  }
+
+  /** Decodes each write of {@code entry}, with the first partition to try it in. */
+  static void visitWrites(
+      ShardEntry.Writes entry, BiConsumer<PartitionId, WriteOperation> visitor) {
+    for (WriteBatch batch : entry.batches()) {
+      BinaryReader reader = new BinaryReader(batch.encodedWrites());
+      for (int i = 0; i < batch.writeCount(); i++) {
+        visitor.accept(
+            PartitionId.fromOrdinal(reader.readVarInt()), WriteOperation.CODEC.read(reader));
+      }
+    }
   }
 
   private BatchResult applyBatch(WriteBatch batch, DecodedWrites writes, int firstIndex) {

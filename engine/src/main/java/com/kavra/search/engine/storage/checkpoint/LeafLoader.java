@@ -1,5 +1,7 @@
 package com.kavra.search.engine.storage.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.VersionedArray;
@@ -23,7 +25,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +44,9 @@ final class LeafLoader {
 
   /** Stands for a chunk's heap until it is loaded. */
   private static final int HEAP_BYTES_PER_FILE_BYTE = 2;
+
+  /** Estimates the documents of a leaf before it is opened. */
+  private static final int TYPICAL_COLUMN_BYTES_PER_DOCUMENT = 16;
 
   private final EngineContext context;
   private final WorkingDirectory workingDirectory;
@@ -138,29 +145,61 @@ final class LeafLoader {
   }
 
   private OpenLeaf openLeaf(Manifest.LeafEntry entry, Executor closeExecutor) throws IOException {
-    LeafColumns columns =
-        ColumnsFile.FORMAT.read(
-            directory,
-            ColumnsFile.getFileName(entry.files().baseName()),
-            input -> LeafColumns.readFrom(input, context.undoLog()));
+    String columnsName = ColumnsFile.getFileName(entry.files().baseName());
+    int helperCount =
+        context
+            .settings()
+            .getHelperCount(directory.fileLength(columnsName) / TYPICAL_COLUMN_BYTES_PER_DOCUMENT);
+    AtomicReference<LeafColumns> columns = new AtomicReference<>();
+    AtomicReference<LeafContent> content = new AtomicReference<>();
+    try {
+      createRunner(helperCount)
+          .runAllReads(
+              List.of(
+                  () -> columns.set(readColumns(columnsName)),
+                  () -> content.set(openContent(entry.files(), createRunner(helperCount)))));
+    } catch (IOException | RuntimeException e) {
+      LeafContent opened = content.get();
+      if (opened != null) {
+        opened.delete();
+      }
+      throw e;
+    }
     return new OpenLeaf(
-        openContent(entry.files()),
-        columns,
+        requireNonNull(content.get()),
+        requireNonNull(columns.get()),
         new IntOpenHashSet(entry.partitionOrdinals()),
         closeExecutor);
   }
 
-  private LeafContent openContent(LeafFiles storedFiles) throws IOException {
+  private LeafColumns readColumns(String fileName) throws IOException {
+    return ColumnsFile.FORMAT.read(
+        directory, fileName, input -> LeafColumns.readFrom(input, context.undoLog()));
+  }
+
+  private LeafContent openContent(LeafFiles storedFiles, StepRunner runner) throws IOException {
     LeafFiles files = workingDirectory.linkFrom(path, storedFiles);
     try {
       if (files.extensions().contains(BufferChunk.EXTENSION)) {
         return BufferChunk.load(workingDirectory, files);
       }
-      workingDirectory.verifyChecksums(files, fileName -> !Segment.isSourceFile(fileName));
+      runner.runAllReads(listVerifications(files));
       return Segment.open(workingDirectory, files);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       workingDirectory.delete(files);
       throw e;
     }
+  }
+
+  private StepRunner createRunner(int helperCount) {
+    return new StepRunner(
+        context.backgroundExecutor(), helperCount, Long.MAX_VALUE, () -> context::checkNotClosed);
+  }
+
+  private List<IORunnable> listVerifications(LeafFiles files) {
+    return files.getFileNames().stream()
+        .<IORunnable>map(
+            name -> () -> workingDirectory.verifyChecksum(name, !Segment.isSourceFile(name)))
+        .toList();
   }
 }

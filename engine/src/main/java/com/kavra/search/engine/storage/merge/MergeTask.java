@@ -131,6 +131,8 @@ final class MergeTask {
     OpenLeaf leaf =
         new OpenLeaf(segment, columns, selected.getPartitionOrdinals(), context.closeExecutor());
     output = new Output(leaf, selection);
+    // Source reads during a long merge may have evicted what it wrote.
+    segment.loadIndexPages();
     leaf.prepareForSearches(
         plan.buildsColumnIndexes()
             ? inputLeaves.stream().map(OpenLeaf::getColumns).toList()

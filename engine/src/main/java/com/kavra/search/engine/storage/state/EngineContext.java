@@ -35,6 +35,7 @@ public record EngineContext(
     Supplier<Runnable> mergePacers,
     EngineMemory memory,
     AtomicReference<FeatureVersion> featureVersion,
+    SourceLoader sourceLoader,
     LongAdder searchCounter,
     AtomicBoolean closed) {
   /** Returns the version of the files to write. It only rises, so a task reads it once. */

@@ -6,10 +6,10 @@ import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.ReadBatch;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -17,7 +17,9 @@ import com.kavra.search.model.mapping.Mapping;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,7 @@ public final class LeafSnapshot implements EngineSnapshot {
   private final List<LeafView> views;
   private final List<Leaf> leaves;
   private final Mapping mapping;
-  private final UndoLog undoLog;
-  private final LongAdder searchCounter;
+  private final EngineContext context;
   private final long version;
   private final FieldTotals fieldTotals;
   private final long textChangeCount;
@@ -37,16 +38,14 @@ public final class LeafSnapshot implements EngineSnapshot {
   public LeafSnapshot(
       List<LeafView> views,
       Mapping mapping,
-      UndoLog undoLog,
-      LongAdder searchCounter,
+      EngineContext context,
       FieldTotals fieldTotals,
       long textChangeCount) {
     this.views = views;
     this.leaves = Collections.unmodifiableList(views);
     this.mapping = mapping;
-    this.undoLog = undoLog;
-    this.searchCounter = searchCounter;
-    this.version = undoLog.getPosition();
+    this.context = context;
+    this.version = context.undoLog().getPosition();
     this.fieldTotals = fieldTotals;
     this.textChangeCount = textChangeCount;
     long liveCount = 0;
@@ -62,8 +61,7 @@ public final class LeafSnapshot implements EngineSnapshot {
     this.views = views;
     this.leaves = Collections.unmodifiableList(views);
     this.mapping = snapshot.mapping;
-    this.undoLog = snapshot.undoLog;
-    this.searchCounter = snapshot.searchCounter;
+    this.context = snapshot.context;
     this.version = snapshot.version;
     this.fieldTotals = snapshot.fieldTotals;
     this.textChangeCount = snapshot.textChangeCount;
@@ -113,6 +111,36 @@ public final class LeafSnapshot implements EngineSnapshot {
   }
 
   @Override
+  public CompletableFuture<Void> loadHits(List<DocumentAddress> hits, boolean includesSources) {
+    return loadInBackground(
+        batch ->
+            hits.forEach(
+                hit ->
+                    views
+                        .get(hit.leafIndex())
+                        .getOpenLeaf()
+                        .addReads(batch, hit.document(), includesSources)));
+  }
+
+  @Override
+  public CompletableFuture<Void> loadDocuments(List<String> ids, IntPredicate includesSource) {
+    return loadInBackground(
+        batch -> {
+          long[] idHashes = ids.stream().mapToLong(id -> DocumentKey.of(id).hash()).toArray();
+          views.forEach(
+              view -> view.getOpenLeaf().addReads(batch, idHashes, version, includesSource));
+        });
+  }
+
+  private CompletableFuture<Void> loadInBackground(Consumer<ReadBatch> filler) {
+    ReadBatch batch = context.sourceLoader().findUncached(filler);
+    // The caller may be cancelled, and release its reference, before the reads end.
+    return !batch.isEmpty() && tryRetain()
+        ? context.sourceLoader().readInBackground(batch).whenComplete((_, _) -> release())
+        : CompletableFuture.allOf();
+  }
+
+  @Override
   public void prefetchSources(List<DocumentAddress> hits) {
     long sum = 0;
     for (DocumentAddress hit : hits) {
@@ -132,7 +160,7 @@ public final class LeafSnapshot implements EngineSnapshot {
 
   @Override
   public void recordSearch() {
-    searchCounter.increment();
+    context.searchCounter().increment();
   }
 
   @Override
@@ -153,7 +181,7 @@ public final class LeafSnapshot implements EngineSnapshot {
 
   @Override
   public long getUndoBytes() {
-    return undoLog.getBytesSince(version);
+    return context.undoLog().getBytesSince(version);
   }
 
   @Override

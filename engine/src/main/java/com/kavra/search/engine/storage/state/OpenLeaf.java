@@ -3,11 +3,13 @@ package com.kavra.search.engine.storage.state;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.google.common.collect.ImmutableSet;
+import com.kavra.search.engine.IdHashIndex;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.ReadBatch;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.model.PartitionId;
@@ -127,6 +129,45 @@ public final class OpenLeaf {
                 columns.getStatus(candidate, LATEST) != DocumentStatus.DEAD
                     && partitionFilter.test(content.getPartitionOrdinal(candidate)));
     return document == LeafContent.NOT_FOUND ? null : new CurrentDocument(this, document);
+  }
+
+  /** Adds the disk reads for the id of {@code document}, or for its source too. Thread-safe. */
+  void addReads(ReadBatch batch, int document, boolean includesSource) {
+    if (includesSource) {
+      content.addSourceTo(batch, document);
+    } else {
+      content.addIdTo(batch, document);
+    }
+  }
+
+  /**
+   * Adds the disk reads for the documents that probably have {@code idHashes} as of {@code
+   * version}, with the sources of those at an accepted index. Thread-safe.
+   */
+  public void addReads(
+      ReadBatch batch, long[] idHashes, long version, IntPredicate includesSource) {
+    if (!(content instanceof IdHashIndex hashIndex)) {
+      return;
+    }
+    int[] documents = new int[idHashes.length];
+    content.guessDocuments(idHashes, documents);
+    for (int i = 0; i < documents.length; i++) {
+      if (documents[i] == LeafContent.NOT_FOUND) {
+        continue;
+      }
+      long idHash = idHashes[i];
+      boolean readsSource = includesSource.test(i);
+      // In a large segment an id has few fingerprint bits, so the guess may be another document.
+      hashIndex.visitDocuments(
+          idHash,
+          idHash,
+          document -> {
+            if (content.getIdHash(document) == idHash
+                && columns.getStatus(document, version) != DocumentStatus.DEAD) {
+              addReads(batch, document, readsSource);
+            }
+          });
+    }
   }
 
   public boolean isBuffered() {

@@ -12,6 +12,7 @@ import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.engine.storage.state.SourceLoader;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.ParsedDocument;
@@ -38,6 +39,7 @@ public record WritePreparer(
     DocumentPreparer documentPreparer,
     FeatureVersion entryVersion,
     EngineMemory memory,
+    SourceLoader sourceLoader,
     AtomicLong preparedBytes) {
   /**
    * Bounds the heap of the documents that wait for the writer, which prepares later ones itself.
@@ -49,8 +51,9 @@ public record WritePreparer(
       long version,
       DocumentPreparer documentPreparer,
       FeatureVersion entryVersion,
-      EngineMemory memory) {
-    this(leaves, version, documentPreparer, entryVersion, memory, new AtomicLong());
+      EngineMemory memory,
+      SourceLoader sourceLoader) {
+    this(leaves, version, documentPreparer, entryVersion, memory, sourceLoader, new AtomicLong());
   }
 
   /**
@@ -73,7 +76,18 @@ public record WritePreparer(
     for (int i = 0; i < writes.length; i++) {
       writes[i] = new PreparedWrite(operations.get(i));
     }
-    locateWrites(writes);
+    long[] idHashes = new long[writes.length];
+    Arrays.setAll(idHashes, i -> writes[i].key.hash());
+    // Normally these reads have run since the entry was appended, but not in a replay.
+    sourceLoader
+        .findUncached(
+            batch ->
+                leaves.forEach(
+                    leaf ->
+                        leaf.addReads(
+                            batch, idHashes, version, i -> operations.get(i).patchesSource())))
+        .readRanges();
+    locateWrites(writes, idHashes);
     long sum = 0;
     for (PreparedWrite write : writes) {
       sum += touchPatchedDocument(write);
@@ -93,10 +107,8 @@ public record WritePreparer(
    * Visits the newest leaf, which has the ids that change most; then the largest; then the others
    * from the newest on, which spares reading the dead documents of an id in older ones.
    */
-  private void locateWrites(PreparedWrite[] writes) {
+  private void locateWrites(PreparedWrite[] writes, long[] idHashes) {
     PreparedWrite[] pending = writes.clone();
-    long[] idHashes = new long[writes.length];
-    Arrays.setAll(idHashes, i -> writes[i].key.hash());
     int pendingCount = writes.length;
     for (int step = 0; step < leaves.size() && pendingCount > 0; step++) {
       OpenLeaf leaf = step == 1 ? leaves.getFirst() : leaves.get(leaves.size() - Math.max(1, step));
@@ -142,9 +154,7 @@ public record WritePreparer(
 
   private static long touchPatchedDocument(PreparedWrite write) {
     CurrentDocument located = write.located;
-    if (located == null
-        || !needsDocument(write.operation)
-        || !(write.operation.action() instanceof WriteAction.Update)) {
+    if (located == null || !write.operation.patchesSource()) {
       return 0;
     }
     return located.leaf().getContent().touchSourceRecord(located.document())
