@@ -10,6 +10,7 @@ import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.engine.BacklogBenchCommand;
 import com.kavra.search.benchmark.engine.EngineBenchCommand;
 import com.kavra.search.benchmark.engine.FeatureBenchCommand;
+import com.kavra.search.benchmark.engine.MergeBenchCommand;
 import com.kavra.search.benchmark.engine.ShardBenchCommand;
 import com.kavra.search.benchmark.engine.StorageBenchCommand;
 import com.kavra.search.benchmark.group.ProcessGroup;
@@ -57,6 +58,7 @@ import picocli.CommandLine.TypeConversionException;
     subcommands = {
       EngineBenchCommand.class,
       ShardBenchCommand.class,
+      MergeBenchCommand.class,
       NodeBenchCommand.class,
       FeatureBenchCommand.class,
       StorageBenchCommand.class,

@@ -73,15 +73,27 @@ public final class EmbeddedShard implements AutoCloseable {
   private final ShardEngine engine;
   private int partitionCount = 1;
   private boolean isIndexingPaused;
+  private volatile boolean isOpen;
 
   /** Opens an engine in a temporary subdirectory, empty unless {@code checkpoint} is given. */
   EmbeddedShard(Path directory, @Nullable Path checkpoint, EngineSettings settings)
       throws IOException {
     workingDirectory = Files.createTempDirectory(Files.createDirectories(directory), "working-");
     engine =
-        new LeafEngineFactory(Runnable::run, indexingTasks::add, otherTasks::add, settings)
+        new LeafEngineFactory(
+                Runnable::run, indexingTasks::add, this::executeInBackground, settings)
             .open(
                 workingDirectory.resolve("engine"), checkpoint, SCHEMA, otherTasks::add, () -> {});
+    isOpen = true;
+  }
+
+  /** The tasks before the engine is open are the helpers that read its checkpoint. */
+  private void executeInBackground(Runnable task) {
+    if (isOpen) {
+      otherTasks.add(task);
+    } else {
+      Thread.ofPlatform().start(task);
+    }
   }
 
   /** Opens the checkpoint of {@code listings} in {@code directory}, first creating it if needed. */
@@ -110,7 +122,7 @@ public final class EmbeddedShard implements AutoCloseable {
       try (EmbeddedShard shard = new EmbeddedShard(directory, null, SETTINGS)) {
         shard.partitionCount = countPartitions(listings);
         shard.loadConcurrently(listings);
-        shard.finishLoad();
+        shard.finishLoadConcurrently();
         Files.move(shard.writeCheckpoint(), checkpoint);
       }
     }
@@ -163,16 +175,29 @@ public final class EmbeddedShard implements AutoCloseable {
       } else {
         applyBatch(batches.remove().join());
       }
-      // A finished task has queued its successor, so the loop cannot end between the two.
-      runningTasks.removeIf(CompletableFuture::isDone);
-      while (!otherTasks.isEmpty()) {
-        otherTasks.remove().run();
-      }
-      while (!indexingTasks.isEmpty()) {
-        runningTasks.add(
-            CompletableFuture.runAsync(indexingTasks.remove(), Thread.ofPlatform()::start));
-      }
+      startQueuedTasks(runningTasks);
     } while (!batches.isEmpty() || !runningTasks.isEmpty());
+  }
+
+  /** Runs the queued flushes and merges, and those that follow, on threads of their own. */
+  void runTasksConcurrently() {
+    List<CompletableFuture<?>> runningTasks = new ArrayList<>();
+    do {
+      startQueuedTasks(runningTasks);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(200_000));
+    } while (!runningTasks.isEmpty());
+  }
+
+  private void startQueuedTasks(List<CompletableFuture<?>> runningTasks) {
+    // A finished task has queued its successor, so runningTasks is never empty between the two.
+    runningTasks.removeIf(CompletableFuture::isDone);
+    while (!otherTasks.isEmpty()) {
+      otherTasks.remove().run();
+    }
+    while (!indexingTasks.isEmpty()) {
+      runningTasks.add(
+          CompletableFuture.runAsync(indexingTasks.remove(), Thread.ofPlatform()::start));
+    }
   }
 
   private static Update createListing(ListingGenerator listings, int row) {
@@ -202,10 +227,19 @@ public final class EmbeddedShard implements AutoCloseable {
   /** Runs the merges that follow a bulk load, by showing the engine an interval without writes. */
   void finishLoad() {
     runPendingTasks();
+    skipIdleMinute();
+    runPendingTasks();
+  }
+
+  private void finishLoadConcurrently() {
+    skipIdleMinute();
+    runTasksConcurrently();
+  }
+
+  private void skipIdleMinute() {
     long nowNanos = System.nanoTime();
     engine.runPeriodicChecks(nowNanos - Duration.ofMinutes(1).toNanos());
     engine.runPeriodicChecks(nowNanos);
-    runPendingTasks();
   }
 
   /** Completes the flushes and merges that are due, and returns a snapshot. */
