@@ -33,8 +33,12 @@ import java.util.stream.Stream;
  * given set of nodes and recorded in the map, so that it stays fixed while data moves towards it.
  */
 public final class LayoutPlanner {
-  /** More shards are created where the mean shard would pass this size. */
-  static final long MAX_SHARD_BYTES = 50L << 30;
+  /**
+   * More shards are created where the JSON of the mean shard would pass this size. They put no less
+   * data on a node, and cost its searches more. A node without room to merge a shard this large
+   * keeps it in a few segments, which costs no more than as many shards.
+   */
+  static final long MAX_SHARD_BYTES = 256L << 30;
 
   /** Nodes that are left over get no copy of an index if using them would add more shards. */
   private static final int MAX_EXTRA_RING_SHARDS = 4;
