@@ -67,6 +67,11 @@ public final class NodeBenchCommand implements Callable<Integer> {
   private boolean hasDistinctTexts;
 
   @Option(
+      names = "--evicted-source-share",
+      description = "The share of the source files that leaves the page cache every second.")
+  private double evictedSourceShare;
+
+  @Option(
       names = "--warm-up-seconds",
       description = "The time in which the traffic rises to the first rate.")
   private int warmUpSeconds = 60;
@@ -119,6 +124,9 @@ public final class NodeBenchCommand implements Callable<Integer> {
                   startDuration.toSeconds(),
                   stopwatch.elapsed().toSeconds()));
 
+      if (evictedSourceShare > 0) {
+        closer.register(new SourceEvictor(voters.getNode().getHandle().pid(), evictedSourceShare));
+      }
       TrafficContext context =
           new TrafficContext(
               shard, new ExpectedState(listings), new SeenTexts(), new LatencyRecorder(), checks);
@@ -150,6 +158,10 @@ public final class NodeBenchCommand implements Callable<Integer> {
         warmUpSeconds,
         stepSeconds,
         windowSeconds);
+    checkArgument(
+        evictedSourceShare >= 0 && evictedSourceShare <= 1,
+        "--evicted-source-share must be from 0 to 1, got %s",
+        evictedSourceShare);
     checkArgument(loadCores == null || node.cores != null, "--load-cores needs --cores");
   }
 
