@@ -236,7 +236,7 @@ public final class StepRunner {
     T awaitResult() {
       run();
       try {
-        return Uninterruptibles.getUninterruptibly(requireNonNull(task));
+        return requireNonNull(Uninterruptibles.getUninterruptibly(requireNonNull(task)));
       } catch (ExecutionException e) {
         Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
         throw new IllegalStateException("a step threw a checked exception", e);

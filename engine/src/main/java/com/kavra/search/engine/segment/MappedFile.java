@@ -29,7 +29,7 @@ import org.apache.lucene.store.IndexInput;
 record MappedFile(
     String name, MemorySegment mapping, MemorySegment body, DamageRecorder damageRecorder) {
   private static final int PAGE_BYTES = 4 << 10;
-private static final ValueLayout.OfInt INT =
+  private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);

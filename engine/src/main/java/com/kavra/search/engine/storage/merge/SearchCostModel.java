@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class SearchCostModel {
   /** What a search spends on a segment of any size. */
-  private static final double FIXED_NANOS = 4_000;
+  private static final double FIXED_NANOS = 8_000;
 
   /** What it also spends on a million documents. */
   private static final double MILLION_DOCUMENTS_NANOS = 20_000;
