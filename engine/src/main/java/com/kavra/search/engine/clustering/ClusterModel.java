@@ -123,9 +123,10 @@ final class ClusterModel {
       steps.add(
           () -> {
             Runnable cancellationCheck = runner.getCancellationCheck();
-            SparseMatrix terms = field.readRange(from, to, knownTerms, cancellationCheck);
+
             int[] lengths = new int[to - from];
             field.lengths().copyLengths(from, lengths, lengths.length);
+            SparseMatrix terms = field.readRange(from, lengths, knownTerms, cancellationCheck);
             Classifier classifier = new Classifier(termTable);
             for (int row = 0; row < lengths.length; row++) {
               cancellationCheck.run();

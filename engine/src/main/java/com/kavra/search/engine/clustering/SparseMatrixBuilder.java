@@ -1,7 +1,6 @@
 package com.kavra.search.engine.clustering;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.Stream;
+import java.util.Arrays;
 
 /**
  * Collects the entries of a {@link SparseMatrix} in any order. They are first appended to a list
@@ -16,25 +15,35 @@ final class SparseMatrixBuilder {
 
   private static final int GROUP_SIZE = 1 << GROUP_BITS;
 
-  private final IntArrayList[] groups;
+  /** The lists of all groups in one array, because the collector would copy many small ones. */
+  private final int[] entries;
+
+  private final int[] groupStarts;
+  private final int[] groupEnds;
   private final byte[] rowLengths;
 
-  SparseMatrixBuilder(int rowCount) {
-    rowLengths = new byte[rowCount];
-    groups =
-        Stream.generate(IntArrayList::new)
-            .limit(Math.ceilDiv(rowCount, GROUP_SIZE))
-            .toArray(IntArrayList[]::new);
+  /** Creates a builder whose rows have up to {@code maxLengths} entries. */
+  SparseMatrixBuilder(int[] maxLengths) {
+    rowLengths = new byte[maxLengths.length];
+    groupStarts = new int[Math.ceilDiv(maxLengths.length, GROUP_SIZE) + 1];
+    int capacity = 0;
+    for (int row = 0; row < maxLengths.length; row++) {
+      capacity += Math.clamp(maxLengths[row], 0, MAX_ROW_LENGTH);
+      groupStarts[(row >>> GROUP_BITS) + 1] = capacity;
+    }
+    groupEnds = Arrays.copyOf(groupStarts, groupStarts.length - 1);
+    entries = new int[capacity];
   }
 
   boolean isFull(int row) {
-    return rowLengths[row] == MAX_ROW_LENGTH;
+    int group = row >>> GROUP_BITS;
+    return rowLengths[row] == MAX_ROW_LENGTH || groupEnds[group] == groupStarts[group + 1];
   }
 
   /** Adds {@code column}, which is below 2^23, to a row that is not full. */
   void add(int row, int column) {
     rowLengths[row]++;
-    groups[row >>> GROUP_BITS].add(column << GROUP_BITS | row & (GROUP_SIZE - 1));
+    entries[groupEnds[row >>> GROUP_BITS]++] = column << GROUP_BITS | row & (GROUP_SIZE - 1);
   }
 
   SparseMatrix build() {
@@ -47,9 +56,9 @@ final class SparseMatrixBuilder {
     }
     starts[rowLengths.length] = entryCount;
     int[] columns = new int[entryCount];
-    for (int group = 0; group < groups.length; group++) {
-      for (int i = 0; i < groups[group].size(); i++) {
-        int entry = groups[group].getInt(i);
+    for (int group = 0; group < groupEnds.length; group++) {
+      for (int i = groupStarts[group]; i < groupEnds[group]; i++) {
+        int entry = entries[i];
         columns[--starts[group * GROUP_SIZE + (entry & (GROUP_SIZE - 1))]] = entry >>> GROUP_BITS;
       }
     }

@@ -10,6 +10,7 @@ import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.postings.set.BlockSet;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
@@ -28,8 +29,9 @@ record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
    */
   SparseMatrix readSample(
       int strideShift, Int2IntMap termIdsByHash, int maxTermCount, Runnable cancellationCheck) {
-    SparseMatrixBuilder builder =
-        new SparseMatrixBuilder(Math.ceilDiv(documentCount, 1 << strideShift));
+    int[] tokenCounts = new int[Math.ceilDiv(documentCount, 1 << strideShift)];
+    Arrays.setAll(tokenCounts, row -> lengths.get(row << strideShift));
+    SparseMatrixBuilder builder = new SparseMatrixBuilder(tokenCounts);
     TermDocuments documents = new TermDocuments();
     TermIterator iterator = terms.openIterator();
     for (BytesRef term = iterator.nextTerm(); term != null; term = iterator.nextTerm()) {
@@ -65,12 +67,17 @@ record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
     return knownTerms;
   }
 
-  /** Returns the {@code knownTerms} of the documents from {@code from} to {@code to}, exclusive. */
-  SparseMatrix readRange(int from, int to, List<KnownTerm> knownTerms, Runnable cancellationCheck) {
+  /**
+   * Returns the {@code knownTerms} of the documents from {@code from} on, which have {@code
+   * tokenCounts}.
+   */
+  SparseMatrix readRange(
+      int from, int[] tokenCounts, List<KnownTerm> knownTerms, Runnable cancellationCheck) {
+    int to = from + tokenCounts.length;
     BlockSet allBlocks = BlockSet.coverLeaf(documentCount);
     BlockSet blocks = allBlocks.selectRange(BlockSet.getBlock(from), BlockSet.getBlock(to - 1) + 1);
     boolean skipsBlocks = terms instanceof StoredField && blocks.getSize() < allBlocks.getSize();
-    SparseMatrixBuilder builder = new SparseMatrixBuilder(to - from);
+    SparseMatrixBuilder builder = new SparseMatrixBuilder(tokenCounts);
     TermDocuments documents = new TermDocuments();
     TermIterator iterator = terms.openIterator();
 

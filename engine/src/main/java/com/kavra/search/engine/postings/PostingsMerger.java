@@ -24,6 +24,9 @@ public final class PostingsMerger {
   /** The ranges of a field with one occurrence in each document. */
   private static final int RANGES_PER_OCCURRENCE = 32;
 
+  /** Each collection copies the encoded ranges that wait for the writing thread. */
+  private static final int MAX_RANGE_OCCURRENCE_COUNT = 1 << 18;
+
   private final DocumentPermutation permutation;
   private final List<DocumentMap> documentMaps;
   private final List<PostingsWriter> writers;
@@ -104,7 +107,8 @@ public final class PostingsMerger {
     Iterator<TermRange> ranges =
         TermRange.divideTerms(
             inputs.stream().map(input -> input.terms().openIterator()).toList(),
-            permutation.getDocumentCount() / RANGES_PER_OCCURRENCE,
+            Math.min(
+                MAX_RANGE_OCCURRENCE_COUNT, permutation.getDocumentCount() / RANGES_PER_OCCURRENCE),
             runner.getCancellationCheck());
     runner.runSteps(
         Iterators.transform(ranges, range -> createStep(range, inputs, fields)),
