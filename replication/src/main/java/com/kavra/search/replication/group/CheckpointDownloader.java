@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointDownloader {
   /** The peer may have to write a checkpoint first. If it takes longer, a retry finds it. */
-  private static final Duration LEASE_REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration LEASE_REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(1);
 

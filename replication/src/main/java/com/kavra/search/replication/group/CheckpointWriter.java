@@ -76,6 +76,7 @@ final class CheckpointWriter {
   private long bytesSinceMark;
   private long lastApplyNanos;
   private long nextAttemptNanos;
+  private long lastWriteDurationNanos;
   private OptionalLong deferralStartNanos = OptionalLong.empty();
   private boolean isClosed;
 
@@ -263,6 +264,7 @@ final class CheckpointWriter {
   private CompletableFuture<GroupCheckpoint> writeCheckpoint() {
     GroupCheckpoint checkpoint = appliedState.get();
     long coveredBytes = bytesSinceCheckpoint;
+    long startNanos = context.getMonotonicNanos();
     CompletableFuture<Void> positionWrite =
         new CheckpointPositionFile(context).writePosition(checkpoint.log());
     return CompletableFuture.allOf(positionWrite, stateMachine.writeCheckpoint(checkpoint.encode()))
@@ -270,6 +272,7 @@ final class CheckpointWriter {
             _ -> {
               durableCheckpoint = checkpoint;
               bytesSinceCheckpoint -= coveredBytes;
+              lastWriteDurationNanos = context.getMonotonicNanos() - startNanos;
               truncateLog();
               return checkpoint;
             },
@@ -287,8 +290,10 @@ final class CheckpointWriter {
 
   /** Peers that start together get the same checkpoint, so that they can share its chunks. */
   private CompletableFuture<CheckpointOffer> startLease(NodeId peer, long minimumIndex) {
+    // A peer whose request times out turns to other sources, which would each write one too.
     boolean isOutdated =
         leases.isEmpty()
+            && lastWriteDurationNanos < CheckpointDownloader.LEASE_REQUEST_TIMEOUT.toNanos()
             && bytesSinceCheckpoint > settings.checkpointLogBytes() / LEASE_THRESHOLD_DIVISOR;
     return writeUnlessCovered(isOutdated ? appliedState.get().getIndex() : minimumIndex)
         .thenApply(checkpoint -> createLease(peer, checkpoint));
