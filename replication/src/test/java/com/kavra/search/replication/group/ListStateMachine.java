@@ -40,6 +40,9 @@ public final class ListStateMachine implements StateMachine<Integer> {
   boolean needsLaterCommands;
   boolean isCheckpointOptional;
 
+  /** A checkpoint is written once this has completed. */
+  CompletableFuture<Void> checkpointPermission = CompletableFuture.completedFuture(null);
+
   public ListStateMachine(Path directory, Executor fileExecutor) {
     this.directory = directory;
     this.fileExecutor = fileExecutor;
@@ -124,7 +127,7 @@ public final class ListStateMachine implements StateMachine<Integer> {
     BinaryWriter writer =
         new BinaryWriter().writeByteArray(groupState).writeList(values, BinaryWriter::writeLong);
     byte[] content = writer.writeInt(Arrays.hashCode(writer.toByteArray())).toByteArray();
-    return CompletableFuture.runAsync(
+    return checkpointPermission.thenRunAsync(
         () ->
             runFileOperation(
                 () -> DurableFiles.writeAtomically(directory.resolve(FILE_NAME), content)),

@@ -33,6 +33,22 @@ final class StateMachineDiskFaultTest {
     assertThat(leader.stateMachine.hasPinnedCheckpoint()).isFalse();
   }
 
+  @Test
+  void copyDoesNotWaitForANewCheckpointIfTheLastOneWasSlow() {
+    simulator.waitFor(leader.append(0));
+    for (SimulatedGroup.Node node : group.nodes) {
+      node.stateMachine.checkpointPermission = new CompletableFuture<>();
+      CompletableFuture<?> checkpoint = node.getGroup().writeCheckpoint();
+      simulator.runFor(Duration.ofSeconds(6));
+      node.stateMachine.checkpointPermission.complete(null);
+      simulator.waitFor(checkpoint);
+      node.stateMachine.checkpointPermission = new CompletableFuture<>();
+    }
+    simulator.waitFor(leader.getGroup().append(ListStateMachine.createCommand(1, 1_000)));
+
+    assertThat(simulator.waitFor(startRestore())).isNotEmpty();
+  }
+
   private Throwable restoreOnFullDisk() {
     for (int value = 0; value < 500; value++) {
       simulator.waitFor(leader.append(value));
@@ -40,15 +56,18 @@ final class StateMachineDiskFaultTest {
     simulator.waitFor(leader.getGroup().writeCheckpoint());
     follower.machine.fillDisk(2_048);
 
-    CompletableFuture<byte[]> restore =
-        follower.service.restoreCheckpoint(
-            SimulatedGroup.GROUP_ID,
-            follower.machine.getDataDirectory().resolve("group"),
-            group.getIds(0, 1, 2),
-            follower.stateMachine,
-            follower.process.createSerialExecutor());
+    CompletableFuture<byte[]> restore = startRestore();
     simulator.waitUntil(restore::isDone);
     return restore.exceptionNow();
+  }
+
+  private CompletableFuture<byte[]> startRestore() {
+    return follower.service.restoreCheckpoint(
+        SimulatedGroup.GROUP_ID,
+        follower.machine.getDataDirectory().resolve("group"),
+        group.getIds(0, 1, 2),
+        follower.stateMachine,
+        follower.process.createSerialExecutor());
   }
 
   @Test
