@@ -18,9 +18,10 @@ took space and freed none: a replica grew from 305 to 376 MiB, and shrank to 292
 one disk without the reserve stops the shard's writes. Such a joiner now ends its lease. If that message is lost, the lease expires;
 if it is late, it can end a newer lease, and that copy is repeated.
 
-**Open.** One run then refused items in 2 of 72 bulks, when one node had about 40 MiB free. A rewrite step
-that takes the reserve is the likely cause. `ScarceDiskMergeTest.rewriteOfADroppedPartitionLeavesTheDiskReserve`, which is expected
-to fail, shows that mechanism: with 64 KiB free beyond the reserve, a step writes about 1 MiB. Its link to the refusals in the tester's script
-is inferred, not traced.
+**Steps that took the reserve.** One run then refused items in 2 of 72 bulks, when one node had about 40 MiB free. A rewrite step
+that takes the reserve is the likely cause: with 64 KiB free beyond the reserve, a step wrote about 1 MiB. Any merge could do the same below 128 MiB, since it
+took half of the free space. `MergeBudget` now gives merges only what the node can spare without refusing writes. Once it refuses them anyway, the old
+limits hold, because only a rewrite ends that. So a step that does not fit waits until writes have used the spare space. The link to the tester's refusals
+is inferred, not traced, and that script was not run again.
 
-**Test.** `FailedRepairScenarioTest`, `StateMachineDiskFaultTest.copyThatDoesNotFitUnpinsTheCheckpointOfItsSource`.
+**Test.** `ScarceDiskMergeTest.rewriteOfADroppedPartitionLeavesTheDiskReserve`, `MergeBudgetTest`, `FailedRepairScenarioTest`, `StateMachineDiskFaultTest.copyThatDoesNotFitUnpinsTheCheckpointOfItsSource`.

@@ -82,3 +82,35 @@ was waiting for space also never measured again, unless a flush came. Merges now
 
 A segment could still grow so large that the free space no longer held its rewrite, because merges link
 sources and a rewrite copied them. It is now [rewritten a few source files at a time](bug-segment-too-large-to-rewrite.md).
+
+## Merging for the searches
+
+The ratio above was tuned on 2M listings with two updates a search. A full node has 150M, and two searches an update. There the old rule lets
+the second segment grow to 45M documents.
+
+What a further leaf costs was measured on release 0.3.0, as one of 13 shards: the same searches on the first one, two and three leaves of one
+snapshot, in turns of 1,000, each with its own cache. One run on a busy machine.
+
+| Leaf | 59,000 documents | 470,000 | 20M | Buffer of 2,400 | Buffer of 21,000 |
+|---|---|---|---|---|---|
+| µs a search | 10.7 | 17.6 | 185 to 199, with parsing and fetch | 8.2 | 11.2 |
+
+That fits 8 + 20 × (millions of documents)^0.7 µs. With it, and 4.6 µs of CPU and 150 bytes for each merged document, a script simulated two days of
+150M listings with 50,000 searches and 22,500 updates a second (2,400 new documents, which replace uniformly chosen ones). These rows are simulated, not measured:
+
+| Policy | Segments, mean / most | µs a search above one segment | Cores: those searches + merges | Full merge every | Merges write, TB a day |
+|---|---|---|---|---|---|
+| 30% (release 0.3.0) | 4.8 / 7 | 243 | 12.2 + 0.1 | 7 h | 0.35 |
+| 5% | 2.8 / 3 | 65 | 3.3 + 0.5 | 54 min | 1.3 |
+| When repaid at 600 ns a written byte | 3.9 / 6 | 86 | 4.3 + 0.3 | 64 min | 0.75 |
+| At 300 | 3.3 / 5 | 62 | 3.1 + 0.4 | 40 min | 1.1 |
+| At 150 (chosen) | 2.8 / 4 | 45 | 2.3 + 0.6 | 25 min | 1.7 |
+| At 75 | 2.6 / 3 | 34 | 1.7 + 0.9 | 16 min | 2.5 |
+| At 30, the CPU alone | 2.1 / 3 | 22 | 1.1 + 1.6 | 9 min | 4.5 |
+
+"Repaid" is the rule of renting or buying: merge once the searches that a segment has had, times what the merge would now save each, exceed its cost.
+A fixed 5% gets most of the gain here, but makes an index that nobody searches write as much. At 5,000 searches a second the chosen rule
+merges fully every 2 h and writes 0.5 TB a day; with none it is the old rule.
+
+The sum is flat from 30 to 150. We took the upper end for what the simulation omits: a new segment has empty caches, and a disk wears.
+We had expected the number of segments to matter most. It is the size of the second one: its fixed cost is 8 µs, and 45M documents cost 290.
