@@ -3,8 +3,9 @@ package com.kavra.search.benchmark.engine;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.UpdateGenerator;
 import com.kavra.search.benchmark.workload.UpdateMix;
+import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
-import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.engine.ShardEngine;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Spec;
     description =
         "Times how one shard inside this process opens, merges to one segment and checkpoints.")
 public final class MergeBenchCommand implements Callable<Integer> {
+  private static final int DISK_BYTES_PER_SEARCH = 32;
+
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Mixin private CorpusOptions corpus = new CorpusOptions();
@@ -45,7 +48,7 @@ public final class MergeBenchCommand implements Callable<Integer> {
     printPhase("load, unless --dir has the listings", "");
 
     try (EmbeddedShard shard =
-        EmbeddedShard.openLoaded(corpus.directory, listings, createEagerSettings())) {
+        EmbeddedShard.openLoaded(corpus.directory, listings, EmbeddedShard.SETTINGS)) {
       printPhase("open", describeShard(shard));
       for (int round = 1; round <= roundCount; round++) {
         shard.setIndexingPaused(true);
@@ -53,6 +56,8 @@ public final class MergeBenchCommand implements Callable<Integer> {
             <= EmbeddedShard.SETTINGS.chunkDocumentCount()) {
           shard.applyUpdates(1_000, updates::generateUpdate);
         }
+        shard.runTasksConcurrently();
+        makeMergeDue(shard.getEngine());
         printPhase("updates", "");
         shard.runTasksConcurrently();
         printPhase("merge " + round, describeShard(shard));
@@ -63,19 +68,16 @@ public final class MergeBenchCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Returns settings under which one flush makes a merge of all segments due. */
-  private EngineSettings createEagerSettings() {
-    EngineSettings defaults = EmbeddedShard.SETTINGS;
-    return new EngineSettings(
-        defaults.chunkDocumentCount(),
-        defaults.chunkBytes(),
-        defaults.minChunkAge(),
-        defaults.bufferLimitBytes(),
-        defaults.maxTailTokenCount(),
-        defaults.mergeFactor(),
-        /* maxDeadShare= */ 0.7 * defaults.chunkDocumentCount() / corpus.listingCount,
-        defaults.minClusteredDocumentCount(),
-        defaults.maxDocumentMemoryBytes());
+  /** Reports so many searches that a merge of all segments is repaid. */
+  private static void makeMergeDue(ShardEngine engine) {
+    EngineSnapshot snapshot = engine.createSnapshot();
+    for (long count = engine.getStatistics().diskBytes() / DISK_BYTES_PER_SEARCH;
+        count > 0;
+        count--) {
+      snapshot.recordSearch();
+    }
+    snapshot.release();
+    engine.runPeriodicChecks(/* nowNanos= */ 0);
   }
 
   private String describeShard(EmbeddedShard shard) {
