@@ -4,6 +4,7 @@ import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.NestedLevels;
@@ -43,6 +44,11 @@ public interface Leaf {
 
   /** Returns the token counts of a text or keyword field, or null if no document has the field. */
   @Nullable FieldLengths getFieldLengths(String fieldName);
+
+  /** Returns the co-occurrence indexes of a text field, if this is a segment that has them. */
+  default @Nullable FieldCooccurrences findCooccurrences(String fieldName) {
+    return null;
+  }
 
   /** Returns a keyword field's values by document if the leaf keeps them, as the buffer may. */
   @Nullable TermIds findTermIds(String fieldName);

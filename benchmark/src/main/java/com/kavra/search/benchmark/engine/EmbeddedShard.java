@@ -102,6 +102,8 @@ public final class EmbeddedShard implements AutoCloseable {
     EmbeddedShard shard =
         new EmbeddedShard(directory, getOrCreateCheckpoint(directory, listings), settings);
     shard.partitionCount = countPartitions(listings);
+    // A checkpoint of an earlier release is due for a rewrite.
+    shard.runTasksConcurrently();
     return shard;
   }
 

@@ -1,11 +1,13 @@
 package com.kavra.search.engine.column;
 
 import static com.kavra.search.engine.column.VersionedArray.ABSENT;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.store.DataInput;
@@ -59,6 +61,9 @@ public final class MutableColumn {
 
   private final ColumnIndexSlot<ValueIndex> valueIndex;
   private final ColumnIndexSlot<RangeIndex> rangeIndex;
+
+  /** Null until a search asks for it. */
+  private final AtomicReference<@Nullable UpdateLog> updateLog = new AtomicReference<>();
 
   private MutableColumn(UndoLog undoLog, @Nullable SparseDocuments sparseDocuments, int capacity) {
     this.sparseDocuments = sparseDocuments;
@@ -155,8 +160,7 @@ public final class MutableColumn {
     literalFormats.set(entry / FORMATS_PER_WORD, computeFormatWord(entry, literalFormat));
     // Either this thread sees a new index, or the thread that builds it sees this value.
     VarHandle.fullFence();
-    valueIndex.recordUpdate(document, value);
-    rangeIndex.recordUpdate(document, value);
+    recordUpdate(document, value);
   }
 
   /** Like {@link #update}, for a column that no snapshot reads yet. */
@@ -164,8 +168,16 @@ public final class MutableColumn {
     widenBounds(document, value);
     flatValues.initialize(findEntry(document), value);
     initializeLiteralFormat(document, literalFormat);
+    recordUpdate(document, value);
+  }
+
+  private void recordUpdate(int document, long value) {
     valueIndex.recordUpdate(document, value);
     rangeIndex.recordUpdate(document, value);
+    UpdateLog log = updateLog.get();
+    if (log != null) {
+      log.append(document, value);
+    }
   }
 
   /** Sets a literal format in a column that no snapshot reads yet. */
@@ -245,6 +257,7 @@ public final class MutableColumn {
   void discardIndexes() {
     valueIndex.discardIndex();
     rangeIndex.discardIndex();
+    updateLog.set(null);
   }
 
   /**
@@ -270,8 +283,21 @@ public final class MutableColumn {
     return rangeIndex;
   }
 
+  /** Returns the log of this column's updates, which the first call starts. Thread-safe. */
+  UpdateLog obtainUpdateLog(int documentCount) {
+    UpdateLog log = updateLog.get();
+    if (log != null) {
+      return log;
+    }
+    UpdateLog created = new UpdateLog(flatValues, documentCount);
+    return requireNonNullElse(updateLog.compareAndExchange(null, created), created);
+  }
+
   long getIndexBytes() {
-    return valueIndex.getMemoryBytes() + rangeIndex.getMemoryBytes();
+    UpdateLog log = updateLog.get();
+    return valueIndex.getMemoryBytes()
+        + rangeIndex.getMemoryBytes()
+        + (log == null ? 0 : log.getMemoryBytes());
   }
 
   long getWideningBytes() {

@@ -3,6 +3,7 @@ package com.kavra.search.engine.leaf;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -94,6 +95,11 @@ public interface LeafContent {
   @Nullable FieldTerms getTerms(int fieldOrdinal, int documentCount);
 
   @Nullable FieldLengths getFieldLengths(int fieldOrdinal);
+
+  /** Returns the co-occurrence indexes of a text field, if there are any. */
+  default @Nullable FieldCooccurrences findCooccurrences(int fieldOrdinal) {
+    return null;
+  }
 
   /** Creates hard links to files that hold the first {@code documentCount} documents. */
   LeafFiles linkFiles(int documentCount, Path targetDirectory, String baseName) throws IOException;

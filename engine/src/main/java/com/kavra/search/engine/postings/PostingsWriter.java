@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.postings.file.CheckedOutput;
 import com.kavra.search.engine.postings.file.LineInts;
-import com.kavra.search.engine.postings.file.RecordWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,14 +58,7 @@ public final class PostingsWriter implements Closeable {
 
   /** Completes the files. Without it, {@link #close} leaves them unreadable. */
   public void finish() throws IOException {
-    long descriptionsOffset = terms.getOffset();
-    RecordWriter record = new RecordWriter();
-    for (StoredField.Description description : descriptions) {
-      description.writeTo(record);
-      terms.writePrefixedRecord(record);
-    }
-    record.writeLong(descriptionsOffset);
-    terms.writeRecord(record);
+    terms.writeTrailer(descriptions, StoredField.Description::writeTo);
     terms.finishFile();
     postings.finishFile();
   }

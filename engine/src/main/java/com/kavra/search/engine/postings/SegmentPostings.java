@@ -3,15 +3,12 @@ package com.kavra.search.engine.postings;
 import com.kavra.search.engine.io.DamageRecorder;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.postings.file.CheckedFile;
-import com.kavra.search.engine.postings.file.RecordReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.FSDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +30,7 @@ public final class SegmentPostings implements Closeable {
   static final FileFormat POSTINGS_FORMAT = new FileFormat("KavraPostings", 1, 2);
 
   private final Arena arena;
-  private final List<MemorySegment> files;
+  private final List<CheckedFile> files;
   private final int[] fieldOrdinals;
   private final int maxLaterPositionCount;
   private final long memoryBytes;
@@ -41,19 +38,9 @@ public final class SegmentPostings implements Closeable {
 
   private SegmentPostings(Arena arena, CheckedFile termsFile, CheckedFile postingsFile) {
     this.arena = arena;
-    this.files = List.of(termsFile.bytes(), postingsFile.bytes());
-    long pointerOffset =
-        termsFile.bytes().byteSize()
-            - CodecUtil.footerLength()
-            - CheckedFile.CHECKSUM_BYTES
-            - Long.BYTES;
+    this.files = List.of(termsFile, postingsFile);
     List<StoredField.Description> descriptions = new ArrayList<>();
-    RecordReader record = new RecordReader();
-    for (long offset = termsFile.readRecord(pointerOffset, Long.BYTES).readLong();
-        offset < pointerOffset; ) {
-      offset = termsFile.readPrefixedRecord(offset, record);
-      descriptions.add(StoredField.Description.readFrom(record));
-    }
+    termsFile.visitTrailer(record -> descriptions.add(StoredField.Description.readFrom(record)));
     fieldOrdinals = descriptions.stream().mapToInt(StoredField.Description::ordinal).toArray();
     maxLaterPositionCount =
         descriptions.stream()
@@ -115,7 +102,7 @@ public final class SegmentPostings implements Closeable {
 
   /** Maps the pages of each file that is entirely in the page cache. */
   public void prefaultPages() {
-    files.stream().filter(MemorySegment::isLoaded).forEach(MemorySegment::load);
+    files.forEach(CheckedFile::prefaultPages);
   }
 
   /** Unmaps the files. A later read throws {@link IllegalStateException}. */

@@ -80,6 +80,20 @@ public final class StoredField implements AddressableTerms, FieldLengths {
         isFrequent ? listMissingDocuments(maxDocument - description.documentCount) : null;
   }
 
+  /** Returns the mean number of tokens in the documents that have the field. */
+  public float getAverageLength() {
+    return layout.averageLength();
+  }
+
+  /** Returns whether this is a text field that many documents have. */
+  public boolean isCommonText() {
+    return norms != null;
+  }
+
+  public int getMaxDocument() {
+    return layout.sets().maxDocument();
+  }
+
   long getMemoryBytes() {
     long maxDocument = layout.sets().maxDocument();
     return OVERHEAD_BYTES

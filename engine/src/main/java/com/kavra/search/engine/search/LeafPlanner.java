@@ -12,11 +12,11 @@ import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.pass.AggregationPass;
 import com.kavra.search.engine.search.pass.CountingPass;
 import com.kavra.search.engine.search.pass.HitCounter;
-import com.kavra.search.engine.search.pass.LeafPass;
 import com.kavra.search.engine.search.pass.LeafPlan;
 import com.kavra.search.engine.search.pass.RankingPass;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.rank.ColumnOrder;
 import com.kavra.search.engine.search.rank.ElementValuePruning;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.Pruning;
@@ -24,7 +24,6 @@ import com.kavra.search.engine.search.rank.ScorePruning;
 import com.kavra.search.engine.search.rank.TieKeyTierSource;
 import com.kavra.search.engine.search.rank.TierSource;
 import com.kavra.search.engine.search.rank.ValuePruning;
-import com.kavra.search.engine.search.rank.ValueTierSource;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.sort.CombinedSortColumn;
 import com.kavra.search.engine.search.sort.HitCollector;
@@ -203,19 +202,12 @@ final class LeafPlanner {
     if (column == null) {
       return Pruning.keepAll(scorer);
     }
-    float hitDensity =
-        filter.getDensity() * (scorer == null ? 1 : scorer.getMatcher().getDensity());
-    ValueTierSource tiers =
-        leaf.isGrowing()
-            ? null
-            : new ValueTierSource(
-                column,
-                order,
-                collector,
-                leaf.getMaxDocument(),
-                hitDensity,
-                state.search().getSortedRange());
-    return new ValuePruning(column, order, scorer, collector, tiers);
+    return ValuePruning.create(
+        leaf,
+        new ColumnOrder(column, order, state.search().getSortedRange()),
+        scorer,
+        filter,
+        collector);
   }
 
   private Pruning createScorePruning(HitCollector collector, Scorer scorer, Matcher filter) {
@@ -262,10 +254,7 @@ final class LeafPlanner {
               visibleMatches, postFilter, maxDocument, aggregations, state.counter(), ranker));
     } else if (needsCount() && !(postFilter == Matcher.ALL && countBySize(matches))) {
       Matcher hits = Conjunction.intersect(matches, visibleDocuments, postFilter);
-      LeafPass subsetPass = CountingPass.countSubset(hits, maxDocument, state.counter());
-      if (subsetPass != null) {
-        plan.addPass(subsetPass);
-      }
+
       plan.addPass(new CountingPass(hits, maxDocument, state.counter(), ranker));
     }
     if (ranker != null) {

@@ -11,6 +11,9 @@ import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.SegmentPostings;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFile;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceWriter;
+import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.scheduler.PageCache;
 import java.io.Closeable;
@@ -47,6 +50,10 @@ public final class Segment implements LeafContent, IdHashIndex {
   private final Map<Object, Long> fileSizes;
   private final long diskBytes;
   private final SegmentPostings postings;
+  private final @Nullable CooccurrenceFile cooccurrences;
+
+  /** The size of the files that every merge writes or links. */
+  private final long requiredDiskBytes;
 
   @SuppressWarnings("MustBeClosedChecker") // The resources own the arena.
   private Segment(WorkingDirectory workingDirectory, LeafFiles files, List<Closeable> resources)
@@ -87,8 +94,18 @@ public final class Segment implements LeafContent, IdHashIndex {
             files.baseName(),
             workingDirectory.getDamageRecorder());
     resources.add(postings);
+    cooccurrences =
+        files.extensions().contains(CooccurrenceFile.EXTENSION)
+            ? CooccurrenceFile.open(
+                workingDirectory.getDirectory(),
+                files.getFileName(CooccurrenceFile.EXTENSION),
+                documentCount,
+                arena,
+                workingDirectory.getDamageRecorder())
+            : null;
     fileSizes = workingDirectory.readFileSizes(files);
     diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
+    requiredDiskBytes = diskBytes - (cooccurrences == null ? 0 : cooccurrences.getDiskBytes());
   }
 
   /** Opens {@code files} in the working directory, which the segment then owns. */
@@ -129,6 +146,10 @@ public final class Segment implements LeafContent, IdHashIndex {
     return metadata.isClustered();
   }
 
+  public boolean hasCooccurrences() {
+    return cooccurrences != null;
+  }
+
   public SourceDictionary getDictionary() {
     return metadata.dictionary();
   }
@@ -137,6 +158,9 @@ public final class Segment implements LeafContent, IdHashIndex {
   public void prefaultPages() {
     rows.prefaultPages();
     postings.prefaultPages();
+    if (cooccurrences != null) {
+      cooccurrences.prefaultPages();
+    }
   }
 
   /**
@@ -165,7 +189,7 @@ public final class Segment implements LeafContent, IdHashIndex {
 
   /** Returns the share of the disk bytes that {@code currentCount} of the documents need. */
   public double estimateUsedShare(int currentCount) {
-    return (1 - (double) metadata.unreferencedSourceBytes() / diskBytes)
+    return (1 - (double) metadata.unreferencedSourceBytes() / requiredDiskBytes)
         * currentCount
         / getDocumentCount();
   }
@@ -184,13 +208,22 @@ public final class Segment implements LeafContent, IdHashIndex {
       int minCopiedCount = Math.max(0, rows.getSourceFileCount() - maxLinkedCount);
       linkedBytes = streamSourceFileBytes().sorted().skip(minCopiedCount).sum();
     }
-    return (long) (usedShare * (diskBytes - linkedBytes));
+    return (long) (usedShare * (requiredDiskBytes - linkedBytes));
+  }
+
+  /**
+   * Returns what {@code currentCount} of the documents add to the co-occurrence file of a merge.
+   */
+  public long estimateCooccurrenceBytes(int currentCount) {
+    return CooccurrenceWriter.estimateDiskBytes(postings) / documentCount * currentCount;
   }
 
   /** Like {@link #estimateMergeBytes}, for a merge that links every source file. */
   public long estimateLinkingMergeBytes(int currentCount) {
     return (long)
-        ((double) (diskBytes - streamSourceFileBytes().sum()) * currentCount / documentCount);
+        ((double) (requiredDiskBytes - streamSourceFileBytes().sum())
+            * currentCount
+            / documentCount);
   }
 
   /**
@@ -330,6 +363,11 @@ public final class Segment implements LeafContent, IdHashIndex {
   }
 
   @Override
+  public @Nullable FieldCooccurrences findCooccurrences(int fieldOrdinal) {
+    return cooccurrences == null ? null : cooccurrences.findField(fieldOrdinal);
+  }
+
+  @Override
   public @Nullable FieldLengths getFieldLengths(int fieldOrdinal) {
     return postings.findField(fieldOrdinal);
   }
@@ -349,7 +387,8 @@ public final class Segment implements LeafContent, IdHashIndex {
   public long getMemoryBytes() {
     return metadata.partitions().getMemoryBytes()
         + idFilter.getMemoryBytes()
-        + postings.getMemoryBytes();
+        + postings.getMemoryBytes()
+        + (cooccurrences == null ? 0 : cooccurrences.getMemoryBytes());
   }
 
   @Override

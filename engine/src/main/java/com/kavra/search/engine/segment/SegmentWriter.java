@@ -11,6 +11,9 @@ import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.PostingsMerger;
 import com.kavra.search.engine.postings.PostingsMerger.FieldInput;
 import com.kavra.search.engine.postings.PostingsWriter;
+import com.kavra.search.engine.postings.SegmentPostings;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFile;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceWriter;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.IOException;
@@ -54,6 +57,7 @@ public final class SegmentWriter {
       DocumentSelection selection,
       @Nullable SourceDictionary sharedDictionary,
       SourceFileLimits sourceLimits,
+      boolean writesCooccurrences,
       StepRunner runner)
       throws IOException {
     List<SegmentWriter> writers = new ArrayList<>();
@@ -72,6 +76,9 @@ public final class SegmentWriter {
       writeDocuments(selection, writers, runner);
       writePostings(selection, writers, runner);
       for (SegmentWriter writer : writers) {
+        if (writesCooccurrences) {
+          writer.writeCooccurrences(runner);
+        }
         segments.add(Segment.open(workingDirectory, writer.listCreatedFiles()));
       }
       return segments;
@@ -104,6 +111,15 @@ public final class SegmentWriter {
       for (DocumentsWriter output : outputs) {
         output.finish(runner);
       }
+    }
+  }
+
+  private void writeCooccurrences(StepRunner runner) throws IOException {
+    try (SegmentPostings postings =
+        SegmentPostings.open(
+            workingDirectory.getDirectory(), baseName, workingDirectory.getDamageRecorder())) {
+      CooccurrenceWriter.writeFile(
+          directory, baseName + "." + CooccurrenceFile.EXTENSION, postings, runner);
     }
   }
 

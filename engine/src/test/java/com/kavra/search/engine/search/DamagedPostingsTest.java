@@ -3,8 +3,10 @@ package com.kavra.search.engine.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.postings.SegmentPostings;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,14 +40,19 @@ class DamagedPostingsTest {
   @EnumSource(Damage.class)
   void searchFailsOrIsRight(Damage damage) throws IOException {
     SplittableRandom random = new SplittableRandom(damage.name().hashCode());
-    for (String extension : SegmentPostings.EXTENSIONS) {
+    for (String extension :
+        Iterables.concat(SegmentPostings.EXTENSIONS, List.of(CooccurrenceFile.EXTENSION))) {
       Path engineDirectory = directory.resolve(extension);
-      try (SearchFixture fixture = new SearchFixture(engineDirectory, PROPERTIES, "{}")) {
+      try (SearchFixture fixture =
+          extension.equals(CooccurrenceFile.EXTENSION)
+              ? SearchFixture.createWithCooccurrences(engineDirectory, PROPERTIES)
+              : new SearchFixture(engineDirectory, PROPERTIES, "{}")) {
         RandomDocuments values = new RandomDocuments(random);
         fixture.addDocuments(
             Stream.generate(() -> generateSource(values, random))
                 .limit(17_000)
                 .toArray(String[]::new));
+        fixture.finishLoad();
         Map<String, List<?>> expectedAnswers = new HashMap<>();
         for (int i = 0; i < 60; i++) {
           String request = generateRequest(values, random);

@@ -61,20 +61,29 @@ final class SearchFixture implements AutoCloseable {
       int chunkDocumentCount,
       int mergeFactor)
       throws IOException {
-    harness =
-        new EngineHarness(
-            directory,
-            new EngineSettings(
-                chunkDocumentCount,
-                1 << 26,
-                Duration.ZERO,
-                1 << 30,
-                64,
-                mergeFactor,
-                0.3,
-                50_000,
-                1 << 30));
+    this(directory, propertiesJson, analysisJson, createSettings(chunkDocumentCount, mergeFactor));
+  }
+
+  private SearchFixture(
+      Path directory, String propertiesJson, String analysisJson, EngineSettings settings)
+      throws IOException {
+    harness = new EngineHarness(directory, settings);
     setSchema(propertiesJson, "{\"analysis\":" + analysisJson + "}");
+  }
+
+  /** Returns an engine whose merges of 10,000 documents or more write co-occurrence indexes. */
+  static SearchFixture createWithCooccurrences(Path directory, String propertiesJson)
+      throws IOException {
+    return new SearchFixture(
+        directory,
+        propertiesJson,
+        "{}",
+        createSettings(8192, 2).withMinClusteredDocumentCount(1000));
+  }
+
+  private static EngineSettings createSettings(int chunkDocumentCount, int mergeFactor) {
+    return new EngineSettings(
+        chunkDocumentCount, 1 << 26, Duration.ZERO, 1 << 30, 64, mergeFactor, 0.3, 50_000, 1 << 30);
   }
 
   void setSchema(String propertiesJson, String settingsJson) {

@@ -10,6 +10,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.util.function.Consumer;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
@@ -130,7 +132,25 @@ public record CheckedFile(
     return damageRecorder.recordDamage(name, "the data at offset " + offset + " fails its check");
   }
 
-  private void copyRecord(long offset, int length, RecordReader target) {
+  /** Passes each record of {@link CheckedOutput#writeTrailer} to {@code visitor}. */
+  public void visitTrailer(Consumer<RecordReader> visitor) {
+    long pointerOffset = bytes.byteSize() - CodecUtil.footerLength() - CHECKSUM_BYTES - Long.BYTES;
+    RecordReader record = new RecordReader();
+    for (long offset = readRecord(pointerOffset, Long.BYTES).readLong(); offset < pointerOffset; ) {
+      offset = readPrefixedRecord(offset, record);
+      visitor.accept(record);
+    }
+  }
+
+  /** Maps the pages of this file if it is entirely in the page cache. */
+  public void prefaultPages() {
+    if (bytes.isLoaded()) {
+      bytes.load();
+    }
+  }
+
+  /** Like {@link #readRecord}, into {@code target}. */
+  public void copyRecord(long offset, int length, RecordReader target) {
     if (offset + length + Long.BYTES > bytes.byteSize()) {
       throw recordDamage(offset);
     }

@@ -4,7 +4,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.kavra.search.engine.io.FileFormat;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IndexOutput;
@@ -38,10 +40,20 @@ public final class CheckedOutput implements Closeable {
 
   /** Like {@link #writeRecord}, for a reader that does not know the length. */
   public void writePrefixedRecord(RecordWriter record) throws IOException {
-    pendingRecords.writeLowBytes(Math.min(record.getLength(), CheckedFile.LONG_LENGTH_MARKER), 1);
-    if (record.getLength() >= CheckedFile.LONG_LENGTH_MARKER) {
-      pendingRecords.writeUncheckedInt(record.getLength());
+    pendingRecords.writeLengthPrefix(record);
+    writeRecord(record);
+  }
+
+  /** Writes a record for each of {@code values}, as the last content of the file. */
+  public <T> void writeTrailer(List<T> values, BiConsumer<T, RecordWriter> encoder)
+      throws IOException {
+    long firstOffset = getOffset();
+    RecordWriter record = new RecordWriter();
+    for (T value : values) {
+      encoder.accept(value, record);
+      writePrefixedRecord(record);
     }
+    record.writeLong(firstOffset);
     writeRecord(record);
   }
 

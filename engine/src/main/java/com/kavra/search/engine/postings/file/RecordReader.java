@@ -9,6 +9,10 @@ public final class RecordReader {
   private int offset;
   private int recordLength;
 
+  public int getOffset() {
+    return offset;
+  }
+
   public void seekOffset(int newOffset) {
     offset = newOffset;
   }

@@ -48,6 +48,19 @@ public final class UnitBuffer {
     record.clear();
   }
 
+  /** Like {@link #writeRecord}, for a reader that does not know the length. */
+  public void writePrefixedRecord(RecordWriter record) {
+    writeLengthPrefix(record);
+    writeRecord(record);
+  }
+
+  void writeLengthPrefix(RecordWriter record) {
+    writeLowBytes(Math.min(record.getLength(), CheckedFile.LONG_LENGTH_MARKER), 1);
+    if (record.getLength() >= CheckedFile.LONG_LENGTH_MARKER) {
+      writeUncheckedInt(record.getLength());
+    }
+  }
+
   /** Pads this buffer to a line, and writes the first 480 bits of {@code words} as that line. */
   public void writeLine(long[] words) {
     int length = page.bytes.length();

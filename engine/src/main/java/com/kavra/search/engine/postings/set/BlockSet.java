@@ -1,6 +1,10 @@
 package com.kavra.search.engine.postings.set;
 
+import com.kavra.search.engine.batch.BatchConsumer;
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * An immutable set of one leaf's <em>blocks</em>, which are runs of {@link #BLOCK_DOCUMENTS}
@@ -120,6 +124,40 @@ public final class BlockSet {
       int block = getBlock(documents[i]);
       flags[i] = (int) (getWord(block >>> 6) >>> block) & 1;
     }
+  }
+
+  /**
+   * Passes those of {@code sortedDocuments} that lie in these blocks to {@code consumer}.
+   *
+   * @param ranks returns how many of the documents are below a given one
+   */
+  public void scanSortedDocuments(
+      int[] sortedDocuments, IntUnaryOperator ranks, Scratch scratch, BatchConsumer consumer) {
+    int endRank = ranks.applyAsInt(getFirstDocument(getEndWord() << 6));
+    for (int rank = 0; rank < endRank; ) {
+      int block = findNext(getBlock(sortedDocuments[rank]));
+      int startRank = Math.clamp(ranks.applyAsInt(getFirstDocument(block)), rank, endRank);
+      rank = Math.min(endRank, startRank + Scratch.BATCH_SIZE);
+      scanDocuments(sortedDocuments, startRank, rank, scratch, consumer);
+    }
+  }
+
+  /**
+   * Passes those of {@code documents} from index {@code start} to {@code end - 1} that lie in these
+   * blocks to {@code consumer}.
+   */
+  public void scanDocuments(
+      int[] documents, int start, int end, Scratch scratch, BatchConsumer consumer) {
+    int[] batch = scratch.borrowInts();
+    int[] flags = scratch.borrowInts();
+    for (int index = start; index < end; index += Scratch.BATCH_SIZE) {
+      int count = Math.min(end - index, Scratch.BATCH_SIZE);
+      System.arraycopy(documents, index, batch, 0, count);
+      flagDocuments(batch, count, flags);
+      consumer.acceptIfAny(batch, Compaction.retainFlagged(batch, flags, count));
+    }
+    scratch.release(flags);
+    scratch.release(batch);
   }
 
   /** Returns the members from {@code fromBlock} to {@code toBlock - 1}. */

@@ -82,6 +82,10 @@ final class Containers {
     return (int) (words[RANGE_WORD] >>> CELL_BITS) & CELL_MASK;
   }
 
+  static int getFirstRank(long[] words) {
+    return (int) words[RANK_WORD];
+  }
+
   static boolean coversCell(long[] words, int cell) {
     return cell >= getFirstCell(words) && cell < getEndCell(words);
   }
@@ -107,7 +111,7 @@ final class Containers {
   /** Returns the rank of the document at {@code distance} from the first cell, or -1. */
   static int findRank(long[] words, int distance) {
     int index = isBitmap(words) ? findInBitmap(words, distance) : findInList(words, distance);
-    return ((int) words[RANK_WORD] + index) | index >> 31;
+    return (getFirstRank(words) + index) | index >> 31;
   }
 
   /**

@@ -110,6 +110,9 @@ public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet, 
   /** Returns the approximate heap size. */
   public abstract long getMemoryBytes();
 
+  /** Returns the number of members below {@code document}, which is at most the leaf's end. */
+  public abstract int countBelow(int document);
+
   /** Returns at least the blocks that have a member. */
   public abstract BlockSet getBlocks();
 

@@ -11,6 +11,13 @@ public final class DocumentSetReader {
     this.remainingCount = set.getSize();
   }
 
+  /** Creates a reader of the members from {@code fromDocument} to {@code toDocument - 1}. */
+  public DocumentSetReader(DocumentSet set, int fromDocument, int toDocument) {
+    this.set = set;
+    this.remainingCount = set.countBelow(toDocument) - set.countBelow(fromDocument);
+    this.nextDocument = fromDocument;
+  }
+
   public boolean hasMore() {
     return remainingCount > 0;
   }

@@ -96,8 +96,8 @@ final class HeapBitmap extends DocumentSet {
     }
   }
 
-  /** Returns the number of members below {@code document}, which is at most the leaf's end. */
-  int countBelow(int document) {
+  @Override
+  public int countBelow(int document) {
     return document == 0 ? 0 : computeRank(document - 1) + getBit(document - 1);
   }
 

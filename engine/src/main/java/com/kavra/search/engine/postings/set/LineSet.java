@@ -180,6 +180,16 @@ final class LineSet extends DocumentSet {
   }
 
   @Override
+  public int countBelow(int document) {
+    long[] words = CheckedFile.createLineBuffer();
+    int[] members = new int[Containers.CELL_DOCUMENTS];
+    int cell = Math.min(Containers.getCell(document), cellCount - 1);
+    readContainer(findContainer(cell), cell, words);
+    return Containers.getFirstRank(words)
+        + countBelow(members, Containers.decodeMembers(words, members, 0), document);
+  }
+
+  @Override
   public void copyMembers(int fromDocument, int[] target, int offset, int count) {
     if (count == 0) {
       return;

@@ -67,6 +67,11 @@ final class ResidentSet extends DocumentSet {
     return memberCount;
   }
 
+  @Override
+  public int countBelow(int document) {
+    return document == 0 ? 0 : countUpTo(document - 1);
+  }
+
   /** Returns the number of members up to and including {@code document}. */
   private int countUpTo(int document) {
     int wordIndex = document >>> 6;

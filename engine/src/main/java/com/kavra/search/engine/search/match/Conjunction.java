@@ -5,9 +5,13 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.engine.search.terms.SegmentTerm;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +28,16 @@ public final class Conjunction extends Matcher {
 
   private @Nullable BlockSummary summary;
 
+  /**
+   * What enumerates the matches: this instance, or one with combined terms. Chosen on first use.
+   */
+  private @Nullable Matcher enumerator;
+
   private Conjunction(Matcher[] clauses) {
-    super(estimateDensity(clauses), estimateProbeNanos(clauses), estimateWordNanos(clauses));
+    super(
+        estimateDensity(clauses, Matcher::getDensity),
+        estimateProbeNanos(clauses),
+        estimateWordNanos(clauses));
     this.clauses = clauses;
   }
 
@@ -82,6 +94,15 @@ public final class Conjunction extends Matcher {
         : intersect(Arrays.copyOf(selected, selectedCount));
   }
 
+  /** Like {@link #intersect}, for a matcher that uses no co-occurrence index. */
+  static Matcher intersectPostings(Matcher[] matchers) {
+    Matcher result = intersect(matchers);
+    if (result instanceof Conjunction conjunction) {
+      conjunction.enumerator = conjunction;
+    }
+    return result;
+  }
+
   @Override
   Matcher adaptToLead(float leadDensity) {
     Matcher[] adapted = adaptAllToLead(clauses, leadDensity);
@@ -91,14 +112,75 @@ public final class Conjunction extends Matcher {
   @Override
   BlockSummary getSummary() {
     if (summary == null) {
-      summary = BlockSummary.intersect(clauses);
+      summary =
+          getEnumerator() == this ? BlockSummary.intersect(clauses) : getEnumerator().getSummary();
     }
     return summary;
+  }
+
+  @Override
+  public @Nullable MatchCounter openListCounter(Matcher filter, int maxDocument) {
+    if (getEnumerator() != this) {
+      return getEnumerator().openListCounter(filter, maxDocument);
+    }
+    int lead = 0;
+    for (int i = 1; i < clauses.length; i++) {
+      lead = clauses[i].measureDensity() < clauses[lead].measureDensity() ? i : lead;
+    }
+    if (!(clauses[lead] instanceof CooccurrenceMatcher || clauses[lead] instanceof Disjunction)) {
+      return null;
+    }
+    Matcher[] others = clauses.clone();
+    others[lead] = filter;
+    return clauses[lead].openListCounter(intersect(others), maxDocument);
+  }
+
+  @Override
+  public float measureDensity() {
+    return getEnumerator() == this
+        ? estimateDensity(clauses, Matcher::measureDensity)
+        : getEnumerator().measureDensity();
+  }
+
+  private Matcher getEnumerator() {
+    if (enumerator == null) {
+      Matcher[] combined = CooccurrenceMatcher.combineTerms(clauses);
+      enumerator = combined.length == clauses.length ? this : intersect(combined);
+    }
+    return enumerator;
+  }
+
+  @Override
+  public List<SegmentTerm> listRequiredTerms() {
+    List<SegmentTerm> terms = new ArrayList<>();
+    for (Matcher clause : clauses) {
+      terms.addAll(clause.listRequiredTerms());
+    }
+    return terms;
+  }
+
+  @Override
+  public List<SegmentTerm> listCoveringTerms() {
+    List<SegmentTerm> rarest = List.of();
+    long minDocumentCount = Long.MAX_VALUE;
+    for (Matcher clause : clauses) {
+      List<SegmentTerm> terms = clause.listCoveringTerms();
+      long documentCount = 0;
+      for (SegmentTerm term : terms) {
+        documentCount += term.getDocumentCount();
+      }
+      if (!terms.isEmpty() && documentCount < minDocumentCount) {
+        rarest = terms;
+        minDocumentCount = documentCount;
+      }
+    }
+    return rarest;
   }
 
   /** Assumes that the clauses are independent. */
   @Override
   public @Nullable Matcher selectCountingSubset(float minDensity) {
+
     float density = 1;
     for (Matcher clause : clauses) {
       density *= clause.getDensity();
@@ -153,6 +235,10 @@ public final class Conjunction extends Matcher {
 
   @Override
   void scanSparse(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
+    if (getEnumerator() != this) {
+      getEnumerator().scanSparse(blocks, scratch, consumer);
+      return;
+    }
     Matcher[] leads = clauses.clone();
     Arrays.sort(leads, SPARSEST_FIRST);
     BlockSet remaining = blocks;
@@ -234,12 +320,13 @@ public final class Conjunction extends Matcher {
   }
 
   /** Between independence and full correlation: the words of a search tend to occur together. */
-  private static float estimateDensity(Matcher[] clauses) {
-    float densityProduct = 1;
-    float minDensity = 1;
+  private static float estimateDensity(Matcher[] clauses, ToDoubleFunction<Matcher> densities) {
+    double densityProduct = 1;
+    double minDensity = 1;
     for (Matcher clause : clauses) {
-      densityProduct *= clause.getDensity();
-      minDensity = Math.min(minDensity, clause.getDensity());
+      double density = densities.applyAsDouble(clause);
+      densityProduct *= density;
+      minDensity = Math.min(minDensity, density);
     }
     return (float) Math.sqrt(densityProduct * minDensity);
   }

@@ -4,6 +4,7 @@ import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -72,11 +73,65 @@ public final class Disjunction extends Matcher {
   }
 
   @Override
+  public List<SegmentTerm> listCoveringTerms() {
+    return listCoveringTerms(clauses, clauses.length);
+  }
+
+  /** Returns the covering terms of the union of the first {@code count} of {@code matchers}. */
+  static List<SegmentTerm> listCoveringTerms(Matcher[] matchers, int count) {
+    List<SegmentTerm> terms = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      if (!terms.addAll(matchers[i].listCoveringTerms())) {
+        return List.of();
+      }
+    }
+    return terms;
+  }
+
+  @Override
   BlockSummary getSummary() {
     if (summary == null) {
       summary = BlockSummary.unite(clauses, clauses.length);
     }
     return summary;
+  }
+
+  /** Counts one clause after another, without the matches of earlier ones. */
+  @Override
+  public @Nullable MatchCounter openListCounter(Matcher filter, int maxDocument) {
+    MatchCounter first = clauses[0].openListCounter(filter, maxDocument);
+    return first == null
+        ? null
+        : new MatchCounter() {
+          private MatchCounter current = first;
+          private int openedCount = 1;
+
+          @Override
+          public boolean hasMore() {
+            return current.hasMore() || openedCount < clauses.length;
+          }
+
+          @Override
+          public int countMatches(long targetCount, Scratch scratch) {
+            if (!current.hasMore()) {
+              Matcher uncounted = Complement.negate(unite(Arrays.copyOf(clauses, openedCount)));
+              current =
+                  MatchCounter.create(
+                      Conjunction.intersect(clauses[openedCount++], filter, uncounted),
+                      maxDocument);
+            }
+            return current.hasMore() ? current.countMatches(targetCount, scratch) : 0;
+          }
+        };
+  }
+
+  @Override
+  public float measureDensity() {
+    float density = 0;
+    for (Matcher clause : clauses) {
+      density += (1 - density) * clause.measureDensity();
+    }
+    return density;
   }
 
   @Override

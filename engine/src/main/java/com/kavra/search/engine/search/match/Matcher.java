@@ -3,10 +3,13 @@ package com.kavra.search.engine.search.match;
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.WordExtractor;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +54,7 @@ public abstract class Matcher {
     return density;
   }
 
-  final float getProbeNanos() {
+  public final float getProbeNanos() {
     return probeNanos;
   }
 
@@ -62,6 +65,24 @@ public abstract class Matcher {
   /** Returns where the matches lie. */
   BlockSummary getSummary() {
     return BlockSummary.ALL_DENSE;
+  }
+
+  /** Returns the term whose documents are the matches, if it can have indexes. */
+  @Nullable SegmentTerm getTerm() {
+    return null;
+  }
+
+  /** Returns terms that every match has. */
+  public List<SegmentTerm> listRequiredTerms() {
+    SegmentTerm term = getTerm();
+    return term == null ? List.of() : List.of(term);
+  }
+
+  /**
+   * Returns rare terms of which every match has at least one, or none if no such terms are known.
+   */
+  public List<SegmentTerm> listCoveringTerms() {
+    return listRequiredTerms();
   }
 
   /** Returns whether a probe is a cache miss, which a ranking spares the documents that lose. */
@@ -106,6 +127,19 @@ public abstract class Matcher {
    */
   public @Nullable Matcher selectCountingSubset(float minDensity) {
     return density < minDensity ? null : this;
+  }
+
+  /**
+   * Returns a counter of the matches that {@code filter} also matches, if an index lists some of
+   * them, so that their blocks need not be read.
+   */
+  public @Nullable MatchCounter openListCounter(Matcher filter, int maxDocument) {
+    return null;
+  }
+
+  /** Returns a better estimate than {@link #getDensity}, for which it may consult an index. */
+  public float measureDensity() {
+    return density;
   }
 
   /** Moves the matching documents of a batch to its start, in order, and returns their number. */

@@ -1,10 +1,13 @@
 package com.kavra.search.engine.search.pass;
 
+import com.google.common.base.Suppliers;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.search.match.MatchCounter;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.StepCursor;
 import com.kavra.search.engine.search.rank.LeafRanker;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,44 +20,21 @@ public final class CountingPass implements LeafPass {
 
   private final Matcher hits;
   private final HitCounter counter;
-  private final StepCursor steps;
-  private @Nullable LeafRanker ranker;
+  private final int maxDocument;
+  private final @Nullable LeafRanker ranker;
 
-  /**
-   * Grows with each step that did not reach the limit, since the density was then overestimated.
-   */
-  private float stepFactor = 0.5f;
+  /** Null until the first step. */
+  private @Nullable LeafPass strategy;
+
+  private boolean isRanking = true;
 
   /** Creates the pass; {@code ranker} is null if no hits are to be ranked. */
   public CountingPass(
       Matcher hits, int maxDocument, HitCounter counter, @Nullable LeafRanker ranker) {
     this.hits = hits;
     this.counter = counter;
-    this.steps = new StepCursor(maxDocument);
+    this.maxDocument = maxDocument;
     this.ranker = ranker;
-  }
-
-  /**
-   * Returns a pass that tries to put the count past its limit with a cheap subset of {@code hits},
-   * and otherwise counts nothing; or null if it is unlikely to succeed.
-   */
-  public static @Nullable LeafPass countSubset(Matcher hits, int maxDocument, HitCounter counter) {
-    long remainingCount = counter.getRemainingCount();
-    Matcher subset =
-        hits.selectCountingSubset(SUBSET_MARGIN * (float) remainingCount / maxDocument);
-    if (subset == null || subset == hits) {
-      return null;
-    }
-    HitCounter subsetCounter = new HitCounter((int) remainingCount - 1);
-    LeafPass pass = new CountingPass(subset, maxDocument, subsetCounter, null);
-    return scratch -> {
-      boolean isFinished = pass.advance(scratch);
-      if (subsetCounter.skipIfPastLimit()) {
-        counter.addHits((int) subsetCounter.getCount());
-        counter.markInexact();
-      }
-      return isFinished;
-    };
   }
 
   @Override
@@ -62,25 +42,81 @@ public final class CountingPass implements LeafPass {
     if (counter.skipIfPastLimit()) {
       return true;
     }
-    LeafRanker stepRanker = ranker != null && ranker.prefersEnumeratedHits(hits) ? ranker : null;
-    ranker = stepRanker;
-    float nanosToLimit =
-        StepCursor.STEP_NANOS / (stepFactor * (float) (counter.getRemainingCount() + 32));
-    BlockSet blocks =
-        steps.takeStep(hits, Math.max(nanosToLimit, stepRanker == null ? 0 : LeafRanker.KEY_NANOS));
-    stepFactor *= 2;
-    if (stepRanker == null) {
-      counter.addHits(hits.count(blocks, scratch));
-    } else {
-      hits.scan(
-          blocks,
-          scratch,
-          (documents, count) -> {
-            counter.addHits(count);
-            stepRanker.rankHits(documents, count, scratch);
-          });
-      stepRanker.markRankedBelow(steps.getNextBlock());
+    if (strategy == null) {
+      strategy = chooseStrategy();
     }
-    return !steps.hasMore() || counter.skipIfPastLimit();
+    return strategy.advance(scratch) || counter.skipIfPastLimit();
+  }
+
+  private LeafPass chooseStrategy() {
+    MatchCounter listCounter = hits.openListCounter(Matcher.ALL, maxDocument);
+    if (listCounter != null) {
+      return countWith(() -> listCounter, counter);
+    }
+    LeafPlan plan = new LeafPlan();
+    Matcher subset =
+        hits.selectCountingSubset(
+            SUBSET_MARGIN * (float) counter.getRemainingCount() / maxDocument);
+    if (subset != null && subset != hits) {
+      plan.addPass(countSubset(subset));
+    }
+    plan.addPass(
+        subset == null && ranker != null && ranker.prefersEnumeratedHits(hits)
+            ? countAndRank(ranker)
+            : countWith(Suppliers.memoize(() -> MatchCounter.create(hits, maxDocument)), counter));
+    return plan;
+  }
+
+  /**
+   * Tries to put the count past its limit with a cheap {@code subset} of the hits, and otherwise
+   * counts nothing.
+   */
+  private LeafPass countSubset(Matcher subset) {
+    HitCounter subsetCounter = new HitCounter((int) counter.getRemainingCount() - 1);
+    MatchCounter matches = MatchCounter.create(subset, maxDocument);
+    LeafPass pass = countWith(() -> matches, subsetCounter);
+    return scratch -> {
+      boolean isFinished = pass.advance(scratch);
+      if (isFinished && subsetCounter.skipIfPastLimit()) {
+        counter.addHits((int) subsetCounter.getCount());
+        counter.markInexact();
+      }
+      return isFinished;
+    };
+  }
+
+  private static LeafPass countWith(Supplier<MatchCounter> matches, HitCounter target) {
+    return scratch -> {
+      if (target.skipIfPastLimit() || !matches.get().hasMore()) {
+        return true;
+      }
+      target.addHits(
+          matches
+              .get()
+              .countMatches(Math.min(target.getRemainingCount(), Integer.MAX_VALUE), scratch));
+      return !matches.get().hasMore();
+    };
+  }
+
+  private LeafPass countAndRank(LeafRanker target) {
+    StepCursor steps = new StepCursor(maxDocument);
+    return scratch -> {
+      boolean ranks = isRanking && target.prefersEnumeratedHits(hits);
+      isRanking = ranks;
+      BlockSet blocks = steps.takeStep(hits, ranks ? LeafRanker.KEY_NANOS : 0);
+      if (ranks) {
+        hits.scan(
+            blocks,
+            scratch,
+            (documents, count) -> {
+              counter.addHits(count);
+              target.rankHits(documents, count, scratch);
+            });
+        target.markRankedBelow(steps.getNextBlock());
+      } else {
+        counter.addHits(hits.count(blocks, scratch));
+      }
+      return !steps.hasMore();
+    };
   }
 }

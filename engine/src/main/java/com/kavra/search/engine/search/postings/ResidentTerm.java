@@ -17,10 +17,14 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * The key of a verified copy on the heap of a segment's frequent term. Such terms get most probes,
- * and a checked read of the file costs several times a read of the copy.
+ * and a checked read of the file costs several times a read of the copy. In a large segment a rarer
+ * term has one too, without its documents, since opening its sets reads summaries of all blocks.
  */
 record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm.Copy> {
   private static final int MIN_DOCUMENT_COUNT = 1024;
+
+  /** From this size on, opening the sets of a term takes longer than finding them in the cache. */
+  private static final int MIN_LARGE_SEGMENT_SIZE = 1 << 23;
 
   /** More repeating documents take too long to copy in one step. */
   private static final int MAX_COPIED_REPEATING_COUNT = 1 << 17;
@@ -81,12 +85,13 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm
   static TermPostings resolvePostings(
       PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
     TermPostings postings = findCopy(term, stored, context);
-    if (postings instanceof Copy || !isFrequent(stored, context)) {
+    if (postings instanceof Copy || !isWorthCopying(stored, context)) {
       return postings;
     }
     ResidentTerm key = new ResidentTerm(term);
     return context.isRecurring(key)
-            && context.hasSpareCapacity(key, context.getLeaf().getMaxDocument() / Byte.SIZE)
+            && (!isFrequent(stored, context)
+                || context.hasSpareCapacity(key, context.getLeaf().getMaxDocument() / Byte.SIZE))
         ? context.getValue(key)
         : stored;
   }
@@ -95,8 +100,14 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm
   static TermPostings findCopy(
       PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
     Copy copy =
-        isFrequent(stored, context) ? context.findOptionalValue(new ResidentTerm(term)) : null;
+        isWorthCopying(stored, context) ? context.findOptionalValue(new ResidentTerm(term)) : null;
     return copy != null ? copy : stored;
+  }
+
+  private static boolean isWorthCopying(TermPostings stored, LeafContext context) {
+    return isFrequent(stored, context)
+        || (stored.getDocumentCount() >= MIN_DOCUMENT_COUNT
+            && context.getLeaf().getMaxDocument() >= MIN_LARGE_SEGMENT_SIZE);
   }
 
   /** A rarer term's bitmap would be mostly empty cache lines. */
@@ -113,6 +124,9 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm
         requireNonNull(context.getLeaf().getTerms(term.field()))
             .findPostings(new BytesRef(term.term()));
     DocumentSet documents = stored.getDocuments();
+    if (!isFrequent(stored, context)) {
+      return _ -> createCopy(stored, documents, maxDocument);
+    }
     Window window = new Window(BlockSet.coverLeaf(maxDocument).intersect(documents.getBlocks()));
     long[] bitmap = new long[DocumentSet.countWords(maxDocument)];
     return scratch -> {

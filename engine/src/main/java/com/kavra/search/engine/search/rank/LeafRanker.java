@@ -95,7 +95,7 @@ public final class LeafRanker {
 
   /** Returns whether ranking hits that are enumerated anyway is cheaper than a pass of its own. */
   public boolean prefersEnumeratedHits(Matcher hits) {
-    return hits.getDensity() * maxDocument * KEY_NANOS < estimateRankingNanos();
+    return !isComplete && hits.getDensity() * maxDocument * KEY_NANOS < estimateRankingNanos();
   }
 
   /** Records that every hit in the blocks below {@code block} was passed to {@link #rankHits}. */
@@ -118,6 +118,9 @@ public final class LeafRanker {
   public boolean rankTierBatch(Scratch scratch) {
     if (!currentTier.hasRemaining() && !takeTier()) {
       return true;
+    }
+    if (!currentTier.hasRemaining()) {
+      return false;
     }
     int[] documents = scratch.borrowInts();
     int count = Math.min(currentTier.remaining(), Scratch.BATCH_SIZE);

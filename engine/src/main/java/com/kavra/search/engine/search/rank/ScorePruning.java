@@ -19,6 +19,7 @@ public final class ScorePruning implements Pruning {
   private static final float MIN_DENSITY_FOR_STRATA = 1e-4f;
 
   private final Scorer scorer;
+
   private final HitCollector collector;
   private final List<TierSource> firstSources;
 
@@ -30,6 +31,7 @@ public final class ScorePruning implements Pruning {
   /** {@code firstSources} are taken before the tiers of terms. */
   public ScorePruning(Scorer scorer, HitCollector collector, List<TierSource> firstSources) {
     this.scorer = scorer;
+
     this.collector = collector;
     this.firstSources = firstSources;
   }
@@ -44,6 +46,10 @@ public final class ScorePruning implements Pruning {
   @Override
   public List<TierSource> createTierSources() {
     List<TierSource> sources = new ArrayList<>(firstSources);
+    TierSource cooccurrences = CooccurrenceTierSource.create(scorer, collector);
+    if (cooccurrences != null) {
+      sources.add(cooccurrences);
+    }
     sources.add(new ImpactTierSource(scorer, collector));
     return sources;
   }

@@ -110,6 +110,7 @@ public final class ExportWriter implements SnapshotWriter {
           requireNonNull(selection),
           dictionary,
           context.settings().getSourceFileLimits(),
+          /* writesCooccurrences= */ false,
           runner);
     }
   }

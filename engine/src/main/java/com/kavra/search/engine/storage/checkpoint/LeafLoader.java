@@ -138,6 +138,7 @@ final class LeafLoader {
                 selection,
                 sharedDictionary,
                 context.settings().getSourceFileLimits(),
+                /* writesCooccurrences= */ false,
                 runner)
             .getFirst();
     return Optional.of(

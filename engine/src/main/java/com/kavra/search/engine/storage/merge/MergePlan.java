@@ -21,4 +21,5 @@ record MergePlan(
     boolean isClustered,
     @Nullable SourceDictionary dictionary,
     SourceFileLimits sourceLimits,
-    boolean buildsColumnIndexes) {}
+    boolean buildsColumnIndexes,
+    boolean writesCooccurrences) {}

@@ -10,6 +10,7 @@ import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.model.FeatureVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,12 @@ final class MergePlanner {
 
   /** The share of the node's column limit from which merges remove dead documents early. */
   private static final double RECLAIMING_COLUMN_SHARE = 0.9;
+
+  /**
+   * The least size of a segment with co-occurrence indexes, relative to that of one that is
+   * clustered.
+   */
+  private static final long COOCCURRENCE_SCALE = 10;
 
   private final EngineContext context;
   private final LeafSet leaves;
@@ -58,7 +65,8 @@ final class MergePlanner {
         policy.shouldClusterFlush(documentCount, workload),
         findSharedDictionary(),
         sourceLimits,
-        /* buildsColumnIndexes= */ true);
+        /* buildsColumnIndexes= */ true,
+        /* writesCooccurrences= */ false);
   }
 
   /** Returns a merge that is due, with its cost reserved, or null. */
@@ -77,9 +85,12 @@ final class MergePlanner {
             minimum.diskBytes(),
             Math.min(fullDiskBytes, budget.getAvailable(disk.getMergeSpace()).diskBytes()));
     boolean buildsColumnIndexes = hasRoomForIndexes(inputs, minimum);
+
+    long cooccurrenceBytes = estimateCooccurrenceBytes(inputs, workload);
     Cost cost =
         new Cost(
-            diskBytes, minimum.heapBytes() + (buildsColumnIndexes ? sumIndexBytes(inputs) : 0));
+            diskBytes + cooccurrenceBytes,
+            minimum.heapBytes() + (buildsColumnIndexes ? sumIndexBytes(inputs) : 0));
     if (!budget.tryReserve(cost, isRewrite, space)) {
       return null;
     }
@@ -95,7 +106,8 @@ final class MergePlanner {
             ? getSegment(inputs.getFirst()).getDictionary()
             : findSharedDictionary(),
         limitsCopies ? sourceLimits.withMaxCopiedBytes(diskBytes - requiredBytes) : sourceLimits,
-        buildsColumnIndexes);
+        buildsColumnIndexes,
+        /* writesCooccurrences= */ cooccurrenceBytes > 0);
   }
 
   /** Returns whether {@link #reserveMerge} would choose a merge under {@code workload}. */
@@ -136,6 +148,7 @@ final class MergePlanner {
                 .toList(),
             workload,
             limit);
+    merge = merge.isEmpty() ? findUnindexed(candidates, workload, limit) : merge;
     if (!merge.isEmpty() || !budget.permitsLargeRewrite()) {
       return merge;
     }
@@ -192,7 +205,43 @@ final class MergePlanner {
         segment.isClustered(),
         segment.getDictionary(),
         step.applyLimits(sourceLimits),
-        buildsColumnIndexes);
+        buildsColumnIndexes,
+        /* writesCooccurrences= */ false);
+  }
+
+  /**
+   * Returns the largest segment if a rewrite would give it the co-occurrence file that it lacks, or
+   * none.
+   */
+  private List<Candidate<OpenLeaf>> findUnindexed(
+      List<Candidate<OpenLeaf>> candidates, Workload workload, Cost limit) {
+    return candidates.stream()
+        .filter(
+            candidate ->
+                !getSegment(candidate.segment()).hasCooccurrences()
+                    && candidate.mergeCost().fits(limit)
+                    && estimateCooccurrenceBytes(List.of(candidate.segment()), workload) > 0)
+        .limit(1)
+        .toList();
+  }
+
+  /**
+   * Returns the size of the co-occurrence file of a merge of {@code inputs}, or 0 if it gets none.
+   */
+  private long estimateCooccurrenceBytes(List<OpenLeaf> inputs, Workload workload) {
+    long otherBytes = inputs.stream().mapToLong(this::estimateFullDiskBytes).sum();
+    long documentCount = inputs.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
+    long byteCount =
+        inputs.stream()
+            .mapToLong(
+                input -> getSegment(input).estimateCooccurrenceBytes(input.getCurrentCount()))
+            .sum();
+    boolean isWritten =
+        workload == Workload.SERVING
+            && context.getFeatureVersion().isAtLeast(FeatureVersion.V4)
+            && documentCount >= COOCCURRENCE_SCALE * context.settings().minClusteredDocumentCount()
+            && otherBytes + byteCount <= budget.getAvailable(disk.getMergeSpace()).diskBytes();
+    return isWritten ? byteCount : 0;
   }
 
   private boolean hasRoomForIndexes(List<OpenLeaf> inputs, Cost cost) {

@@ -115,6 +115,7 @@ final class MergeTask {
                 selection,
                 plan.dictionary(),
                 plan.sourceLimits(),
+                plan.writesCooccurrences(),
                 runner)
             .getFirst();
     if (order instanceof ClusteredOrder clustered) {

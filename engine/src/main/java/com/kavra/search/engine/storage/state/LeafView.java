@@ -17,6 +17,7 @@ import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -135,6 +136,12 @@ public final class LeafView implements Leaf {
   public @Nullable FieldLengths getFieldLengths(String fieldName) {
     FieldMapping field = getLevels().findField(NestedLevels.ROOT, fieldName);
     return field == null ? null : content.getFieldLengths(field.ordinal());
+  }
+
+  @Override
+  public @Nullable FieldCooccurrences findCooccurrences(String fieldName) {
+    FieldMapping field = getLevels().findField(NestedLevels.ROOT, fieldName);
+    return field == null ? null : content.findCooccurrences(field.ordinal());
   }
 
   @Override

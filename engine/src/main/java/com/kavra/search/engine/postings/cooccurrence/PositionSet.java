@@ -1,0 +1,195 @@
+package com.kavra.search.engine.postings.cooccurrence;
+
+import com.kavra.search.engine.postings.file.CheckedFile;
+import com.kavra.search.engine.postings.file.PackedInts;
+import com.kavra.search.engine.postings.file.RecordReader;
+import com.kavra.search.engine.postings.file.RecordWriter;
+import com.kavra.search.engine.postings.file.UnitBuffer;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import java.util.Arrays;
+
+/**
+ * The positions of one {@link CooccurrenceIndex} whose documents have another term, read in place.
+ * Not thread-safe.
+ *
+ * <p>The positions are divided into <em>windows</em> of equal length, with about 200 members each.
+ * A prefixed record has the number of members, and then the only window, or else the length of
+ * each. Those follow it as records. A window has its number of members and a bit width, and then
+ * the gaps between the members, or a bitmap.
+ */
+public final class PositionSet {
+  private static final int MIN_WINDOW_MEMBERS = 128;
+  private static final int MIN_WINDOW_SHIFT = 11;
+
+  /** Takes the place of the bit width. */
+  private static final int BITMAP_MARKER = 255;
+
+  /** A window in which one position in this many is a member is a bitmap. */
+  private static final int BITMAP_INVERSE_DENSITY = 8;
+
+  private final CheckedFile file;
+  private final int size;
+  private final int windowShift;
+
+  /** The offset of each window, and then their end. Empty if there is only one. */
+  private final long[] windowOffsets;
+
+  private final RecordReader record = new RecordReader();
+
+  // The window that the record has, and the offset of that window in it.
+  private int loadedWindow = -1;
+  private int loadedOffset;
+
+  /**
+   * Opens the set at {@code offset} in an index of {@code positionCount}, or the empty set for
+   * offset 0.
+   */
+  PositionSet(CheckedFile file, long offset, int positionCount) {
+    this.file = file;
+    long end = offset == 0 ? 0 : file.readPrefixedRecord(offset, record);
+    size = offset == 0 ? 0 : record.readVarInt();
+    windowShift = computeWindowShift(size, positionCount);
+    int windowCount = countWindows(positionCount, windowShift);
+    windowOffsets = new long[windowCount == 1 ? 0 : windowCount + 1];
+    if (windowCount == 1) {
+      loadedWindow = 0;
+      loadedOffset = record.getOffset();
+      return;
+    }
+    windowOffsets[0] = end;
+    for (int window = 0; window < windowCount; window++) {
+      windowOffsets[window + 1] =
+          windowOffsets[window] + record.readVarInt() + CheckedFile.CHECKSUM_BYTES;
+    }
+  }
+
+  /** Writes sets. Not thread-safe. */
+  static final class Writer {
+    private final int positionCount;
+    private final UnitBuffer output;
+    private final RecordWriter record = new RecordWriter();
+
+    Writer(int positionCount, UnitBuffer output) {
+      this.positionCount = positionCount;
+      this.output = output;
+    }
+
+    /**
+     * Writes the ascending {@code positions} from index {@code start} to {@code end - 1}, and
+     * overwrites them.
+     */
+    void writeSet(int[] positions, int start, int end) {
+      int shift = computeWindowShift(end - start, positionCount);
+      int windowCount = countWindows(positionCount, shift);
+      record.writeVarLong(end - start);
+      if (windowCount == 1) {
+        encodeWindow(positions, start, end, 0, positionCount, record);
+        output.writePrefixedRecord(record);
+        return;
+      }
+      RecordWriter windows = new RecordWriter();
+      int[] offsets = new int[windowCount + 1];
+      for (int window = 0, next = start; window < windowCount; window++) {
+        int first = next;
+        while (next < end && positions[next] >>> shift == window) {
+          next++;
+        }
+        int length = Math.min(1 << shift, positionCount - (window << shift));
+        encodeWindow(positions, first, next, window << shift, length, windows);
+        offsets[window + 1] = windows.getLength();
+        record.writeVarLong(offsets[window + 1] - offsets[window]);
+      }
+      output.writePrefixedRecord(record);
+      for (int window = 0; window < windowCount; window++) {
+        record.copyRange(windows, offsets[window], offsets[window + 1]);
+        output.writeRecord(record);
+      }
+    }
+
+    private static void encodeWindow(
+        int[] positions, int start, int end, int firstPosition, int length, RecordWriter target) {
+      target.writeVarLong(end - start);
+      if (end - start > length / BITMAP_INVERSE_DENSITY) {
+        long[] words = new long[DocumentSet.countWords(length)];
+        DocumentSet.setBits(positions, start, end, firstPosition, words);
+        target.writeByte(BITMAP_MARKER);
+        for (long word : words) {
+          target.writeLong(word);
+        }
+        return;
+      }
+      for (int i = end - 1; i >= start; i--) {
+        positions[i] -= i == start ? firstPosition : positions[i - 1];
+      }
+      int bitWidth = PackedInts.computeBitWidth(positions, start, end - start);
+      target.writeByte(bitWidth);
+      target.writePacked(positions, start, end - start, bitWidth);
+    }
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /**
+   * Writes to {@code words} the bitmap of the positions from {@code start}, a multiple of 64, to
+   * {@code end - 1}. Later bits of the last word are arbitrary.
+   */
+  public void fillWords(int start, int end, long[] words) {
+    int wordCount = DocumentSet.countWords(end - start);
+    Arrays.fill(words, 0, wordCount, 0);
+    int lastWindow = size == 0 ? -1 : (end - 1) >>> windowShift;
+    for (int window = start >>> windowShift; window <= lastWindow; window++) {
+      loadWindow(window);
+      int count = record.readVarInt();
+      int bitWidth = record.readByte();
+      int offset = (window << windowShift) - start;
+      if (bitWidth == BITMAP_MARKER) {
+        copyBitmap(offset / Long.SIZE, words, wordCount);
+      } else {
+        setBits(record.readPacked(count, bitWidth), count, offset, words, wordCount);
+      }
+    }
+  }
+
+  private void loadWindow(int window) {
+    if (window != loadedWindow) {
+      int length =
+          (int) (windowOffsets[window + 1] - windowOffsets[window]) - CheckedFile.CHECKSUM_BYTES;
+      file.copyRecord(windowOffsets[window], length, record);
+      loadedWindow = window;
+    }
+    record.seekOffset(loadedOffset);
+  }
+
+  private void copyBitmap(int firstWord, long[] words, int wordCount) {
+    for (int index = firstWord; index < wordCount && record.hasRemaining(); index++) {
+      long word = record.readLong();
+      if (index >= 0) {
+        words[index] = word;
+      }
+    }
+  }
+
+  private static void setBits(
+      PackedInts gaps, int count, int firstOffset, long[] words, int wordCount) {
+    for (int i = 0, offset = firstOffset; i < count; i++) {
+      offset += gaps.get(i);
+      if (offset >> 6 >= wordCount) {
+        return;
+      }
+      if (offset >= 0) {
+        words[offset >> 6] |= 1L << offset;
+      }
+    }
+  }
+
+  private static int computeWindowShift(int size, int positionCount) {
+    long minLength = (long) MIN_WINDOW_MEMBERS * positionCount / Math.max(1, size);
+    return Math.clamp(PackedInts.computeBitWidth(minLength), MIN_WINDOW_SHIFT, Integer.SIZE - 1);
+  }
+
+  private static int countWindows(int positionCount, int windowShift) {
+    return ((positionCount - 1) >>> windowShift) + 1;
+  }
+}

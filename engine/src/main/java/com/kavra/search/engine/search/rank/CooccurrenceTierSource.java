@@ -1,0 +1,211 @@
+package com.kavra.search.engine.search.rank;
+
+import com.google.common.collect.Iterables;
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.postings.set.DocumentSetReader;
+import com.kavra.search.engine.search.score.ScoreSum;
+import com.kavra.search.engine.search.score.ScoreSum.Summand;
+import com.kavra.search.engine.search.score.Scorer;
+import com.kavra.search.engine.search.sort.HitCollector;
+import com.kavra.search.engine.search.terms.SegmentTerm;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.IntBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ranks a text of several terms from their {@link CooccurrenceIndex}es. Each document is found
+ * through the rarest term that it has, its <em>lead</em>. Of the candidates that a scan yields,
+ * those with the highest bounds are evaluated first. Not thread-safe. See
+ * journal/cooccurrence-index.md.
+ */
+final class CooccurrenceTierSource implements TierSource {
+  private static final Comparator<Summand> RAREST_FIRST =
+      Comparator.comparing(Summand::term, SegmentTerm.RAREST_FIRST);
+
+  /** The work grows with the square of the number of terms. */
+  private static final int MAX_TERM_COUNT = 16;
+
+  /**
+   * Estimating the cost of a scan of blocks costs about as much as evaluating this many documents.
+   */
+  private static final int FIRST_COST_CHECK = 2048;
+
+  private static final int FIRST_RANGE_SIZE = 256;
+
+  /** With more candidates to choose from, fewer are evaluated before the threshold is final. */
+  private static final int MIN_CANDIDATE_COUNT = 64;
+
+  private final Queue<ScoreSum> leads = new ArrayDeque<>();
+  private final HitCollector collector;
+
+  /**
+   * For each candidate of {@link #scan}, the bits of its bound above its position. Ascending
+   * between scans.
+   */
+  private final LongArrayList candidates = new LongArrayList();
+
+  private @Nullable CooccurrenceScan scan;
+
+  /** The remaining documents of the current lead, if it is too rare for an index. */
+  private DocumentSetReader rareDocuments = new DocumentSetReader(DocumentSet.getEmptySet());
+
+  private boolean hasGivenUp;
+  private boolean isComplete;
+  private int rangeSize = FIRST_RANGE_SIZE;
+  private int tierSize;
+  private int evaluatedCount;
+  private int nextCostCheck = FIRST_COST_CHECK;
+
+  private CooccurrenceTierSource(HitCollector collector) {
+    this.collector = collector;
+  }
+
+  /** Returns the source for the matches of {@code scorer}, or null if no index serves them. */
+  static @Nullable TierSource create(Scorer scorer, HitCollector collector) {
+    CooccurrenceTierSource source = new CooccurrenceTierSource(collector);
+    for (ScoreSum sum : scorer.listScoreSums()) {
+      if (sum.summands().size() > MAX_TERM_COUNT) {
+        return null;
+      }
+      source.addLeads(sum);
+    }
+    for (ScoreSum lead : source.leads) {
+      if (lead.summands().size() > 1 && getLeadTerm(lead).findCooccurrenceIndex() != null) {
+        return source;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public @Nullable IntBuffer takeTier(DoubleSupplier scanCost) {
+    if (evaluatedCount > nextCostCheck) {
+      nextCostCheck = 2 * evaluatedCount;
+      hasGivenUp = evaluatedCount * DOCUMENT_NANOS > scanCost.getAsDouble();
+    }
+    if (hasGivenUp) {
+      return null;
+    }
+    if (rareDocuments.hasMore()) {
+      int[] tier = new int[takeTierSize()];
+      return IntBuffer.wrap(tier, 0, rareDocuments.readBatch(tier));
+    }
+    float minScore = collector.getMinCompetitiveScore();
+    if (scan != null && (hasCandidate(minScore) || scan.hasMore())) {
+      return takeCandidates(scan, minScore);
+    }
+    openNextLead(minScore);
+    return hasGivenUp || isComplete ? null : IntBuffer.allocate(0);
+  }
+
+  @Override
+  public boolean isRankingComplete() {
+    return isComplete;
+  }
+
+  @Override
+  public boolean isMostlyUncompetitive() {
+    return rareDocuments.hasMore() && collector.getMinCompetitiveScore() > 0;
+  }
+
+  /**
+   * Queues sums whose first term is a lead, followed by those that its documents can have unless an
+   * earlier lead has them.
+   */
+  private void addLeads(ScoreSum sum) {
+    List<Summand> summands = new ArrayList<>(sum.summands());
+    summands.sort(RAREST_FIRST);
+    int rarestRequired = Iterables.indexOf(summands, Summand::isRequired);
+    if (rarestRequired >= 0) {
+      Collections.swap(summands, 0, rarestRequired);
+    }
+    for (int i = 0; i < (rarestRequired >= 0 ? 1 : summands.size()); i++) {
+      leads.add(new ScoreSum(sum.bm25(), summands.subList(i, summands.size())));
+    }
+  }
+
+  private void openNextLead(float minScore) {
+    scan = null;
+    candidates.clear();
+    while (!leads.isEmpty() && leads.element().computeMaxScore() < minScore) {
+      leads.remove();
+    }
+    ScoreSum lead = leads.poll();
+    if (lead == null) {
+      isComplete = true;
+      return;
+    }
+    SegmentTerm term = getLeadTerm(lead);
+    CooccurrenceIndex index = term.findCooccurrenceIndex();
+    if (index != null) {
+      scan = new CooccurrenceScan(index, term, lead);
+    } else if (term.isRare()) {
+      rareDocuments = new DocumentSetReader(term.getDocuments());
+      tierSize = MIN_CANDIDATE_COUNT;
+    } else {
+      hasGivenUp = true;
+    }
+  }
+
+  private IntBuffer takeCandidates(CooccurrenceScan current, float minScore) {
+    if (!hasCandidate(minScore)) {
+      collectCandidates(current, minScore);
+    }
+    int[] tier = new int[Math.min(takeTierSize(), candidates.size())];
+    int count = 0;
+    while (count < tier.length && hasCandidate(minScore)) {
+      tier[count++] = (int) candidates.popLong();
+    }
+    evaluatedCount += count;
+    current.convertToDocuments(tier, count, Scratch.getForThread());
+    return IntBuffer.wrap(tier, 0, count);
+  }
+
+  private boolean hasCandidate(float minScore) {
+    return !candidates.isEmpty()
+        && Float.intBitsToFloat((int) (candidates.topLong() >>> Integer.SIZE)) >= minScore;
+  }
+
+  /** Replaces the candidates with those of the next ranges, of which there may be none. */
+  private void collectCandidates(CooccurrenceScan current, float minScore) {
+    candidates.clear();
+    for (int scannedCount = 0;
+        candidates.size() < MIN_CANDIDATE_COUNT
+            && scannedCount < 8 * CooccurrenceIndex.MAX_RANGE_SIZE
+            && current.hasMore(); ) {
+      current.scanRange(
+          minScore,
+          rangeSize,
+          Scratch.getForThread(),
+          (position, maxScore) ->
+              candidates.add((long) Float.floatToRawIntBits(maxScore) << Integer.SIZE | position));
+      scannedCount += rangeSize;
+      rangeSize =
+          Math.min(
+              candidates.size() > Scratch.BATCH_SIZE ? rangeSize : 4 * rangeSize,
+              CooccurrenceIndex.MAX_RANGE_SIZE);
+    }
+    Arrays.sort(candidates.elements(), 0, candidates.size());
+    tierSize = collector.getLimit() + 8;
+  }
+
+  private int takeTierSize() {
+    int size = Math.min(tierSize, Scratch.BATCH_SIZE);
+    tierSize = 3 * size;
+    return size;
+  }
+
+  private static SegmentTerm getLeadTerm(ScoreSum lead) {
+    return lead.summands().getFirst().term();
+  }
+}
