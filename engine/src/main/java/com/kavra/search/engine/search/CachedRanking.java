@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.cache.LeafContext;
@@ -25,6 +27,7 @@ final class CachedRanking {
   private final @Nullable RankedMatches matches;
   private final boolean hasCurrentScores;
   private @Nullable TierSource tiers;
+  private boolean hasSufficed;
 
   private CachedRanking(
       SearchState state, LeafContext context, RankingQuery query, HitCollector collector) {
@@ -56,7 +59,8 @@ final class CachedRanking {
       return false;
     }
     collector.startLeaf(context);
-    return matches.collectHits(hitFilter, collector, scratch);
+    hasSufficed = matches.collectHits(hitFilter, collector, scratch);
+    return hasSufficed;
   }
 
   /** Counts the leaf's hits if the ranking has every match, and returns whether it did. */
@@ -80,11 +84,13 @@ final class CachedRanking {
 
   /**
    * Returns, after the search, whether to compute a ranking: the text recurs, and it has none, or
-   * one whose statistics are so old that it no longer decides the hits.
+   * one that did not decide the hits, because its statistics are old or the filters need a longer
+   * one.
    */
   boolean isWorthComputing() {
-    return !hasCurrentScores
+    return !hasSufficed
         && (tiers == null || !tiers.isRankingComplete())
+        && (!hasCurrentScores || requireNonNull(matches).canGrow())
         && context.isRecurring(query.key());
   }
 
@@ -92,6 +98,9 @@ final class CachedRanking {
   HitCollector createCollector() {
     CompiledSearch search = state.search();
     int size = RankedMatches.chooseSize(context.getLeaf(), query, collector.getLimit());
+    if (matches != null) {
+      size = Math.max(size, matches.chooseNextSize(/* mustGrow= */ hasCurrentScores));
+    }
     return new TopHits(
         search.getSort(), size, null, search.getIndexId(), context.getSnapshot().getLeaves());
   }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record RankedMatches(int[] documents, float[] scores, boolean isComplete, float[] parameters)
     implements LeafValue {
   private static final long MATCHES_PER_HIT = 8;
+  private static final int GROWTH_FACTOR = 6;
   private static final int MIN_SIZE = 24;
   private static final int MAX_SIZE = Scratch.BATCH_SIZE;
 
@@ -35,6 +36,16 @@ public record RankedMatches(int[] documents, float[] scores, boolean isComplete,
     // A query without terms has one ranking for all its filters, many of which are selective.
     long size = query.weights().isEmpty() ? MAX_SIZE : hitLimit * MATCHES_PER_HIT;
     return Math.clamp(Math.min(leaf.getMaxDocument() / 1024, size), MIN_SIZE, MAX_SIZE);
+  }
+
+  /** Returns whether a ranking of the same query can be longer. */
+  public boolean canGrow() {
+    return !isComplete && documents.length < MAX_SIZE;
+  }
+
+  /** Returns the size of the ranking that replaces this one. */
+  public int chooseNextSize(boolean mustGrow) {
+    return Math.min(MAX_SIZE, documents.length * (mustGrow ? GROWTH_FACTOR : 1));
   }
 
   /** Returns the matches of {@code query} that {@code collector} selected from one leaf. */
