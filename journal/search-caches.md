@@ -72,3 +72,10 @@ Caching every match of a recurring text, for sorts and counts, was estimated at 
 search. After a change, searches returned the old hits, or pruned by bounds that no longer held. The key now has those parameters, and kept tiers always use
 the default function, as stored ones do. Dropping a leaf's cache at every change of the schema would be simpler, but each dynamic field would then empty it.
 `ScoringChangeTest` failed in all three of its cases.
+
+## Longer rankings, and opened terms
+
+A ranking that filters exhaust four times is computed again at six times its length, up to 1,024. At 2M listings that gained about 2%, within the noise.
+
+Opening a term of a 150M segment reads and verifies 18 kB of block summaries, for its documents and again for its repetitions. Once the
+[co-occurrence index](cooccurrence-index.md) left only tens of documents to probe, that would have been most of a search, so the opened sets are cached too.

@@ -32,3 +32,22 @@ Mean query µs by kind, without a hit count, 2M listings. The two runs had fetch
 ## Ties
 
 Titles of equal length score alike, so thousands of hits can tie, and the tie key (a hash of `_id`) is a cache miss each. The collector keeps a heap of sort keys alone, appends candidates to arrays, and reads tie keys only when ties fill the arrays, or at the end. Ordering a segment's documents by tie key would remove those reads, but merges would have to reorder postings.
+
+## Prefixes of terms
+
+At 150M listings the worst case of the two plans above is about 60,000 matches, which is what one or two words have. The walk also fails in six of seven
+categories, whose prices start above the cheapest of all.
+
+| Option | Verdict |
+|---|---|
+| Candidate lists by text, filters and sort | Not built. New texts get nothing, and most large match sets belong to single terms. |
+| A value index for each range of blocks | Not built. The postings outside a term's topic touch every range. |
+| The first sixteenth of each term's documents, by column and direction | Chosen. A conjunction walks its rarest term, and a disjunction merges all. |
+
+The writer does not know a document's terms, so it appends each update to a ring, and a reader applies those since the prefix's last use. That costs the
+update rate times the number of prefixes in use. A prefix that the ring has overrun counts as missing.
+
+The first rules built a prefix whenever that cost half a scan. At 2M listings with two updates a search, queries then took 142 µs against 128 without
+prefixes. With a ring four times as long, an immediate build only under 60 µs, and a use only above 30 µs a term, they took 136 against 134.
+
+A sort whose range filter excludes the best values gains nothing. Those are 5% of the searches and took 14% of the time at 150M.
