@@ -1,11 +1,13 @@
 package com.kavra.search.engine.column;
 
 import static com.kavra.search.engine.column.VersionedArray.ABSENT;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,9 @@ public final class MutableColumn {
 
   private final ColumnIndexSlot<ValueIndex> valueIndex;
   private final ColumnIndexSlot<RangeIndex> rangeIndex;
+
+  /** Null until a search asks for it. */
+  private final AtomicReference<@Nullable UpdateLog> updateLog = new AtomicReference<>();
 
   private MutableColumn(UndoLog undoLog, @Nullable SparseDocuments sparseDocuments, int capacity) {
     this.sparseDocuments = sparseDocuments;
@@ -152,8 +157,7 @@ public final class MutableColumn {
     literalFormats.set(entry / FORMATS_PER_WORD, computeFormatWord(entry, literalFormat));
     // Either this thread sees a new index, or the thread that builds it sees this value.
     VarHandle.fullFence();
-    valueIndex.recordUpdate(document, value);
-    rangeIndex.recordUpdate(document, value);
+    recordUpdate(document, value);
   }
 
   /** Like {@link #update}, for a column that no snapshot reads yet. */
@@ -161,8 +165,16 @@ public final class MutableColumn {
     widenBounds(document, value);
     flatValues.initialize(findEntry(document), value);
     initializeLiteralFormat(document, literalFormat);
+    recordUpdate(document, value);
+  }
+
+  private void recordUpdate(int document, long value) {
     valueIndex.recordUpdate(document, value);
     rangeIndex.recordUpdate(document, value);
+    UpdateLog log = updateLog.get();
+    if (log != null) {
+      log.append(document, value);
+    }
   }
 
   /** Sets a literal format in a column that no snapshot reads yet. */
@@ -213,6 +225,7 @@ public final class MutableColumn {
   void discardIndexes() {
     valueIndex.discardIndex();
     rangeIndex.discardIndex();
+    updateLog.set(null);
   }
 
   /**
@@ -238,8 +251,21 @@ public final class MutableColumn {
     return rangeIndex;
   }
 
+  /** Returns the log of this column's updates, which the first call starts. Thread-safe. */
+  UpdateLog obtainUpdateLog(int documentCount) {
+    UpdateLog log = updateLog.get();
+    if (log != null) {
+      return log;
+    }
+    UpdateLog created = new UpdateLog(flatValues, documentCount);
+    return requireNonNullElse(updateLog.compareAndExchange(null, created), created);
+  }
+
   long getIndexBytes() {
-    return valueIndex.getMemoryBytes() + rangeIndex.getMemoryBytes();
+    UpdateLog log = updateLog.get();
+    return valueIndex.getMemoryBytes()
+        + rangeIndex.getMemoryBytes()
+        + (log == null ? 0 : log.getMemoryBytes());
   }
 
   long getWideningBytes() {

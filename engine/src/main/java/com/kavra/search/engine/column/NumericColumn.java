@@ -180,6 +180,20 @@ public final class NumericColumn {
     return !isMultiValued() && sparseDocuments == null;
   }
 
+  /**
+   * Returns the log for a {@link SortedPrefix}, or null if this column can have none. The leaf must
+   * not be growing.
+   */
+  public @Nullable UpdateLog findUpdateLog(int documentCount) {
+    return isMultiValued() || sparseDocuments != null
+        ? null
+        : column.obtainUpdateLog(documentCount);
+  }
+
+  long getVersion() {
+    return version;
+  }
+
   /** Returns where the bounds of {@code block} start, or an index past all if it has no value. */
   private int findBoundsIndex(int block) {
     if (sparseDocuments == null) {

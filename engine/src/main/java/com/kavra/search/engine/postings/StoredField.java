@@ -80,6 +80,11 @@ public final class StoredField implements FieldTerms, FieldLengths {
         isFrequent ? listMissingDocuments(maxDocument - description.documentCount) : null;
   }
 
+  /** Returns the mean number of tokens in the documents that have the field. */
+  public float getAverageLength() {
+    return layout.averageLength();
+  }
+
   long getMemoryBytes() {
     long maxDocument = layout.sets().maxDocument();
     return OVERHEAD_BYTES

@@ -17,13 +17,13 @@ import com.kavra.search.engine.search.pass.LeafPlan;
 import com.kavra.search.engine.search.pass.RankingPass;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.rank.ColumnOrder;
 import com.kavra.search.engine.search.rank.ElementValuePruning;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.Pruning;
 import com.kavra.search.engine.search.rank.ScorePruning;
 import com.kavra.search.engine.search.rank.TieKeyTierSource;
 import com.kavra.search.engine.search.rank.ValuePruning;
-import com.kavra.search.engine.search.rank.ValueTierSource;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.sort.CombinedSortColumn;
 import com.kavra.search.engine.search.sort.HitCollector;
@@ -184,7 +184,10 @@ final class LeafPlanner {
     SortPlan sort = state.search().getSort();
     if (scorer != null && sort.isLedByRelevance()) {
       return new ScorePruning(
-          scorer, collector, cachedRanking == null ? null : cachedRanking.openTiers(collector));
+          scorer,
+          filter,
+          collector,
+          cachedRanking == null ? null : cachedRanking.openTiers(collector));
     }
     if (!sort.needsAllScores()
         && sort.keys().getFirst() instanceof SortKey.Doc(boolean descending)
@@ -202,19 +205,12 @@ final class LeafPlanner {
     if (column == null) {
       return Pruning.keepAll(scorer);
     }
-    float hitDensity =
-        filter.getDensity() * (scorer == null ? 1 : scorer.getMatcher().getDensity());
-    ValueTierSource tiers =
-        leaf.isGrowing()
-            ? null
-            : new ValueTierSource(
-                column,
-                order,
-                collector,
-                leaf.getMaxDocument(),
-                hitDensity,
-                state.search().getSortedRange());
-    return new ValuePruning(column, order, scorer, collector, tiers);
+    return ValuePruning.create(
+        leaf,
+        new ColumnOrder(column, order, state.search().getSortedRange()),
+        scorer,
+        filter,
+        collector);
   }
 
   private Pruning chooseElementPruning(

@@ -1,6 +1,10 @@
 package com.kavra.search.engine.postings.set;
 
+import com.kavra.search.engine.batch.BatchConsumer;
+import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.Scratch;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * An immutable set of one leaf's <em>blocks</em>, which are runs of {@link #BLOCK_DOCUMENTS}
@@ -120,6 +124,29 @@ public final class BlockSet {
       int block = getBlock(documents[i]);
       flags[i] = (int) (getWord(block >>> 6) >>> block) & 1;
     }
+  }
+
+  /**
+   * Passes those of {@code sortedDocuments} that lie in these blocks to {@code consumer}.
+   *
+   * @param ranks returns how many of the documents are below a given one
+   */
+  public void scanDocuments(
+      int[] sortedDocuments, IntUnaryOperator ranks, Scratch scratch, BatchConsumer consumer) {
+    int[] documents = scratch.borrowInts();
+    int[] flags = scratch.borrowInts();
+    int endRank = ranks.applyAsInt(getFirstDocument(getEndWord() << 6));
+    for (int rank = 0; rank < endRank; ) {
+      int block = findNext(getBlock(sortedDocuments[rank]));
+      rank = Math.clamp(ranks.applyAsInt(getFirstDocument(block)), rank, endRank);
+      int count = Math.min(endRank - rank, Scratch.BATCH_SIZE);
+      System.arraycopy(sortedDocuments, rank, documents, 0, count);
+      rank += count;
+      flagDocuments(documents, count, flags);
+      consumer.acceptIfAny(documents, Compaction.retainFlagged(documents, flags, count));
+    }
+    scratch.release(flags);
+    scratch.release(documents);
   }
 
   /** Returns the members from {@code fromBlock} to {@code toBlock - 1}. */

@@ -103,20 +103,7 @@ final class HeapList extends DocumentSet {
 
   @Override
   public void scanBlocks(BlockSet selected, Scratch scratch, BatchConsumer consumer) {
-    int[] documents = scratch.borrowInts();
-    int[] flags = scratch.borrowInts();
-
-    for (int rank = 0; rank < getSize(); ) {
-      int block = selected.findNext(BlockSet.getBlock(members[rank]));
-      rank = Math.max(rank, countBelow(selected.getFirstDocument(block)));
-      int count = Math.min(getSize() - rank, Scratch.BATCH_SIZE);
-      System.arraycopy(members, rank, documents, 0, count);
-      rank += count;
-      selected.flagDocuments(documents, count, flags);
-      consumer.acceptIfAny(documents, Compaction.retainFlagged(documents, flags, count));
-    }
-    scratch.release(flags);
-    scratch.release(documents);
+    selected.scanDocuments(members, this::countBelow, scratch, consumer);
   }
 
   @Override

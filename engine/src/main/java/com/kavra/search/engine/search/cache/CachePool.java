@@ -78,6 +78,10 @@ final class CachePool {
     return ordinaryValues.usedBytes.get() + byteCount <= ordinaryValues.capacityBytes / 2;
   }
 
+  synchronized boolean canKeep(long byteCount) {
+    return byteCount <= ordinaryValues.capacityBytes / 4;
+  }
+
   synchronized long getEvictionCount() {
     return evictionCount;
   }

@@ -75,6 +75,13 @@ public final class LeafContext {
     return session.getCache().getPool(key).hasSpareCapacity(byteCount);
   }
 
+  /**
+   * Returns whether a value of {@code byteCount} leaves most of the pool of {@code key} to others.
+   */
+  public boolean canKeep(CacheKey<?> key, long byteCount) {
+    return session.getCache().getPool(key).canKeep(byteCount);
+  }
+
   /** Caches a value that searches can do without. */
   public <V extends LeafValue> void putOptionalValue(CacheKey<V> key, V value) {
     session.putValue(scope, key, value);

@@ -5,8 +5,11 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.engine.search.terms.SegmentTerm;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,9 @@ public final class Conjunction extends Matcher {
   private final Matcher[] clauses;
 
   private @Nullable BlockSummary summary;
+
+  /** Chosen with {@link #summary}. If there is one, it leads in every block. */
+  private @Nullable SignatureLead signatureLead;
 
   private Conjunction(Matcher[] clauses) {
     super(estimateDensity(clauses), estimateProbeNanos(clauses), estimateWordNanos(clauses));
@@ -81,9 +87,47 @@ public final class Conjunction extends Matcher {
   @Override
   BlockSummary getSummary() {
     if (summary == null) {
-      summary = BlockSummary.intersect(clauses);
+      signatureLead = chooseSignatureLead();
+      summary =
+          signatureLead == null ? BlockSummary.intersect(clauses) : signatureLead.createSummary();
     }
     return summary;
+  }
+
+  private @Nullable SignatureLead chooseSignatureLead() {
+    SignatureLead lead = SignatureLead.find(clauses);
+    return lead == null
+            || lead.matches().getEstimatedCount()
+                > lead.getTerm().getDocumentCount() / Integer.getInteger("x.sel", 5)
+        ? null
+        : lead;
+  }
+
+  @Override
+  public List<SegmentTerm> listRequiredTerms() {
+    List<SegmentTerm> terms = new ArrayList<>();
+    for (Matcher clause : clauses) {
+      terms.addAll(clause.listRequiredTerms());
+    }
+    return terms;
+  }
+
+  @Override
+  public List<SegmentTerm> listCoveringTerms() {
+    List<SegmentTerm> rarest = List.of();
+    long minDocumentCount = Long.MAX_VALUE;
+    for (Matcher clause : clauses) {
+      List<SegmentTerm> terms = clause.listCoveringTerms();
+      long documentCount = 0;
+      for (SegmentTerm term : terms) {
+        documentCount += term.getDocumentCount();
+      }
+      if (!terms.isEmpty() && documentCount < minDocumentCount) {
+        rarest = terms;
+        minDocumentCount = documentCount;
+      }
+    }
+    return rarest;
   }
 
   /** Assumes that the clauses are independent. */
@@ -104,7 +148,12 @@ public final class Conjunction extends Matcher {
       subsets[i] = subset;
       density = otherDensity * subset.getDensity();
     }
-    return Arrays.equals(subsets, clauses) ? this : intersect(subsets);
+    Matcher subset = intersect(subsets);
+    if (subset instanceof Conjunction conjunction && conjunction.summary == null) {
+      // A signature lead lists all its candidates at once, and a count needs only the first blocks.
+      conjunction.summary = BlockSummary.intersect(conjunction.clauses);
+    }
+    return subset;
   }
 
   @Override
@@ -143,6 +192,17 @@ public final class Conjunction extends Matcher {
 
   @Override
   void scanSparse(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
+    if (signatureLead != null) {
+      Matcher lead = signatureLead.clause();
+      signatureLead
+          .matches()
+          .scanBlocks(
+              blocks,
+              scratch,
+              (documents, count) ->
+                  consumer.acceptIfAny(documents, retainOthers(lead, documents, count, scratch)));
+      return;
+    }
     Matcher[] leads = clauses.clone();
     Arrays.sort(leads, SPARSEST_FIRST);
     BlockSet remaining = blocks;

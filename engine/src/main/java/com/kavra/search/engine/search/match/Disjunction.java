@@ -4,6 +4,7 @@ import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -63,6 +64,22 @@ public final class Disjunction extends Matcher {
       clauses.add(new WeightedUnion.Clause(matcher, 1));
     }
     return WeightedUnion.create(clauses, matchers.length - minimumCount);
+  }
+
+  @Override
+  public List<SegmentTerm> listCoveringTerms() {
+    return listCoveringTerms(clauses, clauses.length);
+  }
+
+  /** Returns the covering terms of the union of the first {@code count} of {@code matchers}. */
+  static List<SegmentTerm> listCoveringTerms(Matcher[] matchers, int count) {
+    List<SegmentTerm> terms = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      if (!terms.addAll(matchers[i].listCoveringTerms())) {
+        return List.of();
+      }
+    }
+    return terms;
   }
 
   @Override

@@ -3,10 +3,13 @@ package com.kavra.search.engine.search.match;
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.WordExtractor;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,24 @@ public abstract class Matcher {
   /** Returns where the matches lie. */
   BlockSummary getSummary() {
     return BlockSummary.ALL_DENSE;
+  }
+
+  /** Returns the term whose documents are the matches, if it can have indexes. */
+  @Nullable SegmentTerm getTerm() {
+    return null;
+  }
+
+  /** Returns terms that every match has. */
+  public List<SegmentTerm> listRequiredTerms() {
+    SegmentTerm term = getTerm();
+    return term == null ? List.of() : List.of(term);
+  }
+
+  /**
+   * Returns rare terms of which every match has at least one, or none if no such terms are known.
+   */
+  public List<SegmentTerm> listCoveringTerms() {
+    return listRequiredTerms();
   }
 
   /** Returns whether a probe is a cache miss, which a ranking spares the documents that lose. */

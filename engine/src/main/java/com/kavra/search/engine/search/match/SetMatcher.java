@@ -2,9 +2,11 @@ package com.kavra.search.engine.search.match;
 
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.TermFrequencies;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +20,19 @@ public final class SetMatcher extends Matcher {
 
   private final Supplier<DocumentSet> opener;
   private final int size;
+  private final @Nullable SegmentTerm term;
   private @Nullable DocumentSet set;
   private @Nullable BlockSummary summary;
 
-  private SetMatcher(Supplier<DocumentSet> opener, int size, int maxDocument) {
+  private SetMatcher(
+      Supplier<DocumentSet> opener, int size, int maxDocument, @Nullable SegmentTerm term) {
     super(
         (float) size / maxDocument,
         size * MAX_BITMAP_INVERSE_DENSITY >= maxDocument ? BITMAP_PROBE_NANOS : LIST_PROBE_NANOS,
         BLOCK_BITMAP_NANOS);
     this.opener = opener;
     this.size = size;
+    this.term = term;
   }
 
   /** Returns the matcher of {@code set}, which is {@link #NONE} if it is empty. */
@@ -39,7 +44,22 @@ public final class SetMatcher extends Matcher {
    * Like {@link #matchSet}, for a set of {@code size} documents that is opened only if it is read.
    */
   public static Matcher matchLazily(Supplier<DocumentSet> opener, int size, int maxDocument) {
-    return size == 0 ? NONE : new SetMatcher(opener, size, maxDocument);
+    return size == 0 ? NONE : new SetMatcher(opener, size, maxDocument, null);
+  }
+
+  /**
+   * Like {@link #matchLazily}, for {@code postings}, whose indexes {@code term} finds unless it is
+   * null.
+   */
+  public static Matcher matchTerm(
+      TermFrequencies postings, @Nullable SegmentTerm term, int maxDocument) {
+    int size = postings.getDocumentCount();
+    return size == 0 ? NONE : new SetMatcher(postings::getDocuments, size, maxDocument, term);
+  }
+
+  @Override
+  @Nullable SegmentTerm getTerm() {
+    return term;
   }
 
   @Override

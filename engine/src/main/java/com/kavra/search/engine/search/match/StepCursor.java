@@ -24,8 +24,8 @@ public final class StepCursor {
     }
 
     float getSparseNanos(float matchNanos) {
-      return (1 + matcher.getSummary().sparseBlockSize()) * SPARSE_DOCUMENT_NANOS
-          + sparseMatches * matchNanos;
+      float size = matcher.getSummary().sparseBlockSize();
+      return (size + Math.min(size, 1)) * SPARSE_DOCUMENT_NANOS + sparseMatches * matchNanos;
     }
   }
 

@@ -2,9 +2,11 @@ package com.kavra.search.engine.search.match;
 
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
+import com.kavra.search.engine.batch.LossCounter;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -106,6 +108,11 @@ public final class WeightedUnion extends Matcher {
   }
 
   @Override
+  public List<SegmentTerm> listCoveringTerms() {
+    return Disjunction.listCoveringTerms(matchers, leadCount);
+  }
+
+  @Override
   BlockSummary getSummary() {
     if (summary == null) {
       summary = BlockSummary.unite(matchers, leadCount);
@@ -135,58 +142,17 @@ public final class WeightedUnion extends Matcher {
     }
   }
 
-  /**
-   * Counts the losses in one bitmap for each binary digit, from a start at which too much
-   * overflows.
-   */
   @Override
   void fillWords(Window window, long[] words, Scratch scratch) {
-    int wordCount = window.getWordCount();
-    long[][] digits = new long[Integer.SIZE - Integer.numberOfLeadingZeros(maxLoss)][];
-    for (int digit = 0; digit < digits.length; digit++) {
-      digits[digit] = scratch.borrowLongs();
-      Arrays.fill(digits[digit], 0, wordCount, spreadBit(~maxLoss, digit));
-    }
     long[] matches = scratch.borrowLongs();
-    long[] carries = scratch.borrowLongs();
-    Arrays.fill(words, 0, wordCount, -1L);
-    for (int clause = 0; clause < matchers.length; clause++) {
-      matchers[clause].fillWords(window, matches, scratch);
-      int weight = weights[clause];
-      int firstDigit = Integer.numberOfTrailingZeros(weight);
-      for (int digit = firstDigit; digit < digits.length; digit++) {
-        addDigit(
-            digits[digit],
-            matches,
-            spreadBit(weight, digit),
-            carries,
-            digit == firstDigit ? 0 : -1L,
-            wordCount);
-      }
-      for (int i = 0; i < wordCount; i++) {
-        words[i] &= ~carries[i];
+    Arrays.fill(words, 0, window.getWordCount(), -1L);
+    try (LossCounter losses = new LossCounter(maxLoss, 0, window.getWordCount(), scratch)) {
+      for (int clause = 0; clause < matchers.length; clause++) {
+        matchers[clause].fillWords(window, matches, scratch);
+        losses.addLosses(matches, weights[clause], words);
       }
     }
-    scratch.release(carries);
     scratch.release(matches);
-    for (int digit = digits.length - 1; digit >= 0; digit--) {
-      scratch.release(digits[digit]);
-    }
-  }
-
-  private static void addDigit(
-      long[] digit, long[] matches, long weightBit, long[] carries, long carryMask, int wordCount) {
-    for (int i = 0; i < wordCount; i++) {
-      long addend = ~matches[i] & weightBit;
-      long halfSum = digit[i] ^ addend;
-      long carry = carries[i] & carryMask;
-      carries[i] = (digit[i] & addend) | (halfSum & carry);
-      digit[i] = halfSum ^ carry;
-    }
-  }
-
-  private static long spreadBit(int value, int bitIndex) {
-    return -(long) (value >>> bitIndex & 1);
   }
 
   /** Keeps the documents that lose at most {@code allowedLoss} from {@code firstClause} on. */

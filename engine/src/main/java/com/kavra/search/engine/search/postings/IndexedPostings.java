@@ -7,13 +7,24 @@ import com.kavra.search.engine.postings.TermFrequencies;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** The postings of one term, as its leaf has them. */
-record IndexedPostings(TermFrequencies term) implements Postings {
+/**
+ * The postings of one term, as its leaf has them.
+ *
+ * @param segmentTerm null unless the leaf is a large segment
+ */
+record IndexedPostings(TermFrequencies term, @Nullable SegmentTerm segmentTerm)
+    implements Postings {
+  IndexedPostings(TermFrequencies term) {
+    this(term, null);
+  }
+
   @Override
   public Matcher matchDocuments(int maxDocument) {
-    return SetMatcher.matchLazily(term::getDocuments, term.getDocumentCount(), maxDocument);
+    return SetMatcher.matchTerm(term, segmentTerm, maxDocument);
   }
 
   @Override

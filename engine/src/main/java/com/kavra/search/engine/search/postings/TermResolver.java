@@ -9,6 +9,7 @@ import com.kavra.search.engine.postings.TermLookup;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.nested.ElementLeaf;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,7 +51,7 @@ public final class TermResolver {
     if (key instanceof PostingsKey.SingleTerm term) {
       TermPostings stored = findLookup(term).getPostings(context.getLeafIndex());
       if (stored != null) {
-        return new IndexedPostings(ResidentTerm.resolvePostings(term, stored, context));
+        return createPostings(term, ResidentTerm.resolvePostings(term, stored, context), context);
       }
     }
     if (key instanceof PostingsKey.Phrase phrase
@@ -77,12 +78,21 @@ public final class TermResolver {
       TermPostings stored = requireNonNull(findLookup(term).getPostings(context.getLeafIndex()));
       TermPostings postings = ResidentTerm.resolvePostings(term, stored, context);
       slots.add(List.of(postings));
-      terms.add(new IndexedPostings(postings));
+      terms.add(createPostings(term, postings, context));
       minDocumentCount = Math.min(minDocumentCount, postings.getDocumentCount());
     }
     return minDocumentCount <= MAX_CACHED_PHRASE_CANDIDATES && context.isRecurring(phrase)
         ? context.getValue(phrase)
         : new LazyPhrasePostings(phrase, slots, terms);
+  }
+
+  private static Postings createPostings(
+      PostingsKey.SingleTerm key, TermPostings postings, LeafContext context) {
+    return new IndexedPostings(
+        postings,
+        context.getLeaf().getMaxDocument() < SegmentTerm.MIN_SEGMENT_SIZE
+            ? null
+            : new SegmentTerm(key.field(), key.term(), postings, context));
   }
 
   private TermLookup findLookup(PostingsKey.SingleTerm key) {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.rank;
 
+import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.match.ColumnMatcher;
 import com.kavra.search.engine.search.match.Conjunction;
@@ -11,20 +12,39 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prunes an order that is led by a numeric column. It takes the best values from the column's
- * index, and turns the threshold into a range filter, which skips 64 documents at a time by their
- * bounds.
+ * Prunes an order that is led by a numeric column. It takes the best values of the query's terms or
+ * of the whole column, and turns the threshold into a range filter, which skips 64 documents at a
+ * time by their bounds.
  *
  * @param scorer null if the order needs no scores
- * @param tiers null if the leaf can have no index
+ * @param tiers empty if the leaf can have no index
  */
 public record ValuePruning(
     NumericColumn column,
     NumericSortColumn order,
     @Nullable Scorer scorer,
     HitCollector collector,
-    @Nullable ValueTierSource tiers)
+    List<TierSource> tiers)
     implements Pruning {
+  /**
+   * Returns the pruning for the hits of {@code leaf} that match {@code scorer} and {@code filter}.
+   */
+  public static Pruning create(
+      Leaf leaf,
+      ColumnOrder order,
+      @Nullable Scorer scorer,
+      Matcher filter,
+      HitCollector collector) {
+    Matcher hits = scorer == null ? filter : Conjunction.intersect(scorer.getMatcher(), filter);
+    List<TierSource> tiers =
+        leaf.isGrowing()
+            ? List.of()
+            : List.of(
+                new PrefixTierSource(order, collector, hits),
+                new ValueTierSource(order, collector, leaf.getMaxDocument(), hits.getDensity()));
+    return new ValuePruning(order.column(), order.sort(), scorer, collector, tiers);
+  }
+
   @Override
   public Candidates selectCandidates() {
     Matcher matches = scorer == null ? Matcher.ALL : scorer.getMatcher();
@@ -33,7 +53,7 @@ public record ValuePruning(
 
   @Override
   public List<TierSource> createTierSources() {
-    return tiers == null ? List.of() : List.of(tiers);
+    return tiers;
   }
 
   private Matcher matchThreshold() {

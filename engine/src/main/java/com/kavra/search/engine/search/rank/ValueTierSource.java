@@ -3,18 +3,15 @@ package com.kavra.search.engine.search.rank;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.ValueIndex;
 import com.kavra.search.engine.search.sort.HitCollector;
-import com.kavra.search.engine.search.sort.NumericSortColumn;
-import com.kavra.search.model.mapping.EncodedRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.IntBuffer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the buckets of a column's {@link ValueIndex} in the order of the sort. */
-public final class ValueTierSource implements TierSource {
+final class ValueTierSource implements TierSource {
   /** Below this cost, a scan is not worth avoiding. */
   private static final float MIN_SCAN_NANOS = 4_000;
 
@@ -27,14 +24,10 @@ public final class ValueTierSource implements TierSource {
   /** The share of the cost of a scan that tiers may take to find a threshold. */
   private static final float TRIAL_SHARE = 0.5f;
 
-  private final NumericColumn column;
-  private final NumericSortColumn order;
+  private final ColumnOrder order;
   private final HitCollector collector;
   private final int maxDocument;
   private final float hitDensity;
-
-  /** The values that a hit can have. A document without a value is no hit unless this is null. */
-  private final @Nullable EncodedRange requiredRange;
 
   private final IntArrayList tier = new IntArrayList();
   private @Nullable ValueIndex index;
@@ -42,19 +35,11 @@ public final class ValueTierSource implements TierSource {
   private float scanNanos;
   private float spentNanos;
 
-  public ValueTierSource(
-      NumericColumn column,
-      NumericSortColumn order,
-      HitCollector collector,
-      int maxDocument,
-      float hitDensity,
-      @Nullable EncodedRange requiredRange) {
-    this.column = column;
+  ValueTierSource(ColumnOrder order, HitCollector collector, int maxDocument, float hitDensity) {
     this.order = order;
     this.collector = collector;
     this.maxDocument = maxDocument;
     this.hitDensity = hitDensity;
-    this.requiredRange = requiredRange;
   }
 
   @Override
@@ -78,7 +63,7 @@ public final class ValueTierSource implements TierSource {
     do {
       appendDocuments(buckets.getInitialDocuments(nextBucket));
       appendDocuments(buckets.getUpdatedDocuments(nextBucket));
-      nextBucket += order.isDescending() ? -1 : 1;
+      nextBucket += order.sort().isDescending() ? -1 : 1;
     } while (tier.size() < minSize && countCompetitiveDocuments(buckets) >= 0);
     spentNanos += (tier.size() + 1) * DOCUMENT_NANOS;
     return IntBuffer.wrap(tier.elements(), 0, tier.size());
@@ -88,9 +73,7 @@ public final class ValueTierSource implements TierSource {
   public boolean isRankingComplete() {
     return index != null
         && countCompetitiveDocuments(index) < 0
-        && (column.isDense()
-            || requiredRange != null
-            || order.getMissingKey() > collector.getThreshold());
+        && !order.canMissingValueCompete(collector);
   }
 
   private void appendDocuments(IntBuffer documents) {
@@ -106,36 +89,25 @@ public final class ValueTierSource implements TierSource {
     }
     // A search that lacks the index spends on building it about as much as on its scan.
     ValueIndex buckets =
-        column.findValueIndex(
-            maxDocument, (int) (Math.min(2 * scanNanos, MAX_BUILD_NANOS) / BUILD_DOCUMENT_NANOS));
+        order
+            .column()
+            .findValueIndex(
+                maxDocument,
+                (int) (Math.min(2 * scanNanos, MAX_BUILD_NANOS) / BUILD_DOCUMENT_NANOS));
     if (buckets == null) {
       return false;
     }
-    long firstKey = collector.getLowestKey();
-    if (requiredRange != null) {
-      firstKey =
-          Math.max(
-              firstKey,
-              order.toKey(order.isDescending() ? requiredRange.max() : requiredRange.min()));
-    }
     index = buckets;
-    nextBucket = buckets.findBucket(order.toKey(firstKey));
+    nextBucket = buckets.findBucket(order.sort().toKey(order.getFirstKey(collector)));
     return Math.min(expectedCount, countCompetitiveDocuments(buckets)) * DOCUMENT_NANOS
         <= scanNanos;
   }
 
   /** Returns the size of the remaining buckets up to the threshold, or -1 if there is none. */
   private int countCompetitiveDocuments(ValueIndex buckets) {
-    long lastKey = collector.getThreshold();
-    if (requiredRange != null) {
-      lastKey =
-          Math.min(
-              lastKey,
-              order.toKey(order.isDescending() ? requiredRange.min() : requiredRange.max()));
-    }
-    int lastBucket = buckets.findBucket(order.toKey(lastKey));
-    int lowBucket = order.isDescending() ? lastBucket : nextBucket;
-    int highBucket = order.isDescending() ? nextBucket : lastBucket;
+    int lastBucket = buckets.findBucket(order.sort().toKey(order.getLastKey(collector)));
+    int lowBucket = order.sort().isDescending() ? lastBucket : nextBucket;
+    int highBucket = order.sort().isDescending() ? nextBucket : lastBucket;
     return lowBucket > highBucket ? -1 : buckets.countInitialDocuments(lowBucket, highBucket);
   }
 }

@@ -3,7 +3,9 @@ package com.kavra.search.engine.search.score;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +152,17 @@ public final class MaxScorer extends Scorer {
       }
     }
     return tieBreaker != 0 || competitiveCount > 1 ? this : competitive;
+  }
+
+  @Override
+  public List<ScoreSum> listScoreSums() {
+    List<ScoreSum> sums = new ArrayList<>();
+    for (Scorer clause : clauses) {
+      if (tieBreaker != 0 || !sums.addAll(clause.listScoreSums())) {
+        return List.of();
+      }
+    }
+    return sums;
   }
 
   @Override

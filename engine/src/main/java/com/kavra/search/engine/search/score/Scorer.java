@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.score;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Matcher;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,14 @@ public abstract class Scorer {
 
   /** Passes the scorer of each term to {@code visitor}. */
   public abstract void visitTerms(Consumer<TermScorer> visitor);
+
+  /**
+   * Returns sums such that each remaining match scores at most one that it satisfies, or none if
+   * the score has no such bounds.
+   */
+  public List<ScoreSum> listScoreSums() {
+    return List.of();
+  }
 
   /** Returns the term whose next tier lowers the bound most for its size, if any has a tier. */
   public @Nullable TermScorer selectTerm() {

@@ -136,6 +136,25 @@ public final class SumScorer extends Scorer {
   }
 
   @Override
+  public List<ScoreSum> listScoreSums() {
+    List<ScoreSum> sums = new ArrayList<>();
+    for (int i = 0; i < required.length + optional.length; i++) {
+      boolean isRequired = i < required.length;
+      List<ScoreSum> clauseSums =
+          (isRequired ? required[i] : optional[i - required.length]).listScoreSums();
+      if (clauseSums.size() != 1) {
+        return List.of();
+      }
+      sums.add(
+          isRequired || minimumOptionalCount == optional.length
+              ? clauseSums.getFirst()
+              : clauseSums.getFirst().makeOptional());
+    }
+    ScoreSum total = required.length + minimumOptionalCount == 0 ? null : ScoreSum.addSums(sums);
+    return total == null ? List.of() : List.of(total);
+  }
+
+  @Override
   public void visitTerms(Consumer<TermScorer> visitor) {
     for (Scorer clause : required) {
       clause.visitTerms(visitor);

@@ -1,12 +1,17 @@
 package com.kavra.search.engine.search.score;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.postings.Postings;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +85,25 @@ public final class TermScorer extends Scorer {
   @Override
   public void visitTerms(Consumer<TermScorer> visitor) {
     visitor.accept(this);
+  }
+
+  /** A phrase occurs no more often than its rarest term, which therefore gets the whole weight. */
+  @Override
+  public List<ScoreSum> listScoreSums() {
+    List<ScoreSum> sums = new ArrayList<>();
+    for (SegmentTerm term : getMatcher().listRequiredTerms()) {
+      boolean isFirst = sums.isEmpty();
+      sums.add(
+          new ScoreSum(
+              bm25,
+              List.of(
+                  new ScoreSum.Summand(
+                      term,
+                      isFirst ? weight : 0,
+                      isFirst ? upperBound : 0,
+                      /* isRequired= */ true))));
+    }
+    return sums.size() <= 1 ? sums : List.of(requireNonNull(ScoreSum.addSums(sums)));
   }
 
   public FieldLengths getLengths() {

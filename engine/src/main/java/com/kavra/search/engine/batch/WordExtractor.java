@@ -1,18 +1,15 @@
-package com.kavra.search.engine.search.match;
-
-import com.kavra.search.engine.batch.BatchConsumer;
-import com.kavra.search.engine.batch.Compaction;
-import com.kavra.search.engine.batch.Scratch;
+package com.kavra.search.engine.batch;
 
 /** Turns bitmap words into batches of the indexes of their set bits. */
-final class WordExtractor {
+public final class WordExtractor {
   private WordExtractor() {}
 
   /**
    * Passes the indexes of the set bits in the first {@code wordCount} of {@code words} to {@code
    * consumer}.
    */
-  static void extractBits(long[] words, int wordCount, Scratch scratch, BatchConsumer consumer) {
+  public static void extractBits(
+      long[] words, int wordCount, Scratch scratch, BatchConsumer consumer) {
     int[] wordIndexes = scratch.borrowInts();
     int[] bitIndexes = scratch.borrowInts();
     // Listing the non-zero words first avoids a mispredicted branch for each word.
