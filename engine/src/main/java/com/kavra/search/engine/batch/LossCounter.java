@@ -11,35 +11,49 @@ public final class LossCounter implements AutoCloseable {
   private final Scratch scratch;
   private final long[][] digits;
   private final long[] carries;
-  private final int startWord;
-  private final int endWord;
+  private final int maxLoss;
+  private final int wordCount;
+  private boolean hasLosses;
 
   /**
-   * Borrows arrays from {@code scratch} until {@link #close}, for the documents of the words from
-   * {@code startWord} to {@code endWord - 1}.
+   * Borrows arrays from {@code scratch} until {@link #close}, for the documents of {@code
+   * wordCount} words.
    */
-  public LossCounter(int maxLoss, int startWord, int endWord, Scratch scratch) {
+  public LossCounter(int maxLoss, int wordCount, Scratch scratch) {
     this.scratch = scratch;
-    this.startWord = startWord;
-    this.endWord = endWord;
+    this.maxLoss = maxLoss;
+    this.wordCount = wordCount;
     this.digits = new long[Integer.SIZE - Integer.numberOfLeadingZeros(maxLoss)][];
     for (int digit = 0; digit < digits.length; digit++) {
       digits[digit] = scratch.borrowLongs();
-      Arrays.fill(digits[digit], startWord, endWord, spreadBit(~maxLoss, digit));
     }
     this.carries = scratch.borrowLongs();
   }
 
   /**
-   * Adds {@code weight}, from 1 to {@code maxLoss}, to the loss of the documents outside {@code
-   * matches}, and clears in {@code survivors} those whose loss then exceeds {@code maxLoss}.
+   * Adds {@code weight} to the loss of the documents outside {@code matches}, and clears in {@code
+   * survivors} those whose loss then exceeds {@code maxLoss}.
    */
   public void addLosses(long[] matches, int weight, long[] survivors) {
+    if (weight > maxLoss) {
+      for (int i = 0; i < wordCount; i++) {
+        survivors[i] &= matches[i];
+      }
+    } else if (weight > 0) {
+      addSmallLosses(matches, weight, survivors);
+    }
+  }
+
+  private void addSmallLosses(long[] matches, int weight, long[] survivors) {
+    for (int digit = 0; digit < digits.length && !hasLosses; digit++) {
+      Arrays.fill(digits[digit], 0, wordCount, spreadBit(~maxLoss, digit));
+    }
+    hasLosses = true;
     int firstDigit = Integer.numberOfTrailingZeros(weight);
     for (int digit = firstDigit; digit < digits.length; digit++) {
       addDigit(digits[digit], matches, spreadBit(weight, digit), digit == firstDigit ? 0 : -1L);
     }
-    for (int i = startWord; i < endWord; i++) {
+    for (int i = 0; i < wordCount; i++) {
       survivors[i] &= ~carries[i];
     }
   }
@@ -53,7 +67,7 @@ public final class LossCounter implements AutoCloseable {
   }
 
   private void addDigit(long[] digit, long[] matches, long weightBit, long carryMask) {
-    for (int i = startWord; i < endWord; i++) {
+    for (int i = 0; i < wordCount; i++) {
       long addend = ~matches[i] & weightBit;
       long halfSum = digit[i] ^ addend;
       long carry = carries[i] & carryMask;

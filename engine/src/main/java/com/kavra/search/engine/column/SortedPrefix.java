@@ -62,9 +62,9 @@ public final class SortedPrefix {
     return Math.clamp(setSize / INVERSE_SHARE, 4 * BUCKET_SIZE, MAX_SIZE);
   }
 
-  /** Returns the heap size of the prefix of a set of {@code setSize}, at half of its life. */
-  public static long estimateMemoryBytes(int setSize) {
-    return 6L * computeSize(setSize);
+  /** Returns the heap size at half of this prefix's life. */
+  public long getMemoryBytes() {
+    return 6L * documents.length;
   }
 
   /**

@@ -37,6 +37,11 @@ public final class SortedPrefixBuilder implements StepwiseBuilder<SortedPrefix> 
     this.keys = new long[documents.length];
   }
 
+  /** Returns about the heap that a builder for a set of {@code setSize} holds. */
+  public static long estimateMemoryBytes(int setSize) {
+    return 2L * (Integer.BYTES + Long.BYTES) * SortedPrefix.computeSize(setSize);
+  }
+
   @Override
   public @Nullable SortedPrefix advance(Scratch scratch) {
     VersionedArray.Reader column = log.column.openReader(VersionedArray.LATEST);

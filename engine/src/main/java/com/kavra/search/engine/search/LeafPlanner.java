@@ -184,10 +184,7 @@ final class LeafPlanner {
     SortPlan sort = state.search().getSort();
     if (scorer != null && sort.isLedByRelevance()) {
       return new ScorePruning(
-          scorer,
-          filter,
-          collector,
-          cachedRanking == null ? null : cachedRanking.openTiers(collector));
+          scorer, collector, cachedRanking == null ? null : cachedRanking.openTiers(collector));
     }
     if (!sort.needsAllScores()
         && sort.keys().getFirst() instanceof SortKey.Doc(boolean descending)

@@ -18,6 +18,11 @@ public interface CacheKey<V extends LeafValue> {
   /** Returns the approximate heap size of this key. */
   long getMemoryBytes();
 
+  /** Returns how many requests for a missing optional value cost about as much as computing it. */
+  default int getRequestsBeforeAdmission() {
+    return 4;
+  }
+
   default Kind getKind() {
     return Kind.FIELD_DATA;
   }

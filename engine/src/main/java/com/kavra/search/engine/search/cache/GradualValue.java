@@ -13,33 +13,44 @@ import org.jspecify.annotations.Nullable;
  * must not keep a snapshot.
  */
 public final class GradualValue<V> implements LeafValue {
-  private static final int STEPS_PER_SEARCH = 6;
+  private static final int STEPS_PER_SEARCH = Integer.getInteger("x.steps", 16);
 
   private final long memoryBytes;
 
   /** Null while a thread uses it, and for good once it has finished or thrown. */
   private final AtomicReference<@Nullable StepwiseBuilder<V>> idleBuilder;
 
-  private volatile @Nullable V value;
+  private final @Nullable V value;
 
-  /** Creates an unbuilt value, for which the cache charges {@code memoryBytes} from the start. */
-  public GradualValue(StepwiseBuilder<V> builder, long memoryBytes) {
+  private GradualValue(@Nullable StepwiseBuilder<V> builder, @Nullable V value, long memoryBytes) {
     this.idleBuilder = new AtomicReference<>(builder);
+    this.value = value;
     this.memoryBytes = memoryBytes;
   }
 
+  /** Caches and returns an unbuilt value, whose {@code builder} needs about {@code memoryBytes}. */
+  public static <V> GradualValue<V> start(
+      LeafContext context, GradualKey<V> key, StepwiseBuilder<V> builder, long memoryBytes) {
+    GradualValue<V> unbuilt = new GradualValue<>(builder, null, memoryBytes);
+    context.putOptionalValue(key, unbuilt);
+    return unbuilt;
+  }
+
   /** Continues the build if it is unfinished, and returns the value if it is then complete. */
-  public @Nullable V findValue() {
-    V result = value;
-    StepwiseBuilder<V> builder = result == null ? idleBuilder.getAndSet(null) : null;
-    if (builder != null) {
-      for (int step = 0; step < STEPS_PER_SEARCH && result == null; step++) {
-        result = builder.advance(Scratch.getForThread());
-      }
-      value = result;
-      idleBuilder.set(result == null ? builder : null);
+  public @Nullable V findValue(LeafContext context, GradualKey<V> key) {
+    StepwiseBuilder<V> builder = value == null ? idleBuilder.getAndSet(null) : null;
+    if (builder == null) {
+      return value;
     }
-    return result;
+    for (int step = 0; step < STEPS_PER_SEARCH; step++) {
+      V result = builder.advance(Scratch.getForThread());
+      if (result != null) {
+        context.putOptionalValue(key, new GradualValue<>(null, result, key.measureValue(result)));
+        return result;
+      }
+    }
+    idleBuilder.set(builder);
+    return null;
   }
 
   @Override

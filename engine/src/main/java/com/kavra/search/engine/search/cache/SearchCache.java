@@ -26,9 +26,6 @@ public final class SearchCache {
    */
   private static final int INVERSE_TEXT_SHARE = 3;
 
-  /** A ranking costs several searches to compute, so it waits for this many requests. */
-  private static final int REQUESTS_BEFORE_ADMISSION = 4;
-
   /** Built values take at most this multiple of the capacity, however much heap is free. */
   private static final int MAX_BUILT_MULTIPLE = 2;
 
@@ -100,6 +97,7 @@ public final class SearchCache {
   }
 
   public Statistics getStatistics() {
+
     return new Statistics(
         postingsLookups.hits().sum(),
         postingsLookups.misses().sum(),
@@ -133,6 +131,7 @@ public final class SearchCache {
   /** Counts a request for a missing ranking, and returns whether it is now worth computing. */
   boolean recordRequest(CacheScope scope, CacheKey<?> key) {
     return capacityBytes > 0
-        && repeats.recordRequest(31 * key.hashCode() + scope.hashCode(), REQUESTS_BEFORE_ADMISSION);
+        && repeats.recordRequest(
+            31 * key.hashCode() + scope.hashCode(), key.getRequestsBeforeAdmission());
   }
 }

@@ -27,8 +27,10 @@ public final class Conjunction extends Matcher {
 
   private @Nullable BlockSummary summary;
 
-  /** Chosen with {@link #summary}. If there is one, it leads in every block. */
-  private @Nullable SignatureLead signatureLead;
+  /**
+   * What enumerates the matches: this instance, or one with combined terms. Chosen on first use.
+   */
+  private @Nullable Matcher enumerator;
 
   private Conjunction(Matcher[] clauses) {
     super(estimateDensity(clauses), estimateProbeNanos(clauses), estimateWordNanos(clauses));
@@ -84,23 +86,30 @@ public final class Conjunction extends Matcher {
         : intersect(Arrays.copyOf(selected, selectedCount));
   }
 
+  /** Like {@link #intersect}, for a matcher that uses no co-occurrence index. */
+  static Matcher intersectPostings(Matcher[] matchers) {
+    Matcher result = intersect(matchers);
+    if (result instanceof Conjunction conjunction) {
+      conjunction.enumerator = conjunction;
+    }
+    return result;
+  }
+
   @Override
   BlockSummary getSummary() {
     if (summary == null) {
-      signatureLead = chooseSignatureLead();
       summary =
-          signatureLead == null ? BlockSummary.intersect(clauses) : signatureLead.createSummary();
+          getEnumerator() == this ? BlockSummary.intersect(clauses) : getEnumerator().getSummary();
     }
     return summary;
   }
 
-  private @Nullable SignatureLead chooseSignatureLead() {
-    SignatureLead lead = SignatureLead.find(clauses);
-    return lead == null
-            || lead.matches().getEstimatedCount()
-                > lead.getTerm().getDocumentCount() / Integer.getInteger("x.sel", 5)
-        ? null
-        : lead;
+  private Matcher getEnumerator() {
+    if (enumerator == null) {
+      Matcher[] combined = CooccurrenceMatcher.combineTerms(clauses);
+      enumerator = combined.length == clauses.length ? this : intersect(combined);
+    }
+    return enumerator;
   }
 
   @Override
@@ -133,6 +142,9 @@ public final class Conjunction extends Matcher {
   /** Assumes that the clauses are independent. */
   @Override
   public @Nullable Matcher selectCountingSubset(float minDensity) {
+    if (getEnumerator() != this) {
+      return getEnumerator().selectCountingSubset(minDensity);
+    }
     float density = 1;
     for (Matcher clause : clauses) {
       density *= clause.getDensity();
@@ -148,12 +160,7 @@ public final class Conjunction extends Matcher {
       subsets[i] = subset;
       density = otherDensity * subset.getDensity();
     }
-    Matcher subset = intersect(subsets);
-    if (subset instanceof Conjunction conjunction && conjunction.summary == null) {
-      // A signature lead lists all its candidates at once, and a count needs only the first blocks.
-      conjunction.summary = BlockSummary.intersect(conjunction.clauses);
-    }
-    return subset;
+    return Arrays.equals(subsets, clauses) ? this : intersect(subsets);
   }
 
   @Override
@@ -192,15 +199,8 @@ public final class Conjunction extends Matcher {
 
   @Override
   void scanSparse(BlockSet blocks, Scratch scratch, BatchConsumer consumer) {
-    if (signatureLead != null) {
-      Matcher lead = signatureLead.clause();
-      signatureLead
-          .matches()
-          .scanBlocks(
-              blocks,
-              scratch,
-              (documents, count) ->
-                  consumer.acceptIfAny(documents, retainOthers(lead, documents, count, scratch)));
+    if (getEnumerator() != this) {
+      getEnumerator().scanSparse(blocks, scratch, consumer);
       return;
     }
     Matcher[] leads = clauses.clone();

@@ -146,7 +146,7 @@ public final class WeightedUnion extends Matcher {
   void fillWords(Window window, long[] words, Scratch scratch) {
     long[] matches = scratch.borrowLongs();
     Arrays.fill(words, 0, window.getWordCount(), -1L);
-    try (LossCounter losses = new LossCounter(maxLoss, 0, window.getWordCount(), scratch)) {
+    try (LossCounter losses = new LossCounter(maxLoss, window.getWordCount(), scratch)) {
       for (int clause = 0; clause < matchers.length; clause++) {
         matchers[clause].fillWords(window, matches, scratch);
         losses.addLosses(matches, weights[clause], words);

@@ -3,7 +3,6 @@ package com.kavra.search.engine.search.rank;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.LengthStratum;
 import com.kavra.search.engine.postings.set.BlockSet;
-import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.score.TermScorer;
 import com.kavra.search.engine.search.sort.HitCollector;
@@ -20,7 +19,7 @@ public final class ScorePruning implements Pruning {
   private static final float MIN_DENSITY_FOR_STRATA = 1e-4f;
 
   private final Scorer scorer;
-  private final Matcher filter;
+
   private final HitCollector collector;
   private final @Nullable TierSource cachedRanking;
 
@@ -29,10 +28,9 @@ public final class ScorePruning implements Pruning {
 
   private List<LengthStratum> strata = LengthStratum.UNKNOWN_LENGTHS;
 
-  public ScorePruning(
-      Scorer scorer, Matcher filter, HitCollector collector, @Nullable TierSource cachedRanking) {
+  public ScorePruning(Scorer scorer, HitCollector collector, @Nullable TierSource cachedRanking) {
     this.scorer = scorer;
-    this.filter = filter;
+
     this.collector = collector;
     this.cachedRanking = cachedRanking;
   }
@@ -50,9 +48,9 @@ public final class ScorePruning implements Pruning {
     if (cachedRanking != null) {
       sources.add(cachedRanking);
     }
-    TierSource signatures = SignatureTierSource.create(scorer, filter, collector);
-    if (signatures != null) {
-      sources.add(signatures);
+    TierSource cooccurrences = CooccurrenceTierSource.create(scorer, collector);
+    if (cooccurrences != null) {
+      sources.add(cooccurrences);
     }
     sources.add(new ImpactTierSource(scorer, collector));
     return sources;

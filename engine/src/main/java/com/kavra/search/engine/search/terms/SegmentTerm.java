@@ -2,23 +2,26 @@ package com.kavra.search.engine.search.terms;
 
 import static java.util.Objects.requireNonNull;
 
-import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.batch.StepwiseBuilder;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.SortedPrefix;
 import com.kavra.search.engine.column.SortedPrefixBuilder;
 import com.kavra.search.engine.column.UpdateLog;
+import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.TermPostings;
-import com.kavra.search.engine.postings.signature.DocumentSignatures;
-import com.kavra.search.engine.postings.signature.DocumentSignaturesBuilder;
-import com.kavra.search.engine.postings.signature.SignatureList;
-import com.kavra.search.engine.postings.signature.SignatureListBuilder;
-import com.kavra.search.engine.postings.signature.SignatureMatches;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndexBuilder;
+import com.kavra.search.engine.postings.cooccurrence.ForwardIndex;
+import com.kavra.search.engine.postings.cooccurrence.ForwardIndexBuilder;
+import com.kavra.search.engine.postings.cooccurrence.TermIntersection;
+import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.cache.CacheKey;
+import com.kavra.search.engine.search.cache.GradualKey;
 import com.kavra.search.engine.search.cache.GradualValue;
 import com.kavra.search.engine.search.cache.LeafContext;
-import java.util.function.Supplier;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -30,38 +33,66 @@ public final class SegmentTerm {
   /** A smaller segment is searched in about the time that finding these indexes takes. */
   public static final int MIN_SEGMENT_SIZE = Integer.getInteger("x.minseg", 1 << 15);
 
-  /** An index of so few documents is built at the first request for it. */
-  private static final int MAX_IMMEDIATE_SIZE = 4096;
+  /** The reverse of the order in which a {@link ForwardIndex} numbers terms. */
+  public static final Comparator<SegmentTerm> RAREST_FIRST =
+      Comparator.comparingInt(SegmentTerm::getDocumentCount)
+          .thenComparing(term -> new BytesRef(term.term));
 
-  /** The signatures of a longer field would have most of their bits set. */
+  /** The pairs of terms in a document grow with the square of its length. */
   private static final float MAX_AVERAGE_LENGTH = 20;
+
+  private static final int UNKNOWN_NUMBER = -1;
 
   private final String field;
   private final String term;
   private final TermPostings postings;
   private final LeafContext context;
-  private @Nullable SignatureMatches lastMatches;
+  private @Nullable ForwardIndex forwardIndex;
+  private boolean hasRequestedCooccurrences;
+  private @Nullable CooccurrenceIndex cooccurrences;
+  private int number = UNKNOWN_NUMBER;
+  private @Nullable TermIntersection lastIntersection;
 
-  private record SignaturesKey(String field) implements CacheKey<GradualValue<DocumentSignatures>> {
+  private record ForwardKey(String field) implements GradualKey<ForwardIndex> {
     @Override
     public long getMemoryBytes() {
       return field.length();
     }
+
+    @Override
+    public long measureValue(ForwardIndex value) {
+      return value.getMemoryBytes();
+    }
   }
 
-  private record ListKey(String field, String term, String signatureField)
-      implements CacheKey<GradualValue<SignatureList>> {
+  private record CooccurrenceKey(String field, String term)
+      implements GradualKey<CooccurrenceIndex> {
     @Override
     public long getMemoryBytes() {
       return term.length();
     }
+
+    @Override
+    public int getRequestsBeforeAdmission() {
+      return 16;
+    }
+
+    @Override
+    public long measureValue(CooccurrenceIndex value) {
+      return value.getMemoryBytes();
+    }
   }
 
   private record OrderKey(String field, String term, UpdateLog column, boolean isDescending)
-      implements CacheKey<GradualValue<SortedPrefix>> {
+      implements GradualKey<SortedPrefix> {
     @Override
     public long getMemoryBytes() {
       return term.length();
+    }
+
+    @Override
+    public long measureValue(SortedPrefix value) {
+      return value.getMemoryBytes();
     }
   }
 
@@ -80,111 +111,124 @@ public final class SegmentTerm {
     return postings.getDocumentCount();
   }
 
+  public DocumentSet getDocuments() {
+    return postings.getDocuments();
+  }
+
+  public int getMaxDocument() {
+    return context.getLeaf().getMaxDocument();
+  }
+
   /** Returns whether {@code other}, of the same segment, is the same term of the same field. */
   public boolean isSameTerm(SegmentTerm other) {
     return term.equals(other.term) && field.equals(other.field);
   }
 
+  /** Returns this term's number in the forward index of its field, as of the first call. */
+  public int getNumber() {
+    if (number == UNKNOWN_NUMBER) {
+      forwardIndex = findForwardIndex();
+      number = forwardIndex == null ? ForwardIndex.RARE_TERM : forwardIndex.findTermNumber(term);
+    }
+    return number;
+  }
+
+  /** Returns whether the co-occurrence index of this term lists the documents of {@code other}. */
+  public boolean listsTerm(SegmentTerm other) {
+    return field.equals(other.field)
+        && !term.equals(other.term)
+        && RAREST_FIRST.compare(this, other) < 0
+        && other.getNumber() != ForwardIndex.RARE_TERM;
+  }
+
+  /** Returns this term's co-occurrence index, as of the first call. */
+  public @Nullable CooccurrenceIndex findCooccurrenceIndex() {
+    if (!hasRequestedCooccurrences) {
+      hasRequestedCooccurrences = true;
+      cooccurrences = requestCooccurrenceIndex();
+    }
+    return cooccurrences;
+  }
+
+  private @Nullable CooccurrenceIndex requestCooccurrenceIndex() {
+    CooccurrenceKey key = new CooccurrenceKey(field, term);
+    GradualValue<CooccurrenceIndex> index = context.findOptionalValue(key);
+    if (index == null) {
+      int ownNumber = getNumber();
+      long memoryBytes = CooccurrenceIndexBuilder.estimateMemoryBytes(getDocumentCount());
+      if (forwardIndex == null
+          || forwardIndex.getTermCount() == 0
+          || !isWorthBuilding(key, memoryBytes)) {
+        return null;
+      }
+      FieldLengths lengths = requireNonNull(context.getLeaf().getFieldLengths(field));
+      index =
+          GradualValue.start(
+              context,
+              key,
+              new CooccurrenceIndexBuilder(postings, ownNumber, forwardIndex, lengths),
+              memoryBytes);
+    }
+    return index.findValue(context, key);
+  }
+
   /**
-   * Returns bits that every document of this term has in the list of {@code lead} for this term's
-   * field.
+   * Returns the documents that also have {@code listedTerms}, for each of which {@link #listsTerm}
+   * holds.
    */
-  public long computeMaskBeside(SegmentTerm lead) {
-    if (isSameTerm(lead)
-        || (field.equals(lead.field) && getDocumentCount() < lead.getDocumentCount())) {
-      return 0;
+  public @Nullable TermIntersection findIntersection(List<SegmentTerm> listedTerms) {
+    int[] numbers = new int[listedTerms.size()];
+    Arrays.setAll(numbers, i -> listedTerms.get(i).getNumber());
+    if (lastIntersection == null || !lastIntersection.hasTerms(numbers)) {
+      CooccurrenceIndex index = findCooccurrenceIndex();
+      lastIntersection = index == null ? null : new TermIntersection(index, numbers);
     }
-    DocumentSignatures signatures = findSignatures(field);
-    return signatures == null
-        ? 0
-        : signatures.getLayout().computeMask(new BytesRef(term), getDocumentCount());
-  }
-
-  /** Returns this term's documents with their signatures in {@code signatureField}. */
-  public @Nullable SignatureList findSignatureList(String signatureField) {
-    DocumentSignatures signatures = findSignatures(signatureField);
-    if (signatures == null) {
-      return null;
-    }
-    int sliceCount =
-        signatures
-            .getLayout()
-            .countLeadingBits(signatureField.equals(field) ? getDocumentCount() : 0);
-    return findIndex(
-        new ListKey(field, term, signatureField),
-        getDocumentCount(),
-        SignatureList.estimateMemoryBytes(getDocumentCount(), sliceCount),
-        () ->
-            new SignatureListBuilder(
-                postings.getDocuments(),
-                signatures,
-                requireNonNull(context.getLeaf().getFieldLengths(signatureField)),
-                sliceCount));
-  }
-
-  /** Returns the documents of {@link #findSignatureList} that have {@code mask}. */
-  public @Nullable SignatureMatches findMatches(String signatureField, long mask) {
-    SignatureList list = findSignatureList(signatureField);
-    if (list == null) {
-      return null;
-    }
-    if (lastMatches == null || !lastMatches.isResultOf(list, mask)) {
-      lastMatches = new SignatureMatches(list, mask);
-    }
-    return lastMatches;
+    return lastIntersection;
   }
 
   /** Returns this term's first documents in the order of {@code column}, as of its snapshot. */
   public SortedPrefix.@Nullable Cursor findSortedPrefix(
       NumericColumn column, boolean isDescending) {
-    UpdateLog log = column.findUpdateLog(context.getLeaf().getMaxDocument());
+    UpdateLog log = column.findUpdateLog(getMaxDocument());
     if (log == null) {
       return null;
     }
     OrderKey key = new OrderKey(field, term, log, isDescending);
-    long memoryBytes = SortedPrefix.estimateMemoryBytes(getDocumentCount());
-    Supplier<StepwiseBuilder<SortedPrefix>> builder =
-        () -> new SortedPrefixBuilder(postings.getDocuments(), log, isDescending);
-    SortedPrefix prefix = findIndex(key, getDocumentCount() / 8, memoryBytes, builder);
-    if (prefix != null && prefix.isStale(getDocumentCount())) {
-      prefix = startBuild(key, memoryBytes, builder).findValue();
+    GradualValue<SortedPrefix> index = context.findOptionalValue(key);
+    SortedPrefix prefix = index == null ? null : index.findValue(context, key);
+    long memoryBytes = SortedPrefixBuilder.estimateMemoryBytes(getDocumentCount());
+    if (index == null
+        ? isWorthBuilding(key, memoryBytes)
+        : prefix != null && prefix.isStale(getDocumentCount())) {
+      prefix =
+          GradualValue.start(
+                  context,
+                  key,
+                  new SortedPrefixBuilder(postings.getDocuments(), log, isDescending),
+                  memoryBytes)
+              .findValue(context, key);
     }
     return prefix == null ? null : prefix.openCursor(column, postings::getDocuments);
   }
 
-  private @Nullable DocumentSignatures findSignatures(String signatureField) {
-    Leaf leaf = context.getLeaf();
-    if (!(leaf.getTerms(signatureField) instanceof StoredField terms)
+  private @Nullable ForwardIndex findForwardIndex() {
+    if (!(context.getLeaf().getTerms(field) instanceof StoredField terms)
         || !terms.hasPositions()
         || terms.getAverageLength() > MAX_AVERAGE_LENGTH) {
       return null;
     }
-    int maxDocument = leaf.getMaxDocument();
-    return findIndex(
-        new SignaturesKey(signatureField),
-        maxDocument,
-        (long) maxDocument * Long.BYTES,
-        () -> new DocumentSignaturesBuilder(terms, maxDocument));
-  }
-
-  private <V> @Nullable V findIndex(
-      CacheKey<GradualValue<V>> key,
-      int size,
-      long memoryBytes,
-      Supplier<StepwiseBuilder<V>> builder) {
-    GradualValue<V> index = context.findOptionalValue(key);
-    if (index == null
-        && context.canKeep(key, memoryBytes)
-        && (size <= MAX_IMMEDIATE_SIZE || context.isRecurring(key))) {
-      index = startBuild(key, memoryBytes, builder);
+    ForwardKey key = new ForwardKey(field);
+    GradualValue<ForwardIndex> index = context.findOptionalValue(key);
+    long memoryBytes = (long) (Character.BYTES * terms.getAverageLength() * getMaxDocument());
+    if (index == null && isWorthBuilding(key, memoryBytes)) {
+      index =
+          GradualValue.start(
+              context, key, new ForwardIndexBuilder(terms, getMaxDocument()), memoryBytes);
     }
-    return index == null ? null : index.findValue();
+    return index == null ? null : index.findValue(context, key);
   }
 
-  private <V> GradualValue<V> startBuild(
-      CacheKey<GradualValue<V>> key, long memoryBytes, Supplier<StepwiseBuilder<V>> builder) {
-    GradualValue<V> index = new GradualValue<>(builder.get(), memoryBytes);
-    context.putOptionalValue(key, index);
-    return index;
+  private boolean isWorthBuilding(CacheKey<?> key, long memoryBytes) {
+    return context.isRecurring(key) && context.canKeep(key, memoryBytes);
   }
 }

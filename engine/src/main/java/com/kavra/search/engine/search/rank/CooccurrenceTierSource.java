@@ -3,8 +3,7 @@ package com.kavra.search.engine.search.rank;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.postings.signature.SignatureList;
-import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
 import com.kavra.search.engine.search.score.ScoreSum;
 import com.kavra.search.engine.search.score.ScoreSum.Summand;
 import com.kavra.search.engine.search.score.Scorer;
@@ -22,24 +21,21 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ranks a text of several terms from their {@link SignatureList}s. Each document is found in the
- * list of the rarest term that it has, and of the candidates that a scan yields, those with the
- * highest bounds are evaluated first. Not thread-safe. See journal/posting-signatures.md.
+ * Ranks a text of several terms from their {@link CooccurrenceIndex}s. Each document is found in
+ * the list of the rarest term that it has, and of the candidates that a scan yields, those with the
+ * highest bounds are evaluated first. Not thread-safe. See journal/cooccurrence-index.md.
  */
-final class SignatureTierSource implements TierSource {
+final class CooccurrenceTierSource implements TierSource {
   private static final Comparator<Summand> RAREST_FIRST =
-      Comparator.comparingInt(summand -> summand.term().getDocumentCount());
+      Comparator.comparing(Summand::term, SegmentTerm.RAREST_FIRST);
 
-  /** With more terms, most signatures admit some that the document lacks. */
+  /** The work grows with the square of the number of terms. */
   private static final int MAX_TERM_COUNT = 12;
 
   /**
    * Estimating the cost of a scan of blocks costs about as much as evaluating this many documents.
    */
   private static final int FIRST_COST_CHECK = 1024;
-
-  /** The positions that cost as much to scan as one document to evaluate. */
-  private static final int POSITIONS_PER_DOCUMENT = 256;
 
   private static final int FIRST_RANGE = Integer.getInteger("x.range", 512);
   private static final int POOL = Integer.getInteger("x.pool", 128);
@@ -50,7 +46,7 @@ final class SignatureTierSource implements TierSource {
   /** For each candidate, the bits of its bound above its document. Ascending between scans. */
   private final LongArrayList candidates = new LongArrayList();
 
-  private @Nullable SignatureScan scan;
+  private @Nullable CooccurrenceScan scan;
   private boolean hasGivenUp;
   private int rangeSize = FIRST_RANGE;
   private int tierSize;
@@ -68,28 +64,21 @@ final class SignatureTierSource implements TierSource {
     }
   }
 
-  private SignatureTierSource(HitCollector collector) {
+  private CooccurrenceTierSource(HitCollector collector) {
     this.collector = collector;
   }
 
-  /**
-   * Returns the source for the hits that match {@code scorer} and {@code filter}, or null if it has
-   * none.
-   */
-  static @Nullable TierSource create(Scorer scorer, Matcher filter, HitCollector collector) {
+  /** Returns the source for the hits that match {@code scorer} , or null if it has none. */
+  static @Nullable TierSource create(Scorer scorer, HitCollector collector) {
     List<ScoreSum> sums = scorer.listScoreSums();
-    SignatureTierSource source = new SignatureTierSource(collector);
+    CooccurrenceTierSource source = new CooccurrenceTierSource(collector);
     boolean combinesTerms = false;
     for (ScoreSum sum : sums) {
       if (sum.summands().size() > MAX_TERM_COUNT) {
         return null;
       }
-      source.addLeads(sum, filter.listRequiredTerms());
-    }
-    for (Lead lead : source.leads) {
-      combinesTerms |=
-          !lead.term.isSameTerm(lead.sum.summands().getLast().term())
-              || lead.sum.summands().size() > 1;
+      source.addLeads(sum);
+      combinesTerms |= sum.summands().size() > 1;
     }
     return combinesTerms ? source : null;
   }
@@ -122,17 +111,14 @@ final class SignatureTierSource implements TierSource {
     return !hasGivenUp && scan == null && leads.isEmpty() && candidates.isEmpty();
   }
 
-  private void addLeads(ScoreSum sum, List<SegmentTerm> filterTerms) {
+  private void addLeads(ScoreSum sum) {
     List<Summand> summands = new ArrayList<>(sum.summands());
     summands.sort(RAREST_FIRST);
     SegmentTerm required = null;
     for (Summand summand : summands.reversed()) {
       required = summand.isRequired() ? summand.term() : required;
     }
-    for (SegmentTerm term : filterTerms) {
-      SegmentTerm rival = required == null ? summands.getFirst().term() : required;
-      required = term.getDocumentCount() < rival.getDocumentCount() ? term : required;
-    }
+
     if (required != null) {
       leads.add(new Lead(required, new ScoreSum(sum.bm25(), summands)));
       return;
@@ -155,24 +141,42 @@ final class SignatureTierSource implements TierSource {
     candidates.clear();
     int scannedCount = 0;
     while (candidates.size() < POOL
-        && scannedCount < 4 * SignatureList.PAGE_SIZE
+        && scannedCount < 4 * CooccurrenceIndex.MAX_RANGE_SIZE
         && openScan(minScore)) {
       requireNonNull(scan)
-          .scanRange(
-              minScore,
-              rangeSize,
-              Scratch.getForThread(),
-              (document, maxScore) ->
-                  candidates.add(
-                      (long) Float.floatToRawIntBits(maxScore) << Integer.SIZE | document));
+          .scanRange(minScore, rangeSize, Scratch.getForThread(), this::addCandidate);
       scannedCount += rangeSize;
       rangeSize =
           Math.min(
               candidates.size() > 4 * Scratch.BATCH_SIZE ? rangeSize : 4 * rangeSize,
-              SignatureList.PAGE_SIZE);
+              CooccurrenceIndex.MAX_RANGE_SIZE);
     }
     Arrays.sort(candidates.elements(), 0, candidates.size());
     tierSize = collector.getLimit() + 8;
+  }
+
+  /**
+   * Makes every document of a rare optional term a candidate, and returns whether {@code lead} is
+   * one.
+   */
+  private boolean listDocuments(Lead lead) {
+    int count = lead.term.getDocumentCount();
+    if (count > Scratch.BATCH_SIZE
+        || leads.isEmpty()
+        || lead.sum.summands().getFirst().isRequired()) {
+      return false;
+    }
+    int[] documents = new int[count];
+    lead.term.getDocuments().copyMembers(0, documents, 0, count);
+    float maxScore = lead.computeMaxScore();
+    for (int document : documents) {
+      addCandidate(document, maxScore);
+    }
+    return true;
+  }
+
+  private void addCandidate(int document, float maxScore) {
+    candidates.add((long) Float.floatToRawIntBits(maxScore) << Integer.SIZE | document);
   }
 
   /** Moves to the next list if the current one is read, and returns whether there is one. */
@@ -181,12 +185,9 @@ final class SignatureTierSource implements TierSource {
     while (scan == null && !hasGivenUp && !leads.isEmpty()) {
       Lead lead = leads.remove();
       if (lead.computeMaxScore() >= minScore) {
-        SignatureList list = lead.term.findSignatureList(lead.sum.getField());
-        hasGivenUp = list == null;
-        scan =
-            list == null
-                ? null
-                : new SignatureScan(list, lead.term, lead.sum.summands(), lead.sum.bm25());
+        CooccurrenceIndex list = lead.term.findCooccurrenceIndex();
+        hasGivenUp = list == null && !listDocuments(lead);
+        scan = list == null ? null : new CooccurrenceScan(list, lead.term, lead.sum);
       }
     }
     return scan != null;
