@@ -1,5 +1,6 @@
 package com.kavra.search.transport;
 
+import com.google.common.base.Ascii;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -9,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -21,8 +23,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the event loops, and creates sockets with their options and TLS. Thread-safe. */
@@ -43,6 +49,13 @@ final class ChannelFactory implements AutoCloseable {
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
   private final EventLoopGroup eventLoops;
+
+  /**
+   * One loop for each lane whose messages must not wait for a loop that polls. Empty on a small
+   * node.
+   */
+  private final Map<Lane, EventLoopGroup> dedicatedLoops = new EnumMap<>(Lane.class);
+
   private final LargeFrameExecutor largeFrameExecutor;
   private final BackgroundResolverGroup resolvers = new BackgroundResolverGroup();
 
@@ -52,19 +65,32 @@ final class ChannelFactory implements AutoCloseable {
     int eventLoopCount = Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS);
     largeFrameExecutor =
         new LargeFrameExecutor(eventLoopCount + 1, Runtime.getRuntime().maxMemory() / 128);
+    IoHandlerFactory ioHandlers =
+        useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     eventLoops =
         PollingEventLoop.createGroup(
-            eventLoopCount,
-            new DefaultThreadFactory("transport", /* daemon= */ true),
-            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            eventLoopCount, new DefaultThreadFactory("transport", /* daemon= */ true), ioHandlers);
+    if (eventLoopCount > 1) {
+      for (Lane lane : List.of(Lane.QUORUM, Lane.WRITE)) {
+        String name = "transport-" + Ascii.toLowerCase(lane.name());
+        dedicatedLoops.put(
+            lane,
+            PollingEventLoop.createGroup(
+                1, new DefaultThreadFactory(name, /* daemon= */ true), ioHandlers));
+      }
+    }
   }
 
   LargeFrameExecutor getLargeFrameExecutor() {
     return largeFrameExecutor;
   }
 
-  PollingEventLoop selectEventLoop() {
-    return (PollingEventLoop) eventLoops.next();
+  PollingEventLoop selectEventLoop(Lane lane) {
+    return (PollingEventLoop) dedicatedLoops.getOrDefault(lane, eventLoops).next();
+  }
+
+  boolean hasDedicatedLoop(Lane lane) {
+    return dedicatedLoops.containsKey(lane);
   }
 
   void listen(InetSocketAddress address, Function<Channel, ChannelHandler> handlerFactory)
@@ -100,7 +126,12 @@ final class ChannelFactory implements AutoCloseable {
   /** Closes every socket and stops the event loops. */
   @Override
   public void close() {
-    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
+    Stream.concat(Stream.of(eventLoops), dedicatedLoops.values().stream())
+        .forEach(
+            group ->
+                group
+                    .shutdownGracefully(0, 2, TimeUnit.SECONDS)
+                    .awaitUninterruptibly(3, TimeUnit.SECONDS));
     largeFrameExecutor.close();
     resolvers.close();
   }

@@ -2,7 +2,6 @@ package com.kavra.search.transport;
 
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
-import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.TransportException.Reason;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,12 +38,12 @@ final class HandlerRegistry {
   }
 
   /** The handler of a one-way type. */
-  record OneWayEntry<Q>(String typeName, Codec<Q> codec, OneWayHandler<Q> handler) {
+  record OneWayEntry<Q>(OneWayMessageType<Q> type, OneWayHandler<Q> handler) {
     void handleMessage(NodeId sender, Q message) {
       try {
         handler.handleMessage(sender, message);
       } catch (RuntimeException e) {
-        LOGGER.warn("The handler of {} failed", typeName, e);
+        LOGGER.warn("The handler of {} failed", type.name(), e);
       }
     }
   }
@@ -57,7 +56,7 @@ final class HandlerRegistry {
   }
 
   <Q> void registerOneWay(OneWayMessageType<Q> type, OneWayHandler<Q> handler) {
-    putEntry(oneWayEntries, type.name(), new OneWayEntry<>(type.name(), type.codec(), handler));
+    putEntry(oneWayEntries, type.name(), new OneWayEntry<>(type, handler));
   }
 
   @SuppressWarnings("unchecked") // A type's name determines its type arguments.
@@ -68,6 +67,16 @@ final class HandlerRegistry {
   @SuppressWarnings("unchecked") // A type's name determines its type argument.
   <Q> @Nullable OneWayEntry<Q> findOneWayEntry(int typeId) {
     return (OneWayEntry<Q>) oneWayEntries.get(typeId);
+  }
+
+  /** Returns null for a type without a handler. */
+  @Nullable Lane findLane(int typeId) {
+    RequestEntry<?, ?> request = requestEntries.get(typeId);
+    if (request != null) {
+      return request.type().lane();
+    }
+    OneWayEntry<?> oneWay = oneWayEntries.get(typeId);
+    return oneWay == null ? null : oneWay.type().lane();
   }
 
   private static <E> void putEntry(Map<Integer, E> entries, String typeName, E entry) {

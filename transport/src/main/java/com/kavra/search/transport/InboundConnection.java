@@ -10,6 +10,7 @@ import com.kavra.search.transport.TransportException.Reason;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The server side of a connection: dispatches requests and returns their responses.
  *
- * <p>Reads are confined to the channel's event loop. Responses are queued from any thread.
+ * <p>The first message shows the connection's lane. If that has a dedicated event loop, the channel
+ * moves there before any handler runs. Reads are confined to the channel's event loop. Responses
+ * are queued from any thread.
  */
 final class InboundConnection extends FrameDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
@@ -29,27 +32,29 @@ final class InboundConnection extends FrameDecoder {
   private record Response(BinaryWriter frame) implements SendQueue.Item {}
 
   private final Channel channel;
-  private final PollingEventLoop eventLoop;
   private final Handshake localHandshake;
   private final HandlerRegistry handlers;
-  private final LargeFrameExecutor largeFrameExecutor;
+  private final ChannelFactory channelFactory;
   private final Consumer<Handshake> peerListener;
-  private final SendQueue<Response> sendQueue;
+  private SendQueue<Response> sendQueue;
   private @Nullable NodeId peer;
+  private boolean hasReceivedMessage;
+
+  /** While the channel moves to another event loop, the messages that have arrived, in order. */
+  private @Nullable List<Runnable> deferredMessages;
 
   InboundConnection(
       Channel channel,
       Handshake localHandshake,
       HandlerRegistry handlers,
-      LargeFrameExecutor largeFrameExecutor,
+      ChannelFactory channelFactory,
       Consumer<Handshake> peerListener) {
     this.channel = channel;
-    this.eventLoop = (PollingEventLoop) channel.eventLoop();
     this.localHandshake = localHandshake;
     this.handlers = handlers;
-    this.largeFrameExecutor = largeFrameExecutor;
+    this.channelFactory = channelFactory;
     this.peerListener = peerListener;
-    this.sendQueue = new SendQueue<>(eventLoop, this::writeResponses);
+    this.sendQueue = new SendQueue<>(getEventLoop(), this::writeResponses);
   }
 
   @Override
@@ -61,13 +66,60 @@ final class InboundConnection extends FrameDecoder {
 
   @Override
   void onFrame(BinaryReader reader) {
-    NodeId sender = Objects.requireNonNull(peer);
     long requestId = reader.readVarLong();
     int typeId = reader.readInt();
+    if (!hasReceivedMessage) {
+      hasReceivedMessage = true;
+      Lane lane = handlers.findLane(typeId);
+      if (lane != null && channelFactory.hasDedicatedLoop(lane)) {
+        moveToEventLoop(channelFactory.selectEventLoop(lane));
+      }
+    }
+    if (deferredMessages == null) {
+      dispatchMessage(requestId, typeId, reader);
+    } else {
+      deferredMessages.add(() -> dispatchMessage(requestId, typeId, reader));
+    }
+  }
+
+  /** Netty deregisters in a later task, so the current read ends on the current loop. */
+  private void moveToEventLoop(PollingEventLoop target) {
+    List<Runnable> messages = new ArrayList<>();
+    deferredMessages = messages;
+    sendQueue = new SendQueue<>(target, this::writeResponses);
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                target
+                    .register(channel)
+                    .addListener(
+                        registration -> {
+                          if (registration.isSuccess()) {
+                            dispatchDeferredMessages(messages);
+                          }
+                        }));
+  }
+
+  private void dispatchDeferredMessages(List<Runnable> messages) {
+    deferredMessages = null;
+    try {
+      messages.forEach(Runnable::run);
+    } catch (RuntimeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
+  }
+
+  private PollingEventLoop getEventLoop() {
+    return (PollingEventLoop) channel.eventLoop();
+  }
+
+  private void dispatchMessage(long requestId, int typeId, BinaryReader reader) {
+    NodeId sender = Objects.requireNonNull(peer);
     if (requestId == Frames.ONE_WAY_REQUEST_ID) {
       OneWayEntry<Object> entry = handlers.findOneWayEntry(typeId);
       if (entry != null) {
-        entry.handleMessage(sender, entry.codec().read(reader));
+        entry.handleMessage(sender, entry.type().codec().read(reader));
       }
       return;
     }
@@ -79,11 +131,12 @@ final class InboundConnection extends FrameDecoder {
       return;
     }
     if (LargeFrameExecutor.isSlowRequest(entry.type().requestCodec(), reader)) {
-      largeFrameExecutor.submitFrame(
-          channel, reader, () -> startRequest(sender, requestId, entry, reader));
+      channelFactory
+          .getLargeFrameExecutor()
+          .submitFrame(channel, reader, () -> startRequest(sender, requestId, entry, reader));
     } else if (!startRequest(sender, requestId, entry, reader)
         && entry.type().lane() == Lane.INTERACTIVE) {
-      eventLoop.recordSubRequest();
+      getEventLoop().recordSubRequest();
     }
   }
 

@@ -5,8 +5,10 @@ package com.kavra.search.transport;
  * in one lane never delays a small one in another.
  */
 public enum Lane {
-  /** Searches, read barriers and small control messages. */
+  /** Searches and small control messages. */
   INTERACTIVE,
+  /** The applied indexes of voters, for which every search and every acknowledgement waits. */
+  QUORUM,
   /** Write batches and log entries. */
   WRITE,
   /** File copies. */

@@ -83,7 +83,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                   channel,
                   handshake,
                   transport.handlers,
-                  transport.channelFactory.getLargeFrameExecutor(),
+                  transport.channelFactory,
                   transport::recordAnnouncedAddress));
     } catch (IOException e) {
       transport.close();
@@ -119,7 +119,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       return failAsUnreachable(type, "the transport is closed");
     }
     OutboundConnection connection =
-        new OutboundConnection(channelFactory, localHandshake, address, null);
+        new OutboundConnection(channelFactory, type.lane(), localHandshake, address, null);
     CompletableFuture<R> response = connection.send(type, request, timeout);
     response.whenComplete((_, _) -> connection.close());
     return response;
@@ -162,7 +162,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     Map<Lane, OutboundConnection> connections = new EnumMap<>(Lane.class);
     for (Lane lane : Lane.values()) {
       connections.put(
-          lane, new OutboundConnection(channelFactory, localHandshake, unresolved, node));
+          lane, new OutboundConnection(channelFactory, lane, localHandshake, unresolved, node));
     }
     peers.put(node, new Peer(unresolved, connections));
     if (previous != null) {
@@ -180,7 +180,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /** Returns an executor on an I/O thread, for tasks that never block and take microseconds. */
   public SerialExecutor getTimerExecutor() {
-    return new EventLoopExecutor(channelFactory.selectEventLoop());
+    return new EventLoopExecutor(channelFactory.selectEventLoop(Lane.QUORUM));
   }
 
   /** Closes every connection, which fails the pending requests, and stops the I/O threads. */
@@ -225,7 +225,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                       Reason.TIMEOUT, type.name() + ": no local response within " + timeout));
       Future<?> timer =
           channelFactory
-              .selectEventLoop()
+              .selectEventLoop(type.lane())
               .schedule(expire, timeout.toNanos(), TimeUnit.NANOSECONDS);
       response.whenComplete((_, _) -> timer.cancel(/* mayInterruptIfRunning= */ false));
     }

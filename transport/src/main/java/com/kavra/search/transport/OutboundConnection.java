@@ -81,11 +81,12 @@ final class OutboundConnection {
   /** {@code expectedNode} is null if any node may answer. */
   OutboundConnection(
       ChannelFactory channelFactory,
+      Lane lane,
       Handshake localHandshake,
       InetSocketAddress address,
       @Nullable NodeId expectedNode) {
     this.channelFactory = channelFactory;
-    this.eventLoop = channelFactory.selectEventLoop();
+    this.eventLoop = channelFactory.selectEventLoop(lane);
     this.localHandshake = localHandshake;
     this.address = address;
     this.expectedNode = expectedNode;

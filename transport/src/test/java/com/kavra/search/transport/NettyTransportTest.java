@@ -25,7 +25,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -64,6 +66,33 @@ final class NettyTransportTest {
     for (int i = 0; i < requests.size(); i++) {
       assertThat(responses.get(i).join()).isEqualTo(CLIENT + requests.get(i));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"QUORUM, false", "WRITE, false", "QUORUM, true"})
+  void dedicatedLaneDeliversEveryMessageInOrderOnItsOwnThread(
+      Lane lane, boolean usesTls, @TempDir Path directory) throws Exception {
+    X509Bundle authority = createAuthority();
+    TlsFiles tlsFiles = usesTls ? issueCertificate(directory, authority, authority) : null;
+    OneWayMessageType<String> append = new OneWayMessageType<>("append", lane, TEXT);
+    MessageType<String, String> read = new MessageType<>("read", lane, TEXT, TEXT);
+    StringBuilder received = new StringBuilder();
+    Set<String> threadNames = ConcurrentHashMap.newKeySet();
+    NettyTransport server = startServer(tlsFiles);
+    server.registerOneWay(
+        append,
+        (_, text) -> {
+          received.append(text);
+          threadNames.add(Thread.currentThread().getName());
+        });
+    server.register(read, (_, _) -> completedFuture(received.toString()));
+    NettyTransport client = startClient(tlsFiles);
+    List<String> texts = IntStream.range(0, 2000).mapToObj(i -> i + "x".repeat(i)).toList();
+
+    texts.forEach(text -> client.sendOneWay(SERVER, append, text));
+
+    assertThat(client.send(SERVER, read, "", TIMEOUT).join()).isEqualTo(String.join("", texts));
+    assertThat(threadNames).singleElement().asString().containsIgnoringCase(lane.name());
   }
 
   @Test
@@ -327,7 +356,7 @@ final class NettyTransportTest {
 
   private NettyTransport startTransport(NodeId node, InetSocketAddress address, TlsFiles tlsFiles)
       throws IOException {
-    transports.add(NettyTransport.start(node, address, address, tlsFiles));
+    transports.add(NettyTransport.start(node, address, address, tlsFiles, /* coreCount= */ 8));
     return transports.getLast();
   }
 

@@ -5,6 +5,7 @@ import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.LogPosition;
+import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.OneWayMessageType;
 import java.util.List;
@@ -47,6 +48,7 @@ final class GroupMessages {
   static final MessageType<List<GroupId>, long[]> APPLIED_INDEXES =
       new MessageType<>(
           "group.applied_indexes",
+          Lane.QUORUM,
           Codec.of(
               (writer, groupIds) -> writer.writeList(groupIds, GroupId.CODEC::write),
               reader -> reader.readList(GroupId.CODEC::read)),
@@ -62,6 +64,7 @@ final class GroupMessages {
   static final OneWayMessageType<ProgressReport> PROGRESS =
       new OneWayMessageType<>(
           "group.progress",
+          Lane.QUORUM,
           Codec.of(
               (writer, report) -> {
                 GroupId.CODEC.write(writer, report.groupId);
