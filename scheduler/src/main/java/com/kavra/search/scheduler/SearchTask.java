@@ -52,6 +52,14 @@ public interface SearchTask {
     return this;
   }
 
+  /**
+   * Returns whether an earlier task of the search has waited in this node's queue. This one then
+   * goes before the tasks of new searches.
+   */
+  default boolean isFollowUp() {
+    return false;
+  }
+
   /** Returns the account that {@link CurrentTask} charges, or null if the task reserves nothing. */
   default @Nullable MemoryAccount getMemoryAccount() {
     return null;

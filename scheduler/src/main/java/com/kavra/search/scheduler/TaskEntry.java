@@ -215,6 +215,10 @@ final class TaskEntry implements TimeSlice {
     return task.getSearchKey();
   }
 
+  boolean isFollowUp() {
+    return task.isFollowUp();
+  }
+
   boolean hasHighCostEstimate() {
     return task.hasHighCostEstimate();
   }

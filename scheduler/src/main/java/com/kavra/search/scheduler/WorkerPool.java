@@ -45,6 +45,7 @@ final class WorkerPool implements AutoCloseable {
   private final KernelPriority priority;
   private final Work work;
   private final OverrunMonitor monitor;
+  private final Queue<TaskEntry> followUps = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicInteger awakeCount = new AtomicInteger();
   private volatile boolean closed;
@@ -74,23 +75,27 @@ final class WorkerPool implements AutoCloseable {
   void enqueue(TaskEntry entry, long toleratedBacklog) {
     int homeIndex = Math.floorMod(entry.getAffinityKey(), workers.length);
     queuedCount.incrementAndGet();
-    workers[homeIndex].queue.add(entry);
+    (entry.isFollowUp() ? followUps : workers[homeIndex].queue).add(entry);
     monitor.wakeIfStepIsLong(workers[homeIndex].thread, entry.getSubmitNanos());
     if (queuedCount.get() > toleratedBacklog * awakeCount.get()) {
       wakeWorker(homeIndex);
     }
   }
 
-  /** Takes the oldest task of the worker's own queue, or else steals one. */
+  /**
+   * Takes the oldest follow-up, else the oldest task of the worker's own queue, else steals one.
+   */
   @Nullable TaskEntry poll(int workerIndex) {
-    for (int distance = 0; distance < workers.length && queuedCount.get() > 0; distance++) {
-      TaskEntry entry = getWorker(workerIndex + distance).queue.poll();
-      if (entry != null) {
-        queuedCount.decrementAndGet();
-        return entry;
-      }
+    TaskEntry entry = followUps.poll();
+    for (int distance = 0;
+        entry == null && distance < workers.length && queuedCount.get() > 0;
+        distance++) {
+      entry = getWorker(workerIndex + distance).queue.poll();
     }
-    return null;
+    if (entry != null) {
+      queuedCount.decrementAndGet();
+    }
+    return entry;
   }
 
   /** Wakes or starts one worker, as near to {@code preferredIndex} as possible, if any is idle. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,6 +40,27 @@ class CoreSchedulerTest {
         task.outcome.join();
         assertThat(task.completionPriority).isEqualTo(KernelPriority.SEARCH);
       }
+    }
+  }
+
+  @Test
+  void runsFollowUpsInOrderBeforeNewTasks() {
+    try (CoreScheduler scheduler = startScheduler(1, ExpensiveWorkMode.COOPERATIVE)) {
+      List<Integer> order = new CopyOnWriteArrayList<>();
+      List<FakeTask> tasks =
+          IntStream.range(0, 4).mapToObj(index -> new FakeTask(_ -> order.add(index))).toList();
+      tasks.get(1).isFollowUp = true;
+      tasks.get(3).isFollowUp = true;
+      CompletableFuture<Boolean> gate = new CompletableFuture<>();
+      FakeTask blocker = new FakeTask(_ -> gate.join());
+      blocker.isFollowUp = true;
+      scheduler.submit(blocker, SearchClass.SIMPLE, 0);
+
+      tasks.forEach(task -> scheduler.submit(task, SearchClass.SIMPLE, 0));
+      gate.complete(true);
+
+      tasks.forEach(task -> task.outcome.join());
+      assertThat(order).containsExactly(1, 3, 0, 2);
     }
   }
 

@@ -13,6 +13,7 @@ final class FakeTask implements SearchTask {
   volatile KernelPriority completionPriority;
   volatile boolean cancelled;
   int shape;
+  boolean isFollowUp;
   Object searchKey = this;
   volatile boolean hasHighCostEstimate = true;
   private final Predicate<TimeSlice> sliceBody;
@@ -69,6 +70,11 @@ final class FakeTask implements SearchTask {
   @Override
   public boolean hasHighCostEstimate() {
     return hasHighCostEstimate;
+  }
+
+  @Override
+  public boolean isFollowUp() {
+    return isFollowUp;
   }
 
   @Override

@@ -281,6 +281,11 @@ public final class ActiveRead {
     }
 
     @Override
+    public boolean isFollowUp() {
+      return pin != null;
+    }
+
+    @Override
     public boolean hasHighCostEstimate() {
       return hasHighCostEstimate;
     }
