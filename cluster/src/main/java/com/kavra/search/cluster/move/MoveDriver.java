@@ -381,15 +381,14 @@ final class MoveDriver {
 
   /** Returns whether a few documents keep changing faster than the target can store them. */
   private boolean recordSmallBacklog(TargetState state) {
-    Iterable<Long> pending = outgoing.getChangedIds(state.nextSequenceNumber()).keySet();
+    Iterable<?> pending = outgoing.getChangedIds(state.nextSequenceNumber());
     return Iterables.isEmpty(Iterables.skip(pending, SMALL_BACKLOG_DOCUMENT_COUNT))
         && ++smallBacklogCount > 2 * SMALL_BACKLOG_DOCUMENT_COUNT;
   }
 
   private ChangeBatch collectChanges(TargetState state, long endSequenceNumber) {
     BinaryWriter states = new BinaryWriter();
-    for (Map.Entry<Long, String> change :
-        outgoing.getChangedIds(state.nextSequenceNumber()).entrySet()) {
+    for (Map.Entry<Long, String> change : outgoing.getChangedIds(state.nextSequenceNumber())) {
       if (!tryAddDocument(states, change.getValue())) {
         return createBatch(state, change.getKey(), states);
       }

@@ -4,11 +4,7 @@ import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * The replicated state of a move on its source. Every replica tracks which ids have changed since
@@ -18,12 +14,11 @@ import java.util.TreeMap;
  * Confined to the writer thread.
  */
 public final class OutgoingMove {
-  /** Two map entries, a boxed number and the headers of a string. */
+  /** The entries of an id and of a superseded change, with the spare capacity of their arrays. */
   private static final int ID_OVERHEAD_BYTES = 136;
 
   private final MoveId id;
-  private final Map<String, Long> sequenceNumbersById = new HashMap<>();
-  private final SortedMap<Long, String> idsBySequenceNumber = new TreeMap<>();
+  private ChangedIds changedIds = new ChangedIds();
   private boolean isAbortRequested;
   private long memoryBytes;
 
@@ -40,16 +35,14 @@ public final class OutgoingMove {
   }
 
   /** Returns the changed ids by current {@code _seq_no}, from {@code firstSequenceNumber} on. */
-  public SortedMap<Long, String> getChangedIds(long firstSequenceNumber) {
-    return Collections.unmodifiableSortedMap(idsBySequenceNumber.tailMap(firstSequenceNumber));
+  public Iterable<Map.Entry<Long, String>> getChangedIds(long firstSequenceNumber) {
+    return changedIds.getChanges(firstSequenceNumber);
   }
 
   /** Returns an upper bound on the size of {@link #getChangedIds}, in constant time. */
   public long countChangedIds(long firstSequenceNumber) {
-    return idsBySequenceNumber.isEmpty()
-        ? 0
-        : Math.clamp(
-            idsBySequenceNumber.lastKey() + 1 - firstSequenceNumber, 0, idsBySequenceNumber.size());
+    return Math.clamp(
+        changedIds.getLastSequenceNumber() + 1 - firstSequenceNumber, 0, changedIds.getIdCount());
   }
 
   /** Returns the heap of the changed ids. */
@@ -60,8 +53,7 @@ public final class OutgoingMove {
   /** No change is sent after this request, so the ids are dropped even if the target is down. */
   void requestAbort() {
     isAbortRequested = true;
-    sequenceNumbersById.clear();
-    idsBySequenceNumber.clear();
+    changedIds = new ChangedIds();
     memoryBytes = 0;
   }
 
@@ -69,13 +61,10 @@ public final class OutgoingMove {
     if (isAbortRequested) {
       return;
     }
-    Long previousNumber = sequenceNumbersById.put(documentId, sequenceNumber);
-    if (previousNumber != null) {
-      idsBySequenceNumber.remove(previousNumber);
-    } else {
+    if (changedIds.addChange(documentId, sequenceNumber)) {
       memoryBytes += ID_OVERHEAD_BYTES + 2L * documentId.length();
     }
-    idsBySequenceNumber.put(sequenceNumber, documentId);
+    changedIds = changedIds.compactIfWasteful();
   }
 
   void writeTo(BinaryWriter writer) {
@@ -83,10 +72,9 @@ public final class OutgoingMove {
         .writeVarInt(id.partition().toOrdinal())
         .writeVarLong(id.epoch())
         .writeBoolean(isAbortRequested);
-    writer.writeVarInt(idsBySequenceNumber.size());
-    idsBySequenceNumber.forEach(
-        (sequenceNumber, documentId) ->
-            writer.writeString(documentId).writeVarLong(sequenceNumber));
+    writer.writeVarInt(changedIds.getIdCount());
+    getChangedIds(0)
+        .forEach(change -> writer.writeString(change.getValue()).writeVarLong(change.getKey()));
   }
 
   static OutgoingMove readFrom(BinaryReader reader) {

@@ -176,13 +176,12 @@ final class TestShard implements AutoCloseable {
   ChangeBatch collectChanges(MoveId move, TestShard target) {
     long firstSequenceNumber = target.machine.getEngine().getNextSequenceNumber(move.partition());
     BinaryWriter states = new BinaryWriter();
-    for (String documentId :
+    for (Map.Entry<Long, String> change :
         machine
             .getMetadata()
             .findOutgoingMove(move.partition())
-            .getChangedIds(firstSequenceNumber)
-            .values()) {
-      DocumentState.CODEC.write(states, getDocument(move.partition(), documentId));
+            .getChangedIds(firstSequenceNumber)) {
+      DocumentState.CODEC.write(states, getDocument(move.partition(), change.getValue()));
     }
     return new ChangeBatch(
         firstSequenceNumber,
