@@ -3,6 +3,7 @@ package com.kavra.search.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,13 @@ public final class PreviousRelease {
 
   public static Path getDirectory() {
     return Path.of(System.getProperty(PROPERTY));
+  }
+
+  /** Returns the libraries of an unpacked archive, or of a built checkout. */
+  public static String getClassPath() {
+    return getDirectory().resolve("lib/*")
+        + File.pathSeparator
+        + getDirectory().resolve("target/lib/*");
   }
 
   /** Runs that release's {@code kavra cluster}, which must succeed. */

@@ -52,10 +52,18 @@ public final class TestCluster implements AutoCloseable {
     return testCluster;
   }
 
-  /** Returns a base port below the ephemeral range, random so that concurrent runs differ. */
+  /**
+   * Returns a base port below the ephemeral range, random so that concurrent runs differ. {@code
+   * -Dkavra.min.port} and {@code -Dkavra.max.port} narrow its range.
+   */
   public static int findBasePort(int nodeCount) {
     return FreePorts.findBasePort(
-        new Random().ints(100, 2000, 31_000), nodeCount + SPARE_NODE_COUNT);
+        new Random()
+            .ints(
+                100,
+                Integer.getInteger("kavra.min.port", 2000),
+                Integer.getInteger("kavra.max.port", 31_000)),
+        nodeCount + SPARE_NODE_COUNT);
   }
 
   /** Returns the cluster, for adding, removing and restarting nodes. */

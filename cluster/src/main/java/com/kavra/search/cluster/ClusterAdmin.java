@@ -98,4 +98,13 @@ public interface ClusterAdmin {
 
   /** Returns health, sizes and move progress from the controller, and brings the map up to date. */
   CompletableFuture<ClusterStatus> fetchStatus();
+
+  /** Asks each member for its release. It needs no controller. */
+  CompletableFuture<UpgradeStatus> fetchUpgradeStatus();
+
+  /**
+   * Raises the cluster and every index to the latest feature version. Fails with a 409 while a
+   * member is down or runs an earlier release. Once accepted, it continues even if this call fails.
+   */
+  CompletableFuture<Void> finalizeUpgrade();
 }

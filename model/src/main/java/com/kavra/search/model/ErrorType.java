@@ -28,6 +28,8 @@ public enum ErrorType {
   UNSUPPORTED_CONTENT_TYPE(406, "content_type_header_exception"),
   REQUEST_TIMEOUT(408, "request_timeout_exception"),
   VERSION_CONFLICT(409, "version_conflict_engine_exception"),
+  /** An upgrade cannot be finalized yet. Release 0.3.0 cannot decode it. */
+  UPGRADE_INCOMPLETE(409, "upgrade_incomplete_exception"),
   TOO_LARGE(413, "content_too_long_exception"),
 
   /** A queue or buffer is full. A write was not applied and never will be (I4). */

@@ -13,13 +13,14 @@ import java.net.InetSocketAddress;
  * The wire format. Each frame is a little-endian 32-bit length and a body:
  *
  * <pre>
- * first frame each way: magic, version, node id, advertised host, advertised port
+ * first frame each way: magic, minimum version, node id, advertised host, advertised port,
+ *                       maximum version, analysis fingerprint
  * client to server:     request id (0 if one-way), type id, payload
  * server to client:     request id, response kind, payload
  * </pre>
  */
 final class Frames {
-  static final int PROTOCOL_VERSION = 3;
+
   static final int MAX_FRAME_BYTES = 256 << 20;
   static final int MAX_HANDSHAKE_BYTES = 512;
   static final long ONE_WAY_REQUEST_ID = 0;
@@ -33,29 +34,33 @@ final class Frames {
 
   private Frames() {}
 
-  /** The identity that each side of a connection sends first. */
-  record Handshake(NodeId node, InetSocketAddress advertisedAddress) {
+  /**
+   * The identity that each side of a connection sends first. Release 0.3.0 requires the minimum
+   * version 3, and neither writes nor reads what follows the port.
+   */
+  record Handshake(NodeId node, InetSocketAddress advertisedAddress, Compatibility compatibility) {
     BinaryWriter encode() {
       return new BinaryWriter()
           .writeInt(MAGIC)
-          .writeInt(PROTOCOL_VERSION)
+          .writeInt(compatibility.minVersion())
           .writeLong(node.value())
           .writeString(advertisedAddress.getHostString())
-          .writeVarInt(advertisedAddress.getPort());
+          .writeVarInt(advertisedAddress.getPort())
+          .writeInt(compatibility.maxVersion())
+          .writeLong(compatibility.analysisFingerprint());
     }
 
     static Handshake decode(BinaryReader reader) {
       if (reader.readInt() != MAGIC) {
         throw new IllegalArgumentException("the peer does not use the Kavra transport protocol");
       }
-      int version = reader.readInt();
-      if (version != PROTOCOL_VERSION) {
-        throw new IllegalArgumentException(
-            "the peer's protocol version is %d, expected %d".formatted(version, PROTOCOL_VERSION));
-      }
+      int minVersion = reader.readInt();
       return new Handshake(
           new NodeId(reader.readLong()),
-          InetSocketAddress.createUnresolved(reader.readString(), reader.readVarInt()));
+          InetSocketAddress.createUnresolved(reader.readString(), reader.readVarInt()),
+          reader.getRemainingBytes() == 0
+              ? new Compatibility(minVersion, minVersion, Compatibility.ANY_FINGERPRINT)
+              : new Compatibility(minVersion, reader.readInt(), reader.readLong()));
     }
   }
 

@@ -59,9 +59,11 @@ final class InboundConnection extends FrameDecoder {
 
   @Override
   void onHandshake(ChannelHandlerContext context, Handshake handshake) {
+    // Sent before the check, so that a refused peer can report the cause.
+    SendQueue.writeImmediately(channel, localHandshake.encode());
+    localHandshake.compatibility().checkPeer(handshake.compatibility());
     peer = handshake.node();
     peerListener.accept(handshake);
-    SendQueue.writeImmediately(channel, localHandshake.encode());
   }
 
   @Override

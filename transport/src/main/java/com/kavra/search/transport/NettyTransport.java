@@ -36,7 +36,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final ChannelFactory channelFactory;
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
-  private final Handshake localHandshake;
+  private volatile Handshake localHandshake;
   private volatile boolean isClosed;
 
   private NettyTransport(ChannelFactory channelFactory, Handshake localHandshake) {
@@ -72,7 +72,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       @Nullable TlsFiles tlsFiles,
       int coreCount)
       throws IOException {
-    Handshake handshake = new Handshake(localNode, advertisedAddress);
+    Handshake handshake = new Handshake(localNode, advertisedAddress, Compatibility.UNRESTRICTED);
     NettyTransport transport =
         new NettyTransport(new ChannelFactory(tlsFiles, coreCount), handshake);
     try {
@@ -81,7 +81,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
           channel ->
               new InboundConnection(
                   channel,
-                  handshake,
+                  transport.localHandshake,
                   transport.handlers,
                   transport.channelFactory,
                   transport::recordAnnouncedAddress));
@@ -119,7 +119,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       return failAsUnreachable(type, "the transport is closed");
     }
     OutboundConnection connection =
-        new OutboundConnection(channelFactory, type.lane(), localHandshake, address, null);
+        new OutboundConnection(channelFactory, type.lane(), () -> localHandshake, address, null);
     CompletableFuture<R> response = connection.send(type, request, timeout);
     response.whenComplete((_, _) -> connection.close());
     return response;
@@ -162,7 +162,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     Map<Lane, OutboundConnection> connections = new EnumMap<>(Lane.class);
     for (Lane lane : Lane.values()) {
       connections.put(
-          lane, new OutboundConnection(channelFactory, lane, localHandshake, unresolved, node));
+          lane,
+          new OutboundConnection(channelFactory, lane, () -> localHandshake, unresolved, node));
     }
     peers.put(node, new Peer(unresolved, connections));
     if (previous != null) {
@@ -176,6 +177,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (peer != null) {
       peer.close();
     }
+  }
+
+  /** Applies to the connections that open later. A peer's release changes only with a restart. */
+  public synchronized void setCompatibility(Compatibility compatibility) {
+    localHandshake =
+        new Handshake(localHandshake.node(), localHandshake.advertisedAddress(), compatibility);
   }
 
   /** Returns an executor on an I/O thread, for tasks that never block and take microseconds. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,7 @@ final class OutboundConnection {
 
   private final ChannelFactory channelFactory;
   private final PollingEventLoop eventLoop;
-  private final Handshake localHandshake;
+  private final Supplier<Handshake> localHandshake;
   private final InetSocketAddress address;
   private final @Nullable NodeId expectedNode;
   private final SendQueue<Message> sendQueue;
@@ -82,7 +83,7 @@ final class OutboundConnection {
   OutboundConnection(
       ChannelFactory channelFactory,
       Lane lane,
-      Handshake localHandshake,
+      Supplier<Handshake> localHandshake,
       InetSocketAddress address,
       @Nullable NodeId expectedNode) {
     this.channelFactory = channelFactory;
@@ -171,7 +172,7 @@ final class OutboundConnection {
     attempt.addListener(
         _ -> {
           if (attempt.isSuccess()) {
-            SendQueue.writeImmediately(newChannel, localHandshake.encode());
+            SendQueue.writeImmediately(newChannel, localHandshake.get().encode());
             newChannel.closeFuture().addListener(_ -> onChannelClosed());
           } else {
             lastFailure = attempt.cause().toString();
@@ -261,6 +262,7 @@ final class OutboundConnection {
         throw new IllegalStateException(
             "expected node %s, found node %s".formatted(expectedNode, handshake.node()));
       }
+      localHandshake.get().compatibility().checkPeer(handshake.compatibility());
       isEstablished = true;
       writeMessages(context.channel(), takeUnwrittenMessages());
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
@@ -270,17 +271,24 @@ final class NettyTransportTest {
     }
   }
 
-  @Test
-  void closesAConnectionWithAnotherProtocolVersion() throws IOException {
-    startServer(null);
-    BinaryWriter handshake = new Frames.Handshake(CLIENT, serverAddress).encode();
-    handshake.getBuffer()[Integer.BYTES]++;
+  @ParameterizedTest
+  @CsvSource({"2, 2, 0", "3, 3, 0", "1000, 1001, 0", "3, 1000, 8"})
+  void answersAndClosesTheConnectionOfAnIncompatiblePeer(
+      int minVersion, int maxVersion, long fingerprint) throws IOException {
+    startServer(null).setCompatibility(Compatibility.create(FeatureVersion.V4, 7));
+    BinaryWriter handshake =
+        new Frames.Handshake(
+                CLIENT, serverAddress, new Compatibility(minVersion, maxVersion, fingerprint))
+            .encode();
     try (Socket socket = new Socket(serverAddress.getAddress(), serverAddress.getPort())) {
+      socket.setSoTimeout(30_000);
       socket
           .getOutputStream()
           .write(new BinaryWriter().writeInt(handshake.getSize()).toByteArray());
       socket.getOutputStream().write(handshake.toByteArray());
-      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      BinaryReader response = new BinaryReader(socket.getInputStream().readAllBytes());
+      response.skipBytes(Integer.BYTES);
+      assertThat(Frames.Handshake.decode(response).compatibility().minVersion()).isEqualTo(4);
     }
   }
 

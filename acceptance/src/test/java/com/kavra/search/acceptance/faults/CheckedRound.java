@@ -18,9 +18,9 @@ import java.time.Instant;
 import java.util.List;
 
 /** Runs the workload on a new index during some faults, and checks its history and the recovery. */
-final class CheckedRound {
+public final class CheckedRound {
   /** Causes or waits for faults, and returns once they are healed. */
-  interface FaultPhase {
+  public interface FaultPhase {
     void run() throws IOException;
   }
 
@@ -29,7 +29,8 @@ final class CheckedRound {
   private CheckedRound() {}
 
   /** On a violation, keeps the index, saves the history in {@code outputDirectory} and throws. */
-  static void run(List<RestClient> clients, long seed, Path outputDirectory, FaultPhase faultPhase)
+  public static void run(
+      List<RestClient> clients, long seed, Path outputDirectory, FaultPhase faultPhase)
       throws IOException {
     run(clients, seed, outputDirectory, VoterLimit.THREE, faultPhase);
   }

@@ -14,14 +14,14 @@ import java.util.List;
 /**
  * The goldens, as {@code goldens/version-N/NAME.jsonl}. Those of a released version never change.
  */
-final class GoldenFiles {
+public final class GoldenFiles {
   private static final Path ROOT =
       Path.of(
           System.getProperty("kavra.project.directory"), "acceptance/src/test/resources/goldens");
 
   private GoldenFiles() {}
 
-  static List<String> readInputs(String fileName) throws IOException {
+  public static List<String> readInputs(String fileName) throws IOException {
     return Files.readAllLines(ROOT.resolve("inputs").resolve(fileName));
   }
 

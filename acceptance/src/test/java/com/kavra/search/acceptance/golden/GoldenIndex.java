@@ -11,12 +11,9 @@ import com.kavra.search.model.mapping.MappingParser;
  * An index of feature version 3 with every field type of that version. Goldens depend on it, so it
  * never changes.
  */
-final class GoldenIndex {
-  static final IndexMetadata DEFINITION =
-      createDefinition(
-          """
-      {"number_of_shards": 2, "analysis": {"analyzer": {"plain": {"tokenizer": "whitespace"}}}}""",
-          """
+public final class GoldenIndex {
+  public static final String MAPPING =
+      """
       {"dynamic_templates": [{"labels": {"match": "label_*", "mapping": {"type": "keyword"}}}],
        "properties": {
         "title": {"type": "text", "analyzer": "english", "fields": {"raw": {"type": "keyword", "ignore_above": 64}}},
@@ -25,7 +22,13 @@ final class GoldenIndex {
         "size": {"type": "integer", "null_value": 1}, "year": {"type": "short"}, "grade": {"type": "byte"},
         "weight": {"type": "double"}, "rating": {"type": "float"}, "active": {"type": "boolean"},
         "created": {"type": "date", "format": "yyyy-MM-dd"},
-        "offers": {"type": "nested", "properties": {"seller": {"type": "keyword"}}}}}""");
+        "offers": {"type": "nested", "properties": {"seller": {"type": "keyword"}}}}}""";
+
+  static final IndexMetadata DEFINITION =
+      createDefinition(
+          """
+      {"number_of_shards": 2, "analysis": {"analyzer": {"plain": {"tokenizer": "whitespace"}}}}""",
+          MAPPING);
 
   private GoldenIndex() {}
 

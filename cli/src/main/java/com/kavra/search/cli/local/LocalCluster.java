@@ -182,7 +182,7 @@ public final class LocalCluster {
     return node.launch(command);
   }
 
-  /** Throws if a node of another release runs, because no node of this release could join it. */
+  /** Throws if a release before 0.3.0 runs, because no node of this release could join it. */
   public void checkRunningReleases() {
     getNodes().stream().filter(LocalNode::isRunning).forEach(LocalNode::fetchCompatibleInfo);
   }

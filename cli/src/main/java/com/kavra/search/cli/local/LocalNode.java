@@ -26,6 +26,7 @@ public record LocalNode(int index, Path directory, int httpPort) {
   private static final String HOST = "127.0.0.1";
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final List<String> RELEASES_WITHOUT_ROLLING_UPGRADE = List.of("0.1.0", "0.2.0");
   private static final int LOG_TAIL_LINE_COUNT = 10;
 
   public String getName() {
@@ -123,7 +124,7 @@ public record LocalNode(int index, Path directory, int httpPort) {
     String release =
         info.flatMap(json -> json.at("/version/kavra").stringValueOpt())
             .orElse(InfoEndpoint.PRODUCT_VERSION);
-    if (!release.equals(InfoEndpoint.PRODUCT_VERSION)) {
+    if (RELEASES_WITHOUT_ROLLING_UPGRADE.contains(release)) {
       throw new CommandException(
           "%s at %s runs release %s, but this command is release %s; to upgrade, run `cluster stop` and then `cluster start`"
               .formatted(getName(), getUrl(), release, InfoEndpoint.PRODUCT_VERSION));

@@ -56,6 +56,7 @@ final class Controller {
   private final NodePoller poller;
   private final NodeRegistry nodeRegistry;
   private final SchemaCoordinator schemas;
+  private final UpgradeCoordinator upgrades;
   private final AnalyzerPreloader analyzerPreloader;
   private final GenerationCoordinator generations;
   private final MoveCoordinator moves;
@@ -98,6 +99,7 @@ final class Controller {
     poller = new NodePoller(context);
     nodeRegistry = new NodeRegistry(context, poller);
     schemas = new SchemaCoordinator(context);
+    upgrades = new UpgradeCoordinator(context, schemas);
     analyzerPreloader = new AnalyzerPreloader(context);
     generations = new GenerationCoordinator(context);
     moves = new MoveCoordinator(context);
@@ -247,6 +249,8 @@ final class Controller {
           commitAndReply(received, _ -> List.of(new MapChange.FinishRecovery()));
       case ControllerRequest.EndRestore end ->
           replyAfterPush(snapshots.endRestore(end.jobId(), end.opensIndices()));
+      case ControllerRequest.FinalizeUpgrade upgrade ->
+          replyAfterPush(upgrades.finalizeUpgrade(upgrade));
       case ControllerRequest.GetStatus _ ->
           statusCollection
               .requestRun()
@@ -342,6 +346,7 @@ final class Controller {
       if (isRecoveryRecorded) {
         schemas.reconcile(map);
         snapshots.reconcile(map);
+        upgrades.reconcile(map);
       }
       generations.reconcile(map);
       moves.reconcile(map);

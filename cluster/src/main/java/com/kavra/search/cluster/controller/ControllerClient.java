@@ -12,10 +12,13 @@ import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.IndexRepair;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.RecoveredGroup;
+import com.kavra.search.cluster.UpgradeStatus;
 import com.kavra.search.cluster.membership.MembershipMessages;
+import com.kavra.search.cluster.membership.UpgradeMessages;
 import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -244,6 +247,35 @@ public final class ControllerClient implements ClusterAdmin {
   public CompletableFuture<ClusterStatus> fetchStatus() {
     return sendRequest(new ControllerRequest.GetStatus())
         .thenApply(reply -> ((ControllerReply.Status) reply).status());
+  }
+
+  @Override
+  public CompletableFuture<UpgradeStatus> fetchUpgradeStatus() {
+    return mapSource
+        .refreshMap()
+        .thenCompose(
+            map ->
+                UpgradeMessages.fetchReleases(environment, map.getMembers())
+                    .thenApply(releases -> new UpgradeStatus(map, releases)));
+  }
+
+  @Override
+  public CompletableFuture<Void> finalizeUpgrade() {
+    return fetchUpgradeStatus()
+        .thenCompose(
+            status -> {
+              // Checked here, because a controller of the previous release cannot decode the
+              // request.
+              List<String> blockingNodes = status.listBlockingNodes();
+              if (!status.hasFinalizationStarted() && !blockingNodes.isEmpty()) {
+                throw ErrorType.UPGRADE_INCOMPLETE.createException(
+                    "cannot finalize the upgrade: %s", String.join(", ", blockingNodes));
+              }
+              return sendChange(
+                  () ->
+                      new ControllerRequest.FinalizeUpgrade(
+                          FeatureVersion.LATEST, List.copyOf(status.releases().keySet())));
+            });
   }
 
   private IndexMetadata defineIndex(String name, IndexSettings settings, Mapping mapping) {

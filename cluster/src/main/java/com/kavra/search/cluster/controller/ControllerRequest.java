@@ -6,6 +6,7 @@ import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.IndexRepair;
 import com.kavra.search.cluster.RecoveredGroup;
 import com.kavra.search.cluster.membership.MembershipMessages.JoinRequest;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -76,4 +77,7 @@ sealed interface ControllerRequest {
 
   record RecordRecovery(List<NodeId> expelledNodes, @Nullable RecoveredGroup group)
       implements Retryable {}
+
+  /** {@code upgradedNodes} have told the sender that they support {@code version}. */
+  record FinalizeUpgrade(FeatureVersion version, List<NodeId> upgradedNodes) implements Retryable {}
 }

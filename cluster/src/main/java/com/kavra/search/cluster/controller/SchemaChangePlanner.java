@@ -207,6 +207,14 @@ final class SchemaChangePlanner {
     }
   }
 
+  /** Gives an index the feature version of the cluster, as every other change of it does. */
+  void upgradeIndex(IndexId indexId) {
+    IndexMetadata index = map.findIndex(indexId);
+    if (index != null) {
+      changeIndex(index, index.settings(), index.schema().mapping(), index.aliases());
+    }
+  }
+
   void updateAliases(List<AliasAction> actions) {
     actions.stream()
         .filter(action -> action.type() == AliasAction.Type.REMOVE_INDEX)

@@ -224,12 +224,12 @@ public final class DataDirectory {
         new StoredMembership(getNodeId(), map.toUpdate(), createdGroups, closedGroups);
     Path reservedSpace = root.resolve(MEMBER).resolve(RESERVED_SPACE);
     try {
-      file.replace(membership);
+      file.replace(membership, map.getRequiredFeatureVersion());
     } catch (UncheckedIOException e) {
       if (!Files.deleteIfExists(reservedSpace)) {
         throw e;
       }
-      file.replace(membership);
+      file.replace(membership, map.getRequiredFeatureVersion());
     }
     try {
       long sizeBytes = Files.size(file.path());
@@ -328,7 +328,9 @@ public final class DataDirectory {
           .overwrite(new StoredEpochs(DiskHistory.INITIAL, List.of(), List.of()));
     }
     getMembershipFile(staging)
-        .replace(new StoredMembership(nodeId, map.toUpdate(), List.of(), List.of()));
+        .replace(
+            new StoredMembership(nodeId, map.toUpdate(), List.of(), List.of()),
+            map.getRequiredFeatureVersion());
     moveDirectory(staging, root.resolve(MEMBER));
   }
 

@@ -78,6 +78,7 @@ public final class MembershipService {
             localNode,
             directory.readFormerNodeIds(),
             Stream.concat(seeds.stream(), directory.readFormerPeerAddresses().stream()).toList());
+    UpgradeMessages.registerReleaseHandler(environment.transport());
     outboundCheck = new OutboundCheck(environment);
     epochMonitor =
         new DiskEpochMonitor(
@@ -100,6 +101,7 @@ public final class MembershipService {
     environment
         .transport()
         .register(MembershipMessages.STORE_MAP, (sender, _) -> storeMapOfPeer(sender));
+    UpgradeMessages.registerStoreHandler(environment.transport(), localMap, this);
     epochMonitor.start();
     reconciler.start();
     joiner.requestJoin();

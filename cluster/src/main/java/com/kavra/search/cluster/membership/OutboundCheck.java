@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * executor.
  */
 final class OutboundCheck {
-  private static final MessageType<Boolean, Boolean> PROBE =
+  static final MessageType<Boolean, Boolean> PROBE =
       MessageType.ofRecords("membership.probe", Boolean.class, Boolean.class);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(500);

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.metadata;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A small file that holds one value: format version, length, CRC-32C, payload. Every method blocks
  * and reports an I/O error as {@link UncheckedIOException}.
+ *
+ * <p>The format version is 1, or the feature version that a reader must support if that is 4 or
+ * more.
  */
 public record StateFile<T>(Path path, Codec<T> codec) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
@@ -52,18 +56,27 @@ public record StateFile<T>(Path path, Codec<T> codec) {
       throw new CorruptStateException(path + " fails its checksum");
     }
     checkState(
-        formatVersion == FORMAT_VERSION,
-        "%s has format version %s, but this release reads version %s",
+        formatVersion <= FeatureVersion.LATEST.getNumber(),
+        "%s has format version %s, but this release reads up to version %s; start the release that wrote it",
         path,
         formatVersion,
-        FORMAT_VERSION);
+        FeatureVersion.LATEST.getNumber());
     return codec.decode(payload);
   }
 
   /** Durably replaces the value. A crash leaves the old or the new one. */
   public void replace(T value) {
+    replace(value, FeatureVersion.IMPLICIT);
+  }
+
+  /**
+   * Like {@link #replace(Object)}, in a file that releases before {@code requiredVersion} refuse.
+   */
+  public void replace(T value, FeatureVersion requiredVersion) {
+    int formatVersion =
+        requiredVersion.isAtLeast(FeatureVersion.V4) ? requiredVersion.getNumber() : FORMAT_VERSION;
     try {
-      DurableFiles.writeAtomically(path, encodeContent(value));
+      DurableFiles.writeAtomically(path, encodeContent(value, formatVersion));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -74,7 +87,7 @@ public record StateFile<T>(Path path, Codec<T> codec) {
    * system's journal and no free space, but a crash can leave the file corrupt.
    */
   public void overwrite(T value) {
-    byte[] content = encodeContent(value);
+    byte[] content = encodeContent(value, FORMAT_VERSION);
     byte[] blocks = Arrays.copyOf(content, Math.ceilDiv(content.length, BLOCK_BYTES) * BLOCK_BYTES);
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -97,12 +110,12 @@ public record StateFile<T>(Path path, Codec<T> codec) {
     }
   }
 
-  private byte[] encodeContent(T value) {
+  private byte[] encodeContent(T value, int formatVersion) {
     byte[] payload = codec.encode(value);
     return ByteBuffer.allocate(HEADER_BYTES + payload.length)
-        .putInt(FORMAT_VERSION)
+        .putInt(formatVersion)
         .putInt(payload.length)
-        .putInt(computeChecksum(FORMAT_VERSION, payload))
+        .putInt(computeChecksum(formatVersion, payload))
         .put(payload)
         .array();
   }

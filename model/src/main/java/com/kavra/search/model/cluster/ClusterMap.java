@@ -102,6 +102,12 @@ public final class ClusterMap {
     return requiredFeatureVersion;
   }
 
+  /** Returns whether the cluster and every index use the latest version of this release. */
+  public boolean isUpgradeFinalized() {
+    return featureVersion == FeatureVersion.LATEST
+        && getIndices().stream().noneMatch(this::needsUpgrade);
+  }
+
   /** Returns whether {@code index} has an older feature version than the cluster. */
   public boolean needsUpgrade(IndexMetadata index) {
     return !index.schema().featureVersion().isAtLeast(featureVersion);
@@ -123,6 +129,11 @@ public final class ClusterMap {
   /** Returns the nodes in the order in which they joined. */
   public Collection<NodeInfo> getNodes() {
     return nodes.values();
+  }
+
+  /** Returns the nodes that are not superseded, whether or not they are reachable. */
+  public List<NodeInfo> getMembers() {
+    return getNodes().stream().filter(node -> node.state() != NodeState.SUPERSEDED).toList();
   }
 
   /** Returns the ids that a recovery from a lost majority has banned. */

@@ -3,6 +3,7 @@ package com.kavra.search.replication.group;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.UnsupportedFormatException;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.NodeIdCodecs;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,10 @@ record GroupCheckpoint(LogCheckpoint log, VoterState voters, ElectionId election
     }
     BinaryReader reader = new BinaryReader(bytes);
     int version = reader.readByte();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version > FORMAT_VERSION) {
+      throw new UnsupportedFormatException("the checkpoint state", version);
+    }
+    if (version < 1) {
       throw new CorruptLogException(
           "checkpoint state has format version %d, expected 1 to %d"
               .formatted(version, FORMAT_VERSION));

@@ -3,7 +3,7 @@ package com.kavra.search.replication.group;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
-import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.UnsupportedFormatException;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.NodeIdCodecs;
 import java.util.Arrays;
@@ -80,7 +80,7 @@ sealed interface GroupRecord {
       case VOTERS_CONFIRMED_V1 -> new VotersConfirmed(reader.readLong());
       case ELECTION_V1 -> new Election(reader.readLong(), reader.readLong());
       case FORCED_RECOVERY_V1 -> new ForcedRecovery();
-      default -> throw new CorruptLogException("unknown log record format " + payload[0]);
+      default -> throw new UnsupportedFormatException("the log record", payload[0]);
     };
   }
 }

@@ -3,7 +3,6 @@ package com.kavra.search.server.metrics;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
-import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.List;
@@ -37,8 +36,7 @@ final class ClusterStatistics {
 
   CompletableFuture<Report> fetchReport() {
     ClusterMap map = collector.mapSource().getMap();
-    List<NodeInfo> nodes =
-        map.getNodes().stream().filter(node -> node.state() != NodeState.SUPERSEDED).toList();
+    List<NodeInfo> nodes = map.getMembers();
     return environment
         .askNodes(nodes, GET_STATISTICS, true, TIMEOUT)
         .thenApply(

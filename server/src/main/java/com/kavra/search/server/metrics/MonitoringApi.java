@@ -53,7 +53,7 @@ public final class MonitoringApi {
                             .asSlow()));
     router.register(
         Route.of(Role.PUBLIC, "GET HEAD OPTIONS", "/_ready").asMonitoring(),
-        _ -> renderReadiness(collector.readiness().getState()).toFuture());
+        _ -> renderReadiness(collector.readiness().answerProbe()).toFuture());
     IndexingControl indexing = collector.searches().getIndexingControl();
     router.register(
         Route.of(Role.ADMIN, "POST", "/_kavra/indexing/pause"), _ -> setPaused(indexing, true));
@@ -70,7 +70,10 @@ public final class MonitoringApi {
 
   private static RestResponse renderMetrics(StatisticsCollector collector) {
     byte[] text =
-        PrometheusRenderer.render(collector.collectStatistics(), collector.collectResourceUsage());
+        PrometheusRenderer.render(
+            collector.mapSource().getMap(),
+            collector.collectStatistics(),
+            collector.collectResourceUsage());
     return RestResponse.ofBytes(200, PrometheusRenderer.CONTENT_TYPE, text);
   }
 

@@ -2,6 +2,8 @@ package com.kavra.search.server.metrics;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.cluster.NodeRelease;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.scheduler.DurationHistogram;
 import com.kavra.search.server.metrics.NodeStatistics.Cache;
 import com.kavra.search.server.metrics.NodeStatistics.Histogram;
@@ -43,12 +45,13 @@ final class PrometheusRenderer {
 
   private PrometheusRenderer() {}
 
-  static byte[] render(NodeStatistics statistics, ResourceUsage resources) {
+  static byte[] render(ClusterMap map, NodeStatistics statistics, ResourceUsage resources) {
     PrometheusRenderer renderer = new PrometheusRenderer();
     renderer.addProcess(statistics.process());
     renderer.addSearchClasses(statistics.search().classes());
     renderer.addReads(statistics.search());
     renderer.addNode(statistics);
+    renderer.addVersions(map);
     renderer.addResources(resources);
     renderer.addReplicas(statistics.replicas());
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -58,6 +61,23 @@ final class PrometheusRenderer {
       throw new UncheckedIOException(e);
     }
     return output.toByteArray();
+  }
+
+  private void addVersions(ClusterMap map) {
+    new Family<>(
+            "kavra_node_",
+            Map.of(Labels.of("release", NodeRelease.LOCAL.name()), NodeRelease.LOCAL))
+        .addGauge(
+            "max_feature_version",
+            "Newest version of this release",
+            NodeRelease::maxFeatureVersion);
+    new Family<>("kavra_cluster_", Map.of(Labels.EMPTY, map))
+        .addGauge(
+            "feature_version", "Version in use", cluster -> cluster.getFeatureVersion().getNumber())
+        .addGauge(
+            "upgrade_finalized",
+            "1 once every index has the newest version",
+            cluster -> cluster.isUpgradeFinalized() ? 1 : 0);
   }
 
   private void addProcess(NodeStatistics.ProcessUsage process) {

@@ -4,10 +4,13 @@ import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.node.ClusterNode;
 
 /** Decides whether a load balancer should send requests to this node. Thread-safe. */
-public record Readiness(ClusterNode node, HealthMonitor healthMonitor) {
+public record Readiness(
+    ClusterNode node, HealthMonitor healthMonitor, StopAnnouncement stopAnnouncement) {
 
   /** The first of these that applies. */
   enum State {
+    /** It still serves requests, and is about to close its port. */
+    STOPPING,
     JOINING,
     /** It is cut off from some shard, or no shard is available. */
     UNAVAILABLE,
@@ -17,7 +20,15 @@ public record Readiness(ClusterNode node, HealthMonitor healthMonitor) {
     READY
   }
 
+  State answerProbe() {
+    stopAnnouncement.recordProbe();
+    return getState();
+  }
+
   State getState() {
+    if (stopAnnouncement.isStopping()) {
+      return State.STOPPING;
+    }
     if (!node.hasJoined()) {
       return State.JOINING;
     }

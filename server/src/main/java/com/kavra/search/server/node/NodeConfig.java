@@ -14,6 +14,7 @@ import com.kavra.search.scheduler.SchedulerConfig;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -21,11 +22,18 @@ import java.util.regex.Pattern;
  * The validated configuration of one node process. See docs/operations/cluster.md for the keys.
  *
  * @param bootstrap whether to found a new cluster if the data directory is empty
+ * @param stopDelay how long a stopping node fails readiness probes while it still serves requests
+ * @param allowsUnicodeChange whether to accept data and peers with another {@link
+ *     AnalysisFingerprint}. It lets a cluster roll to a new JDK release, and is off because
+ *     documents with newly assigned characters then need reindexing. See
+ *     journal/feature-versions.md.
  */
 public record NodeConfig(
     Path dataDirectory,
     String bindHost,
     boolean bootstrap,
+    Duration stopDelay,
+    boolean allowsUnicodeChange,
     SecurityConfig security,
     SchedulerConfig scheduler,
     EngineSettings engine,
@@ -33,6 +41,7 @@ public record NodeConfig(
     NodeSettings settings) {
   private static final int DEFAULT_HTTP_PORT = 9200;
   private static final int TRANSPORT_PORT_OFFSET = 1000;
+  private static final Duration DEFAULT_STOP_DELAY = Duration.ofSeconds(5);
   private static final int MEBIBYTE = 1 << 20;
   private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
@@ -93,9 +102,20 @@ public record NodeConfig(
             WriteSettings.createForHeap(Runtime.getRuntime().maxMemory()),
             reader.getBoolean("search.force_waves") ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
     LogLibrary logLibrary = reader.getEnum("replication.log", LogLibrary.DEFAULT);
+    Duration stopDelay = reader.getDuration("http.stop_delay", DEFAULT_STOP_DELAY);
+    boolean allowsUnicodeChange = reader.getBoolean("analysis.allow_unicode_change");
     reader.rejectUnreadKeys();
     return new NodeConfig(
-        dataDirectory, bindHost, bootstrap, security, scheduler, engine, logLibrary, settings);
+        dataDirectory,
+        bindHost,
+        bootstrap,
+        stopDelay,
+        allowsUnicodeChange,
+        security,
+        scheduler,
+        engine,
+        logLibrary,
+        settings);
   }
 
   public NodeDescription getNode() {

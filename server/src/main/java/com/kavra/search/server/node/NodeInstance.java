@@ -9,11 +9,13 @@ import com.kavra.search.cluster.node.NodeResources;
 import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.LeafEngineFactory;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.scheduler.JvmThreads;
 import com.kavra.search.server.admin.ClusterEndpoints;
 import com.kavra.search.server.admin.ComparisonEndpoints;
 import com.kavra.search.server.admin.RecoveryEndpoints;
+import com.kavra.search.server.admin.UpgradeEndpoints;
 import com.kavra.search.server.console.ConsoleRoutes;
 import com.kavra.search.server.http.HttpServer;
 import com.kavra.search.server.http.HttpServerConfig;
@@ -22,12 +24,14 @@ import com.kavra.search.server.http.Router;
 import com.kavra.search.server.metrics.MonitoringApi;
 import com.kavra.search.server.metrics.Readiness;
 import com.kavra.search.server.metrics.StatisticsCollector;
+import com.kavra.search.server.metrics.StopAnnouncement;
 import com.kavra.search.server.metrics.WriteMetrics;
 import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.cluster.DocumentCounter;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
+import com.kavra.search.transport.Compatibility;
 import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.NettyTransport;
 import java.io.Closeable;
@@ -39,19 +43,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The sockets, threads and services of one node identity, from start to stop. */
 final class NodeInstance implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeInstance.class);
-  // The drain outlasts the default timeout of a request, and both together end within 60 s.
-  private static final Duration HTTP_DRAIN_TIMEOUT = Duration.ofSeconds(31);
+  // The drain outlasts the default timeout of a request, and a whole stop ends within 60 s.
+  private static final Duration HTTP_DRAIN_TIMEOUT = Duration.ofSeconds(26);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(22);
 
   private final Closer closer;
   private final ClusterNode clusterNode;
   private final HttpServer httpServer;
+  private final StopAnnouncement stopAnnouncement;
 
   private NodeInstance(NodeConfig config, CompletableFuture<Void> stopRequest, Closer closer)
       throws IOException {
@@ -73,6 +79,10 @@ final class NodeInstance implements Closeable {
               .formatted(config.dataDirectory()));
     }
 
+    long fingerprint = AnalysisFingerprint.computeFingerprint();
+    AnalysisFingerprint.claimDirectory(
+        config.dataDirectory(), fingerprint, config.allowsUnicodeChange());
+
     ExecutorService fileExecutor = createThreadPool("kavra-file-", closer);
     ExecutorService writeHelperExecutor = createThreadPool("kavra-write-helper-", closer);
     ThreadExecutorFactory executors = new ThreadExecutorFactory();
@@ -88,6 +98,13 @@ final class NodeInstance implements Closeable {
             InetSocketAddress.createUnresolved(node.host(), node.transportPort()),
             config.security().findTlsFiles());
     closer.register(sockets::close);
+    Consumer<ClusterMap> updateCompatibility =
+        map ->
+            sockets.setCompatibility(
+                Compatibility.create(
+                    map.getRequiredFeatureVersion(),
+                    config.allowsUnicodeChange() ? Compatibility.ANY_FINGERPRINT : fingerprint));
+    updateCompatibility.accept(directory.getInitialMap());
     FencedTransport transport = new FencedTransport(sockets);
 
     SearchCache cache = SearchCache.createDefault();
@@ -113,11 +130,18 @@ final class NodeInstance implements Closeable {
             random);
     clusterNode = ClusterNode.start(resources, config.settings(), directory);
     closer.register(this::stopClusterNode);
+    clusterNode.getMapSource().addListener(updateCompatibility);
+    // Covers a map that arrived before the listener was added.
+    clusterNode
+        .getEnvironment()
+        .executor()
+        .execute(() -> updateCompatibility.accept(clusterNode.getMapSource().getMap()));
     closer.register(
         new HeapHolders(clusterNode, engines, executors.createExecutor("heap"))
             .registerHolders(scheduler.getMemoryBudget(), cache));
 
     ResponseCounts responseCounts = new ResponseCounts();
+    stopAnnouncement = new StopAnnouncement(config.stopDelay());
     Router router = createRouter(config, clusterNode, scheduler, cache, responseCounts);
     NodeWarmUp warmUp = closer.register(new NodeWarmUp(clusterNode, router, scheduler));
     warmUp.awaitStartup(stopRequest);
@@ -155,6 +179,9 @@ final class NodeInstance implements Closeable {
    */
   @Override
   public void close() throws IOException {
+    if (!getIdentityLoss().isDone()) {
+      stopAnnouncement.announceAndWait();
+    }
     httpServer.drain(HTTP_DRAIN_TIMEOUT);
     closer.close();
   }
@@ -180,7 +207,7 @@ final class NodeInstance implements Closeable {
     return pool;
   }
 
-  private static Router createRouter(
+  private Router createRouter(
       NodeConfig config,
       ClusterNode node,
       CoreScheduler scheduler,
@@ -207,6 +234,7 @@ final class NodeInstance implements Closeable {
     new SnapshotEndpoints(node.getMapSource(), node.getSnapshotAdmin()).register(router);
     new RecoveryEndpoints(node.getRecoveryAdmin()).register(router);
     new ComparisonEndpoints(node.getComparisonAdmin()).register(router);
+    new UpgradeEndpoints(node.getAdmin()).register(router);
     MonitoringApi.register(
         router,
         new StatisticsCollector(
@@ -218,7 +246,10 @@ final class NodeInstance implements Closeable {
             cache,
             writeMetrics,
             node.getShardService(),
-            new Readiness(node, HealthMonitor.start(node.getEnvironment(), node.getMapSource())),
+            new Readiness(
+                node,
+                HealthMonitor.start(node.getEnvironment(), node.getMapSource()),
+                stopAnnouncement),
             responseCounts,
             config.security().readCertificateExpiries(),
             config.dataDirectory()));

@@ -76,6 +76,14 @@ function createIndex(index, moves) {
   );
 }
 
+function renderUpgrade(upgrade) {
+  getElement("upgrade-summary").textContent =
+    `Feature version ${upgrade.feature_version}. ` + (upgrade.finalized ? "Finalized." : `Next: ${upgrade.next_step}.`);
+  getElement("releases").replaceChildren(
+    createTable(upgrade.nodes, { Node: (node) => node.name, Release: (node) => node.release ?? "unknown" }),
+  );
+}
+
 function renderCluster(cluster) {
   getElement("summary").textContent = `${cluster.nodes.length} nodes, controller ${cluster.controller}`;
   getElement("indices").replaceChildren(...cluster.indices.map((index) => createIndex(index, cluster.moves)));
@@ -253,9 +261,10 @@ getElement("search-form").addEventListener("submit", (event) => {
   event.preventDefault();
   runSearch().catch((error) => (getElement("search-summary").textContent = error.message));
 });
-// Two loops, because only the second needs a controller.
+// Separate loops, because only the second needs a controller.
 pollForever("/_kavra/cluster/stats", "error", (report, previousReport) => {
   renderHealth(report.cluster);
   renderLoad(report, previousReport);
 });
 pollForever("/_kavra/cluster", "map-error", renderCluster);
+pollForever("/_kavra/upgrade", "upgrade-error", renderUpgrade);

@@ -223,7 +223,7 @@ public final class ProxiedCluster implements AutoCloseable {
   private String getClassPath() {
     String otherBuild =
         isPreviousRelease
-            ? PreviousRelease.getDirectory().resolve("lib/*").toString()
+            ? PreviousRelease.getClassPath()
             : System.getProperty("faults.node.classpath");
     return Stream.of(otherBuild, System.getProperty("java.class.path"))
         .filter(Objects::nonNull)

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Clients that each repeat one step on a thread of their own. One thread calls the methods. */
-final class ClientLoops {
+public final class ClientLoops {
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
   private volatile boolean isStopped;
 
-  void startLoop(Duration interval, Runnable step) {
+  public void startLoop(Duration interval, Runnable step) {
     Runnable loop =
         () -> {
           while (!isStopped) {
@@ -24,7 +24,7 @@ final class ClientLoops {
   }
 
   /** Waits for the last step of each client, and throws if any step has. */
-  void stop() {
+  public void stop() {
     isStopped = true;
     loops.forEach(CompletableFuture::join);
   }

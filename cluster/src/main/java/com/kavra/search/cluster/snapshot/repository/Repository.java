@@ -136,7 +136,7 @@ public record Repository(Path directory, StallDetector stallDetector) {
         throw new IOException("%s does not have %d bytes".formatted(blob, file.sizeBytes()));
       }
     }
-    getContentFile(attemptDirectory).replace(content);
+    getContentFile(attemptDirectory).replace(content, content.computeFeatureVersion());
     getSummaryFile(attemptDirectory).replace(summary);
     checkNameUnused(summary.name());
     Files.move(

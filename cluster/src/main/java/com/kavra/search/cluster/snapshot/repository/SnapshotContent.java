@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.snapshot.repository;
 
+import com.google.common.collect.Comparators;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Codec;
@@ -32,5 +34,12 @@ public record SnapshotContent(List<StoredIndex> indices) {
     return indices.stream()
         .flatMap(index -> index.shards().stream())
         .flatMap(shard -> shard.files().stream());
+  }
+
+  /** Returns the version that a release needs to read every index. */
+  FeatureVersion computeFeatureVersion() {
+    return indices.stream()
+        .map(index -> index.definition().schema().featureVersion())
+        .reduce(FeatureVersion.IMPLICIT, Comparators::max);
   }
 }

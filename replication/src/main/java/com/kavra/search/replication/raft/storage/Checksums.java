@@ -4,6 +4,7 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.UnsupportedFormatException;
 import java.nio.file.Path;
 
 /** CRC-32C checksums, and small blocks laid out as magic, version, content and checksum. */
@@ -34,8 +35,12 @@ final class Checksums {
       throw new CorruptLogException("checksum mismatch in the header of " + file);
     }
     BinaryReader reader = new BinaryReader(bytes, 0, checksumOffset);
-    if (reader.readInt() != magic || reader.readInt() != FORMAT_VERSION) {
-      throw new CorruptLogException(file + " does not have format version " + FORMAT_VERSION);
+    if (reader.readInt() != magic) {
+      throw new CorruptLogException(file + " has the header of another kind of file");
+    }
+    int version = reader.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new UnsupportedFormatException(file.toString(), version);
     }
     return reader;
   }

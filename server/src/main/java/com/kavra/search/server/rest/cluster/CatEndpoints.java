@@ -4,6 +4,8 @@ import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.ClusterStatus.ShardStatus;
+import com.kavra.search.cluster.NodeRelease;
+import com.kavra.search.cluster.UpgradeStatus;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -28,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code _cat/nodes}, {@code _cat/indices} and {@code _cat/shards}. */
 public final class CatEndpoints {
-  private record NodeRow(NodeInfo node, boolean isMetadataVoter, boolean isController) {}
+  private record NodeRow(
+      NodeInfo node,
+      boolean isMetadataVoter,
+      boolean isController,
+      @Nullable NodeRelease release) {}
 
   private record IndexRow(IndexMetadata index, ClusterStatus status, @Nullable Long documentCount) {
     @Nullable ByteCount sumBytes(ToLongFunction<ShardStatus> value) {
@@ -67,7 +73,8 @@ public final class CatEndpoints {
           new Column<>("state", row -> row.node().state().name().toLowerCase(Locale.ROOT)),
           new Column<>("node.role", row -> row.isMetadataVoter() ? "dm" : "d"),
           new Column<>("cluster_manager", row -> row.isController() ? "*" : "-"),
-          new Column<>("name", row -> row.node().name()));
+          new Column<>("name", row -> row.node().name()),
+          new Column<>("release", row -> row.release() == null ? null : row.release().name()));
 
   private static final List<Column<IndexRow>> INDEX_COLUMNS =
       List.of(
@@ -118,9 +125,15 @@ public final class CatEndpoints {
   }
 
   private CompletableFuture<RestResponse> listNodes(RestRequest request) {
+    CatTable<NodeRow> table = new CatTable<>(request, NODE_COLUMNS);
+    return admin.fetchUpgradeStatus().thenCompose(upgrade -> renderNodes(request, table, upgrade));
+  }
+
+  private CompletableFuture<RestResponse> renderNodes(
+      RestRequest request, CatTable<NodeRow> table, UpgradeStatus upgrade) {
     return renderTable(
         request,
-        new CatTable<>(request, NODE_COLUMNS),
+        table,
         (status, map) ->
             HealthReport.getLiveNodes(map).stream()
                 .map(
@@ -128,7 +141,8 @@ public final class CatEndpoints {
                         new NodeRow(
                             node,
                             map.getMetadataGroup().voters().contains(node.id()),
-                            node.id().equals(status.controller())))
+                            node.id().equals(status.controller()),
+                            upgrade.releases().get(node.id())))
                 .toList());
   }
 

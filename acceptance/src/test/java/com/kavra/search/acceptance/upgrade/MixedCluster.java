@@ -1,0 +1,101 @@
+package com.kavra.search.acceptance.upgrade;
+
+import com.google.common.base.Joiner;
+import com.kavra.search.acceptance.ClusterProbe;
+import com.kavra.search.acceptance.PreviousRelease;
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.cli.KavraCommand;
+import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.client.RestClient;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+
+/** Node processes that each run this build or the {@link PreviousRelease}, on one configuration. */
+final class MixedCluster implements AutoCloseable {
+  enum Release {
+    PREVIOUS,
+    CURRENT
+  }
+
+  private final Path directory;
+  private final int basePort;
+  private final List<LocalNode> nodes;
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
+
+  MixedCluster(Path directory, int nodeCount) {
+    this.directory = directory;
+    basePort = TestCluster.findBasePort(nodeCount);
+    nodes = IntStream.range(0, nodeCount).mapToObj(this::defineNode).toList();
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  LocalNode defineNode(int index) {
+    return new LocalNode(index, directory.resolve("node-" + index), basePort + index);
+  }
+
+  List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  List<RestClient> getClients() {
+    return nodes.stream().map(LocalNode::getClient).toList();
+  }
+
+  Process launchNode(LocalNode node, Release release) throws IOException {
+    Map<String, String> properties = new TreeMap<>(node.getIdentityProperties());
+    properties.put("data.directory", node.getDataDirectory().toString());
+    properties.put("path.repo", directory.resolve("repositories").toString());
+    properties.put("cluster.seeds", nodes.getFirst().getTransportAddress());
+    Files.createDirectories(node.directory());
+    Files.writeString(
+        node.getConfigFile(), Joiner.on('\n').withKeyValueSeparator('=').join(properties));
+    Path home =
+        release == Release.PREVIOUS
+            ? PreviousRelease.getDirectory()
+            : Path.of(System.getProperty("kavra.home"));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + home.resolve("config/jvm.options"),
+            "@" + home.resolve("config/shared-node.options"),
+            "-Xmx512m",
+            KavraCommand.class.getName(),
+            "node",
+            "--config",
+            node.getConfigFile().toString());
+    if (processes.isEmpty()) {
+      builder.command().add("--bootstrap");
+    }
+    builder
+        .environment()
+        .put(
+            "CLASSPATH",
+            release == Release.PREVIOUS
+                ? PreviousRelease.getClassPath()
+                : System.getProperty("java.class.path"));
+    Process process =
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()))
+            .start();
+    processes.add(process);
+    Files.writeString(node.directory().resolve("node.pid"), Long.toString(process.pid()));
+    return process;
+  }
+
+  void waitUntilGreen() {
+    new ClusterProbe(getClients()).waitUntilRecovered();
+  }
+
+  @Override
+  public void close() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+}

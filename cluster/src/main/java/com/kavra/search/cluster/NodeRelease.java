@@ -1,0 +1,27 @@
+package com.kavra.search.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.kavra.search.model.FeatureVersion;
+
+/**
+ * The release that a node runs.
+ *
+ * @param maxFeatureVersion a number, because it may be of a later release than the reader's
+ */
+public record NodeRelease(String name, int maxFeatureVersion) {
+  public static final NodeRelease LOCAL =
+      new NodeRelease(
+          requireNonNullElse(
+              NodeRelease.class.getPackage().getImplementationVersion(),
+              FeatureVersion.LATEST.getRelease()),
+          FeatureVersion.LATEST.getNumber());
+
+  /** The release of a node that answers requests, but has no message to describe itself. */
+  public static final NodeRelease IMPLICIT =
+      new NodeRelease(FeatureVersion.IMPLICIT.getRelease(), FeatureVersion.IMPLICIT.getNumber());
+
+  public boolean supportsVersion(FeatureVersion version) {
+    return maxFeatureVersion >= version.getNumber();
+  }
+}

@@ -1,0 +1,45 @@
+# Feature versions and rolling upgrades
+
+**Problem.** An upgrade restarted the whole cluster and could not be undone. Rolling had to work from the released 0.3.0, which
+knows nothing of versions: it requires handshake version 3, logs write batches undecoded, and drops unknown map fields.
+
+## Where a shard's version lives
+
+| Option | Outcome |
+|---|---|
+| A `SetFeatureVersion` command for each shard | Not built. New shards, moves, restores and recoveries would each have to send it, and each search and write batch would need a version field, or a coordinator and a shard could compile one query differently. |
+| Leaders stamp entries with their map's version | Not built. It covers new shards and recoveries, but not searches. |
+| **A component of `IndexSchema`** | Chosen. `ChangeSchema` is logged on every shard, all those paths already carry the schema, and shards refuse other epochs. No request changed. It costs one schema change for each index. |
+
+The map has two versions. With one, a member that was rolled back just after the check would meet new formats. So the map first
+only requires the version, and uses it once every member has stored that map under a header that 0.3.0 refuses.
+
+## What the 0.3.0 binary allows
+
+- It ignores bytes after its handshake. The leading version field is now the minimum, so after finalization it logs "protocol version is 4, expected 3".
+- It cannot report its release over the transport. A node that answers `membership.probe` but not `upgrade.get_release` counts as 0.3.0. A lost message can mislabel a node, which only refuses a finalization.
+- Its controller cannot decode the finalization request, so the node that receives it checks the members.
+- It closes its HTTP port at SIGTERM without failing `/_ready`. The test, like an operator, takes such a node out of rotation first. From 0.4.0 on, following `/_ready` is enough. The delay is skipped on a node that nobody probes.
+
+## Goldens
+
+Hand-written samples would miss new types. The test finds message types by reflection, generates 500 seeded values of each, and
+keeps those that show a new record, component or enum constant: 600 KB for version 3. It stores the decoded scalars too, because a
+round trip cannot see a swap in both reader and writer. Version 3 was recorded by compiling the test against the jars of 740e0825,
+with `EntryVersion` for `FeatureVersion`. The goldens pin Smile names, so no record needed an annotation. Of engine files only the
+headers are pinned.
+
+## The JDK's Unicode data
+
+Refusing every other JDK would make a JDK upgrade impossible, and a warning would leave replicas to differ. So a node refuses by
+default, and `analysis.allow_unicode_change` overrides that. Time zone data changes with patch releases, and is left out.
+The tests use invented fingerprints, and no second JDK.
+
+## Results
+
+| Run | Result |
+|---|---|
+| `UpgradeScenarioTest`: 8 steps, 5 faults | No violation |
+| `RollingUpgradeIT`, 3 nodes on 4 cores, 274 s | 259,499 writes (105,324 refused and 917 unknown, from clients that also address stopped nodes), 20,646 reads and 240 moves: no violation. 3,156 writes and searches through ready nodes: no failure. |
+
+Latency during a roll at half of peak load has not been measured.

@@ -1,0 +1,231 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.model.FeatureVersion.V3;
+import static com.kavra.search.model.FeatureVersion.V4;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Finalizes an upgrade from feature version 3, with a crash or a cut at each of its steps. */
+final class UpgradeScenarioTest {
+  private static final int SEED_COUNT = Integer.getInteger("kavra.scenario.seeds", 1);
+
+  enum Step {
+    SURVEYING,
+    REQUIRED,
+    STORING,
+    STORED,
+    ACTIVATED,
+    SCHEMA_PLANNED,
+    FIRST_SHARD_UPGRADED,
+    ALL_SHARDS_UPGRADED;
+
+    boolean isReached(Scenario scenario) {
+      ClusterMap map = scenario.cluster.getNewestMap();
+      Stream<FeatureVersion> shardVersions =
+          Stream.of(scenario.source, scenario.target)
+              .map(shard -> scenario.getMetadata(shard).getFeatureVersion());
+      return switch (this) {
+        case SURVEYING -> scenario.wasSent("upgrade.get_release");
+        case REQUIRED -> map.getRequiredFeatureVersion() == V4;
+        case STORING -> scenario.wasSent("upgrade.store_version");
+        case STORED ->
+            scenario.cluster.getNodes().stream().allMatch(UpgradeScenarioTest::refusesRelease3);
+        case ACTIVATED -> map.getFeatureVersion() == V4;
+        case SCHEMA_PLANNED -> !map.getSchemaChanges().isEmpty();
+        case FIRST_SHARD_UPGRADED -> shardVersions.anyMatch(V4::equals);
+        case ALL_SHARDS_UPGRADED -> shardVersions.allMatch(V4::equals);
+      };
+    }
+  }
+
+  enum Fault {
+    CRASH_CONTROLLER,
+    CUT_CONTROLLER,
+    CRASH_SHARD_LEADER,
+    CUT_SHARD_LEADER,
+    CRASH_ALL;
+
+    void injectAndHeal(Scenario scenario) {
+      SimulatedNode node =
+          this == CRASH_SHARD_LEADER || this == CUT_SHARD_LEADER
+              ? scenario.getLeader(scenario.target)
+              : scenario.cluster.findController().orElseThrow();
+      switch (this) {
+        case CRASH_CONTROLLER, CRASH_SHARD_LEADER -> scenario.crashAndRestart(node);
+        case CUT_CONTROLLER, CUT_SHARD_LEADER -> {
+          scenario.cluster.isolateNode(node);
+          scenario.simulator.runFor(Duration.ofSeconds(3));
+          scenario.cluster.getNetwork().heal();
+        }
+        case CRASH_ALL -> {
+          scenario.cluster.getNodes().forEach(SimulatedNode::crash);
+          scenario.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "{1} at {0}, seed {2}")
+  @MethodSource("listCases")
+  void finalizationResumesDuringAMove(Step step, Fault fault, long seed) {
+    Scenario scenario = createScenario(seed);
+    scenario.startClients();
+    scenario.simulator.waitFor(scenario.startMove(scenario.target));
+    scenario.getAdmin().finalizeUpgrade();
+    scenario.simulator.waitUntil(() -> step.isReached(scenario));
+    fault.injectAndHeal(scenario);
+    if (step == Step.SURVEYING) {
+      scenario.simulator.runFor(Duration.ofSeconds(10));
+      scenario.getAdmin().finalizeUpgrade();
+    }
+
+    assertFinalizes(scenario);
+    scenario.checkers.checkSettledState();
+  }
+
+  @Test
+  void finalizationWithoutAFaultFailsNoRequestAndCanBeRepeated() {
+    Scenario scenario = createScenario(1);
+    scenario.startClients();
+    scenario.simulator.waitFor(scenario.getAdmin().finalizeUpgrade());
+    long epoch = scenario.cluster.getIndex().schema().epoch();
+    scenario.simulator.waitFor(scenario.getAdmin().finalizeUpgrade());
+
+    assertThat(scenario.cluster.getIndex().schema().epoch()).isEqualTo(epoch);
+    assertFinalizes(scenario);
+    scenario.assertInvariantsAndNoClientError();
+  }
+
+  @Test
+  void refusalNamesTheOldAndTheStoppedMemberAndChangesNothing() {
+    Scenario scenario = createScenario(1);
+    List<SimulatedNode> others = listOtherNodes(scenario);
+    others.get(0).crash();
+    holdMessagesTo(scenario, others.get(1), "upgrade.get_release");
+
+    Throwable failure =
+        scenario.simulator.waitFor(
+            scenario.getAdmin().finalizeUpgrade().handle((_, error) -> error));
+
+    assertThat(KavraException.from(failure).getType().getHttpStatus()).isEqualTo(409);
+    assertThat(failure)
+        .hasMessageContaining("[%s] does not answer", others.get(0))
+        .hasMessageContaining("[%s] runs release 0.3.0", others.get(1));
+    assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(V3);
+    assertThat(scenario.cluster.getNodes()).noneMatch(UpgradeScenarioTest::refusesRelease3);
+  }
+
+  @Test
+  void noNewFormatIsUsedUntilEveryMemberHasStoredTheVersion() {
+    Scenario scenario = createScenario(1);
+    Hold stores =
+        holdMessagesTo(scenario, listOtherNodes(scenario).getFirst(), "upgrade.store_version");
+    scenario.getAdmin().finalizeUpgrade();
+    scenario.simulator.runFor(Duration.ofSeconds(40));
+
+    assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(V4);
+    assertThat(scenario.cluster.getNewestMap().getFeatureVersion()).isEqualTo(V3);
+    assertThat(scenario.getMetadata(scenario.source).getFeatureVersion()).isEqualTo(V3);
+    stores.release();
+    assertFinalizes(scenario);
+  }
+
+  @Test
+  void moveFromAnUpgradedSourceUpgradesItsTarget() {
+    Scenario scenario = createScenario(1);
+    IndexMetadata index = scenario.cluster.getIndex();
+    IndexSchema upgraded =
+        index
+            .createSuccessor(index.settings(), index.schema().mapping(), index.aliases())
+            .schema()
+            .withFeatureVersion(V4);
+    scenario.simulator.waitFor(
+        scenario
+            .getLeader(scenario.source)
+            .findReplica(scenario.source)
+            .appendCommand(new ShardCommand.ChangeSchema(upgraded)));
+    assertThat(scenario.getMetadata(scenario.target).getFeatureVersion()).isEqualTo(V3);
+
+    scenario.startMove(scenario.target);
+    scenario.simulator.waitUntil(
+        () -> scenario.getPhase(scenario.target) == PartitionPhase.IMPORTING);
+
+    assertThat(scenario.getMetadata(scenario.target).getFeatureVersion()).isEqualTo(V4);
+  }
+
+  private static void assertFinalizes(Scenario scenario) {
+    scenario.simulator.waitUntil(() -> scenario.cluster.getNewestMap().isUpgradeFinalized());
+    assertThat(scenario.cluster.getNodes()).allMatch(UpgradeScenarioTest::refusesRelease3);
+    scenario.cluster.waitUntilSettled();
+    scenario.simulator.waitUntil(
+        () ->
+            scenario.cluster.getNodes().stream()
+                .flatMap(node -> node.getReplicas().stream())
+                .allMatch(
+                    replica -> replica.getStateMachine().getMetadata().getFeatureVersion() == V4));
+  }
+
+  /** Release 0.3.0 reads only format version 1 of this file. */
+  private static boolean refusesRelease3(SimulatedNode node) {
+    try {
+      return ByteBuffer.wrap(
+                  Files.readAllBytes(node.getDataDirectory().resolve("member/membership")))
+              .getInt()
+          != 1;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Hold holdMessagesTo(Scenario scenario, SimulatedNode node, String typeName) {
+    return scenario
+        .cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.typeName().equals(typeName) && message.toHost().equals(node.getName()));
+  }
+
+  private static List<SimulatedNode> listOtherNodes(Scenario scenario) {
+    SimulatedNode controller = scenario.cluster.findController().orElseThrow();
+    return scenario.cluster.getNodes().stream().filter(node -> !node.equals(controller)).toList();
+  }
+
+  private static Scenario createScenario(long seed) {
+    return new Scenario(seed, SimulationSettings.DEFAULT.withFeatureVersion(V3));
+  }
+
+  private static List<Arguments> listCases() {
+    List<Arguments> cases = new ArrayList<>();
+    for (int round = 0; round < SEED_COUNT; round++) {
+      for (Step step : Step.values()) {
+        for (Fault fault : Fault.values()) {
+          cases.add(Arguments.of(step, fault, (long) cases.size()));
+        }
+      }
+    }
+    return cases;
+  }
+}

@@ -1,0 +1,39 @@
+package com.kavra.search.transport;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.kavra.search.model.FeatureVersion;
+
+/**
+ * Decides which peers a node talks to. Each side of a connection sends it in its handshake.
+ *
+ * @param minVersion the number of the feature version that the node's cluster requires
+ * @param maxVersion the number of the newest feature version that the node supports
+ * @param analysisFingerprint must equal that of a peer, unless either is {@link #ANY_FINGERPRINT}
+ */
+public record Compatibility(int minVersion, int maxVersion, long analysisFingerprint) {
+  public static final long ANY_FINGERPRINT = 0;
+
+  /** That of a node which belongs to no cluster. */
+  static final Compatibility UNRESTRICTED = create(FeatureVersion.IMPLICIT, ANY_FINGERPRINT);
+
+  public static Compatibility create(FeatureVersion requiredVersion, long analysisFingerprint) {
+    return new Compatibility(
+        requiredVersion.getNumber(), FeatureVersion.LATEST.getNumber(), analysisFingerprint);
+  }
+
+  void checkPeer(Compatibility peer) {
+    checkArgument(
+        peer.minVersion <= maxVersion && minVersion <= peer.maxVersion,
+        "the peer uses feature versions %s to %s, and this node %s to %s; upgrade the older one",
+        peer.minVersion,
+        peer.maxVersion,
+        minVersion,
+        maxVersion);
+    checkArgument(
+        analysisFingerprint == peer.analysisFingerprint
+            || analysisFingerprint == ANY_FINGERPRINT
+            || peer.analysisFingerprint == ANY_FINGERPRINT,
+        "the peer's JDK has other Unicode data than this node's, so they could analyze text differently; use one JDK release, or set analysis.allow_unicode_change=true");
+  }
+}
