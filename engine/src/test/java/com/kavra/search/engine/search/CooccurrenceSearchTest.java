@@ -9,6 +9,7 @@ import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
 import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
 import com.kavra.search.engine.postings.cooccurrence.TermIntersection;
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -101,10 +102,7 @@ class CooccurrenceSearchTest {
       fixture.addDocuments(sources);
       fixture.finishLoad();
       fixture.restartEngine();
-      EngineSnapshot snapshot = fixture.createSnapshot();
-      assertThat(snapshot.getLeaves().getFirst().findCooccurrences("title") != null)
-          .isEqualTo(fixture == indexed);
-      snapshot.release();
+      assertThat(hasCooccurrences(fixture)).isEqualTo(fixture == indexed);
     }
   }
 
@@ -112,6 +110,23 @@ class CooccurrenceSearchTest {
   void closeFixtures() {
     indexed.close();
     plain.close();
+  }
+
+  @Test
+  void segmentGetsItsIndexOnlyAfterFinalization(@TempDir Path directory) throws IOException {
+    SplittableRandom random = new SplittableRandom(3);
+    try (SearchFixture fixture = SearchFixture.createWithCooccurrences(directory, "{}")) {
+      fixture.setSchema(PROPERTIES, SETTINGS.formatted(1.2, 0.75));
+      fixture.setEngineFeatureVersion(FeatureVersion.V3);
+      fixture.addDocuments(
+          Stream.generate(() -> generateListing(random)).limit(17_000).toArray(String[]::new));
+      fixture.finishLoad();
+      assertThat(hasCooccurrences(fixture)).isFalse();
+
+      fixture.setEngineFeatureVersion(FeatureVersion.V4);
+      fixture.finishLoad();
+      assertThat(hasCooccurrences(fixture)).isTrue();
+    }
   }
 
   @Test
@@ -186,6 +201,15 @@ class CooccurrenceSearchTest {
         response.hits().stream().map(RankedHit::score).toList(),
         response.totalHits(),
         response.aggregations());
+  }
+
+  private static boolean hasCooccurrences(SearchFixture fixture) {
+    EngineSnapshot snapshot = fixture.createSnapshot();
+    try {
+      return snapshot.getLeaves().getFirst().findCooccurrences("title") != null;
+    } finally {
+      snapshot.release();
+    }
   }
 
   private static BitSet readDocuments(Leaf leaf, String term) {

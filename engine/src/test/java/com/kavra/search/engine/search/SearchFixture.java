@@ -108,6 +108,11 @@ final class SearchFixture implements AutoCloseable {
     schema = schema.withFeatureVersion(version);
   }
 
+  /** Lets the engine write the files of {@code version}. */
+  void setEngineFeatureVersion(FeatureVersion version) {
+    harness.setSchema(schema.withFeatureVersion(version));
+  }
+
   /** Adds documents, whose ids count from 0. */
   void addDocuments(String... sources) {
     for (String source : sources) {

@@ -6,6 +6,7 @@ import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.StepwiseBuilder;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
@@ -47,7 +48,7 @@ public final class LeafContext {
   /** By nested level, the contexts of one leaf, which share the map. Null until one is opened. */
   private @Nullable Map<String, LeafContext> contextsByLevel;
 
-  private record Load<V extends LeafValue>(LeafKey<V> key, LeafKey.Loader<V> loader) {}
+  private record Load<V extends LeafValue>(LeafKey<V> key, StepwiseBuilder<V> loader) {}
 
   LeafContext(CacheSession session, EngineSnapshot snapshot, int leafIndex, Leaf leaf) {
     this.session = session;
@@ -196,7 +197,7 @@ public final class LeafContext {
     return value == null ? key.getEmptyValue() : value;
   }
 
-  private <V> V runLoader(LeafKey.Loader<V> loader) {
+  private <V> V runLoader(StepwiseBuilder<V> loader) {
     V value;
     do {
       CurrentTask.pollPreemption();

@@ -1,18 +1,12 @@
 package com.kavra.search.engine.search.cache;
 
-import com.kavra.search.engine.batch.Scratch;
-import org.jspecify.annotations.Nullable;
+import com.kavra.search.engine.batch.StepwiseBuilder;
 
 /** The key of a value that is loaded whenever it is needed and not cached. */
 public interface LeafKey<V extends LeafValue> extends CacheKey<V> {
-  /** Computes a value in steps. Not thread-safe. */
-  interface Loader<V> {
-    /** Does at most about 100 microseconds of work, and returns the value once it is complete. */
-    @Nullable V advance(Scratch scratch);
-  }
 
   /** Returns a new loader of the value in the leaf of {@code context}. */
-  Loader<V> createLoader(LeafContext context);
+  StepwiseBuilder<V> createLoader(LeafContext context);
 
   /** Returns whether loading takes long even in a small leaf. */
   default boolean isCostly() {

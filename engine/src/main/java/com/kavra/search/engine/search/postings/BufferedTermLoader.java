@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.StepwiseBuilder;
 import com.kavra.search.engine.postings.CompactFrequencies;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
@@ -12,7 +13,6 @@ import com.kavra.search.engine.postings.GrowingTerms;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.cache.LeafContext;
-import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.cache.LeafValue;
 import org.apache.lucene.util.BytesRef;
 
@@ -22,7 +22,7 @@ import org.apache.lucene.util.BytesRef;
  * {@link CompactFrequencies}.
  */
 record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
-    implements LeafKey.Loader<Postings> {
+    implements StepwiseBuilder<Postings> {
   /** Shorter postings are cheaper to decode again than to keep. */
   private static final int MIN_GROWING_SIZE = 48;
 

@@ -1,9 +1,9 @@
 package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.StepwiseBuilder;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.postings.set.BlockSet;
-import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Loads {@link PostingsKey.Expansions}. Frequent terms are read in place, so their size costs
  * nothing here. Rare terms are merged, so that a search probes few sets. Not thread-safe.
  */
-final class ExpansionLoader implements LeafKey.Loader<Postings> {
+final class ExpansionLoader implements StepwiseBuilder<Postings> {
   /** The work of a step, in postings. */
   private static final int STEP_BUDGET = 16_384;
 

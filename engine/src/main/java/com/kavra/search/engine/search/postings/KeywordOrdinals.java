@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.postings;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.StepwiseBuilder;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.postings.set.DocumentSet;
@@ -41,7 +42,7 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
   /** The key of a field's ordinals. */
   public record Key(String field) implements LeafKey<KeywordOrdinals> {
     @Override
-    public Loader<KeywordOrdinals> createLoader(LeafContext context) {
+    public StepwiseBuilder<KeywordOrdinals> createLoader(LeafContext context) {
       Leaf leaf = context.getLeaf();
       FieldTerms terms = leaf.getTerms(field);
       return terms == null ? _ -> EMPTY : new Inverter(terms.openIterator(), leaf.getMaxDocument());
@@ -159,7 +160,7 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
   }
 
   /** Reads every posting of the field once. */
-  private static final class Inverter implements LeafKey.Loader<KeywordOrdinals> {
+  private static final class Inverter implements StepwiseBuilder<KeywordOrdinals> {
     private static final int POSTINGS_PER_STEP = 8192;
     private static final int POSTINGS_PER_TERM = 32;
 

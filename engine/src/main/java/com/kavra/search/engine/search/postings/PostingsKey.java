@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.postings;
 
 import com.google.common.collect.Iterators;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.StepwiseBuilder;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
@@ -29,7 +30,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   record SingleTerm(String field, String term) implements PostingsKey {
 
     @Override
-    public Loader<Postings> createLoader(LeafContext context) {
+    public StepwiseBuilder<Postings> createLoader(LeafContext context) {
       return new BufferedTermLoader(this, context);
     }
 
@@ -52,7 +53,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   /** The documents that have any term of a pattern, without scores. */
   record TermUnion(String field, TermPattern pattern) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(LeafContext context) {
+    public StepwiseBuilder<Postings> createLoader(LeafContext context) {
       Leaf leaf = context.getLeaf();
       FieldTerms terms = leaf.getTerms(field);
       return terms == null
@@ -69,7 +70,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   /** The terms of a pattern in a text field, scored as one term: their frequencies are added. */
   record TermSum(String field, TermPattern pattern) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(LeafContext context) {
+    public StepwiseBuilder<Postings> createLoader(LeafContext context) {
       return createFrequencyLoader(this, context);
     }
 
@@ -85,7 +86,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
    */
   record Expansions(String field, TermPattern.Fuzzy pattern) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(LeafContext context) {
+    public StepwiseBuilder<Postings> createLoader(LeafContext context) {
       Leaf leaf = context.getLeaf();
       FieldTerms terms = leaf.getTerms(field);
       return terms == null
@@ -132,7 +133,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     }
 
     @Override
-    public Loader<Postings> createLoader(LeafContext context) {
+    public StepwiseBuilder<Postings> createLoader(LeafContext context) {
       return createFrequencyLoader(this, context);
     }
 
@@ -153,7 +154,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   /** Phrases and sums of terms in a text field, scored as one: their frequencies are added. */
   record Alternatives(String field, List<PostingsKey> keys) implements PostingsKey {
     @Override
-    public Loader<Postings> createLoader(LeafContext context) {
+    public StepwiseBuilder<Postings> createLoader(LeafContext context) {
       return createFrequencyLoader(this, context);
     }
 
@@ -168,7 +169,8 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
     }
   }
 
-  private static Loader<Postings> createFrequencyLoader(PostingsKey key, LeafContext context) {
+  private static StepwiseBuilder<Postings> createFrequencyLoader(
+      PostingsKey key, LeafContext context) {
     FieldTerms terms = context.getLeaf().getTerms(key.field());
     return terms == null
         ? _ -> Postings.EMPTY

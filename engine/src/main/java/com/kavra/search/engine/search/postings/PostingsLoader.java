@@ -4,19 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.StepwiseBuilder;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.postings.ImpactTiersBuilder;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.cache.LeafContext;
-import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.scheduler.CurrentTask;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Builds {@link ComputedPostings} from a reader, in resumable steps. Not thread-safe. */
-final class PostingsLoader implements LeafKey.Loader<Postings> {
+final class PostingsLoader implements StepwiseBuilder<Postings> {
   /** Longer postings get no tiers, which are built in one step. */
   private static final int MAX_TIERED_SIZE = 1 << 17;
 

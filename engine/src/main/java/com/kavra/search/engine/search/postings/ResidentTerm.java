@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.postings;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.batch.StepwiseBuilder;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.ImpactTiers;
 import com.kavra.search.engine.postings.TermPostings;
@@ -118,7 +119,7 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm
   }
 
   @Override
-  public Loader<Copy> createLoader(LeafContext context) {
+  public StepwiseBuilder<Copy> createLoader(LeafContext context) {
     int maxDocument = context.getLeaf().getMaxDocument();
     TermPostings stored =
         requireNonNull(context.getLeaf().getTerms(term.field()))

@@ -1,17 +1,17 @@
 package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.batch.StepwiseBuilder;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.DocumentSetReader;
 import com.kavra.search.engine.postings.set.Window;
-import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.scheduler.CurrentTask;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the documents of a pattern's terms in a bitmap. Not thread-safe. */
-final class TermUnionLoader implements LeafKey.Loader<Postings> {
+final class TermUnionLoader implements StepwiseBuilder<Postings> {
   /** The work of a step, in postings or bitmap words. */
   private static final int STEP_BUDGET = 32_768;
 
