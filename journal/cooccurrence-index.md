@@ -88,3 +88,5 @@ nothing, and gain nothing. At 2M listings as the only shard, the index alone tak
 - Any-word searches with a word below one document in 32,768 evaluate all its documents: about 450 µs at 150M, for 6% of the searches.
 - Counting a phrase of two frequent words still compares positions in ten times as many documents as it counts.
 - Fuzzy words and `tie_breaker` have no `ScoreSum`, and function scores use only the intersection.
+- A ranking under a rare keyword filter still evaluates about 900 candidates. Only its enumeration lets the filter lead, which cut the documents listed for such
+  searches from 4,700 to 1,900.

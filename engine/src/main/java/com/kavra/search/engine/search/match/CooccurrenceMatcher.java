@@ -73,7 +73,7 @@ final class CooccurrenceMatcher extends Matcher {
       (isListed || (term != null && term.isSameTerm(lead)) ? combined : others).add(clause);
     }
     TermIntersection intersection = lead.findIntersection(listedTerms);
-    if (intersection == null) {
+    if (intersection == null || hasRarerTerm(others, intersection.getEstimatedCount())) {
       return clauses;
     }
     Matcher terms = Conjunction.intersectPostings(combined.toArray(Matcher[]::new));
@@ -81,6 +81,19 @@ final class CooccurrenceMatcher extends Matcher {
         new CooccurrenceMatcher(
             terms, intersection, lead.getDocumentCount(), lead.getMaxDocument()));
     return others.toArray(Matcher[]::new);
+  }
+
+  /**
+   * Such a term, a filter for example, leads with fewer documents than the intersection would list.
+   */
+  private static boolean hasRarerTerm(List<Matcher> clauses, float documentCount) {
+    for (Matcher clause : clauses) {
+      SegmentTerm term = clause.getTerm();
+      if (term != null && term.getDocumentCount() < documentCount) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean listsAnyTerm(SegmentTerm lead, Matcher[] clauses) {
