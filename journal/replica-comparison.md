@@ -31,6 +31,11 @@ every outcome but `equal`.
 The snapshot keeps 16 bytes for each value that is overwritten during the scan, and those count towards the write buffer. The scan
 fails at an eighth of the buffer's limit, so that it does not fill the buffer.
 
+## Cost
+
+The digest of 20M listings with descriptions at 10% took 40, 27 and 23 s of one thread's CPU on a busy machine. The first run read its sources from
+the disk, and took 53 s. So 40M should take about a minute, and 150M three to five. Those sizes were not run.
+
 ## Tests
 
 - `ReplayLimitTest.finalizationDetectsReplicasThatDivergedUnderRelease2` builds the original divergence. It replaces an
