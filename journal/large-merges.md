@@ -85,3 +85,17 @@ was rejected: a restart is when a replica can still be replaced from its peers b
 
 The four segments of 150M opened in 27 s and 91 s of CPU, partly from the disk. A checkpoint takes 38 s, by its limit of 96 MiB a second, and 8 s of CPU. At 22,500 updates a
 second one is due every few minutes, so checkpoints write about as much as merges do. A file of changed documents on top of a base would remove most of that, and needs a new format.
+
+A real node with a 24 GB heap opened the one segment in 33 s on four cores, which it shared with the generator. Its live heap a minute later was 8.9 GB, 59 bytes a listing.
+That minute was bad: at 500 sub-requests a second, about a tenth were refused for 30 s, with a p99 of up to 10 s. Searches were still building the column indexes, which is the
+likely cause. Building them before the node is ready has not been tried.
+
+A whole shard of this size was not copied, for lack of disk space. One file of 4.8 GB arrived intact over the real transport in 24 s, at the default rate limit.
+
+## On an idle machine
+
+`kavra bench merge` with 20M listings and 32 cores, one run: opening 1.8 s; a merge with new topics 17 s (82 s of CPU); with the topics kept 20 s (67); a checkpoint 5.2 s.
+
+The first version of that command started merges by a tiny dead share, and did not end within seven minutes. A merge links source files that are under 20% dead, so its result was probably due again at once.
+
+All figures in this entry precede the co-occurrence file, which adds 25 GB to what a merge of 150M listings writes.
