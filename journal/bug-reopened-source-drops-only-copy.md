@@ -51,12 +51,30 @@ I had assumed that the engine needs no change. The simulation agreed, but the re
 field during the move: an early batch compared its document with the later one, whose field the target had not mapped yet. Such a document is now replaced
 without the comparison. A column that the source has widened to `double` since is narrowed again when it is attached, or the target would widen it twice.
 
-**Limits, by reading.** Two lost shards that each lack the other's files are suspended in id order, and the first gets its files only if the second has already
-applied the start of that move. After a mapping change during the move, the set of documents with late fields can differ from the original's. It counts against
-an entry's budget, so a write at the very limit of that budget could be deferred on one side only.
-
 **Cost.** The target's other partitions are unavailable while the source is. The steps with `HidePartition` remain for a cluster that is not finalized, and
 for partitions that release 0.3.0 has hidden.
 
 **Test.** `InterruptedRecoveryTest.updatesOfATargetWithoutFilesSurviveTheMerge`, `TargetWithoutFilesRecoveryTest`, which includes the sealed partition that
-defeated the failed attempt, and `ReplayedImportTest` on the real engine. It has not run on real processes.
+defeated the failed attempt, and `ReplayedImportTest` on the real engine.
+
+## Three cases that the repeated export missed
+
+**The map showed the move as ended.** An independent tester (a model) found this on six real processes. A follower of the source was killed during the copy,
+the move ended, and all 1,500 documents were updated. Only that follower and a target replica without the moved files survived. The recovery lost 760 updates,
+twice, against 389 with the files intact, which no survivor had received. The map names no source for an ended move, so nothing was asked for the export, and
+the source's older but complete copy won. Now every other lost shard of the index is asked, and the one that is still in the move answers. An unreadable
+shard does not keep the target closed here, since it has most likely dropped the partition.
+
+**Two lost shards each lacked the other's files.** They were suspended in id order, and the first got no files, because a restarted replica applies nothing
+without a leader. The simulation lost 6 or 7 of 20 updates in each of four orders of moves. No true cycle exists: an export precedes its import, so the earliest
+export is before every missing import in its source's log. An import that an activation follows is committed, so each survivor now applies its log up to its first
+missing import. Copying and applying then alternate while the number of missing imports falls. Forcing one shard first was rejected, since a forced
+survivor applies an import without files instead of waiting.
+
+**Open: the budget of a replayed entry.** If a mapping gains its first object with `dynamic: false` and a field during the move, the later export says that
+documents may have unmapped values. Replaying that mapping change then marks every document as having late fields, which the original did not. Each update in place
+reads its source, and once an entry has read its budget (up to 16 MB, or an eighth of that for documents over 16 KB), its other updates are deferred, and so lost. The
+source would have to store the original `LateFields` with the move. Replaying without a budget was rejected: it would apply deferred writes twice.
+
+**Test.** `TargetWithoutFilesRecoveryTest.laggingSourceSuppliesTheFilesOfAMoveThatHasEnded` and `shardsThatLackEachOthersFilesSupplyThem`.
+`ReplayedImportTest.updatesWithinTheBudgetAreReplayedAfterANewUnmappedObject` is expected to fail.

@@ -84,6 +84,12 @@ public interface ReplicatedGroup<R> {
   void readUnappliedCommands(BiConsumer<LogPosition, byte[]> consumer);
 
   /**
+   * Applies the log up to the committed entry {@code position} without a leader, and retries a
+   * blocked entry. Called on the group's executor only. Needs the built-in log.
+   */
+  void applyEntriesUpTo(LogPosition position);
+
+  /**
    * Makes this replica the only voter, without consensus, and applies {@code commands} before any
    * later one. Entries that it lacks are lost. It must have the greatest {@link
    * #getLastLogPosition} of all members that may ever contact it. Completes when the change is

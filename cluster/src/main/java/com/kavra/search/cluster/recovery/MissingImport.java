@@ -25,8 +25,20 @@ import java.util.stream.Collectors;
  * @param nextSequenceNumber the partition's counter in those files
  */
 record MissingImport(long logIndex, ExportId export, long nextSequenceNumber) {
-  /** Returns them in log order. Called on the writer thread. */
-  static List<MissingImport> listImports(ShardReplica replica) {
+  /**
+   * Returns them in log order, and starts to apply the entries before the first. Those are
+   * committed, since a source activates only a committed import. Called on the writer thread.
+   */
+  static List<MissingImport> startReplay(ShardReplica replica) {
+    List<MissingImport> imports = listImports(replica);
+    PendingImport.listImports(replica).stream()
+        .map(PendingImport::position)
+        .filter(position -> !imports.isEmpty() && position.index() == imports.getFirst().logIndex())
+        .forEach(replica.getGroup()::applyEntriesUpTo);
+    return imports;
+  }
+
+  private static List<MissingImport> listImports(ShardReplica replica) {
     Set<LogPosition> positions =
         PendingImport.listImports(replica).stream()
             .filter(pending -> !pending.hasFiles())

@@ -57,6 +57,7 @@ public record RecoveryParticipant(
     Function<GroupId, @Nullable ReplicatedGroup<?>> findGroup) {
 
   private static final Duration REMOVAL_POLL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration REPLAY_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** Call it before the node opens a replica. */
   public void start() {
@@ -94,8 +95,7 @@ public record RecoveryParticipant(
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(RecoveryMessages.GET_POSITION, (_, groupId) -> readPosition(groupId));
     registerHandler(
-        RecoveryMessages.LIST_MISSING_IMPORTS,
-        (_, shardId) -> listMissingImports(getReplica(shardId)));
+        RecoveryMessages.LIST_MISSING_IMPORTS, (_, shardId) -> listMissingImports(shardId));
     Map<DuplicateCheck, CompletableFuture<Boolean>> removals = new HashMap<>();
     registerHandler(RecoveryMessages.REMOVE_DUPLICATES, (_, check) -> pollRemoval(removals, check));
     registerHandler(RecoveryMessages.FORCE_SOLE_VOTER, (_, request) -> forceSoleVoter(request));
@@ -193,11 +193,26 @@ public record RecoveryParticipant(
         replica.getWriterExecutor());
   }
 
-  private static CompletableFuture<RecoveryMessages.MissingImports> listMissingImports(
-      ShardReplica replica) {
+  /** Answers once the entries before them are applied, so that the replica can repeat exports. */
+  private CompletableFuture<RecoveryMessages.MissingImports> listMissingImports(ShardId shardId) {
+    ShardReplica replica = getReplica(shardId);
     return CompletableFuture.supplyAsync(
-        () -> new RecoveryMessages.MissingImports(MissingImport.listImports(replica)),
-        replica.getWriterExecutor());
+            () -> MissingImport.startReplay(replica), replica.getWriterExecutor())
+        .thenCompose(
+            imports ->
+                awaitReplay(shardId, imports.isEmpty() ? 0 : imports.getFirst().logIndex() - 1)
+                    .thenApply(_ -> new RecoveryMessages.MissingImports(imports)));
+  }
+
+  /** Also completes if the replica is blocked before {@code logIndex}. Runs on any thread. */
+  private CompletableFuture<Void> awaitReplay(ShardId shardId, long logIndex) {
+    ReplicatedGroup<?> group = getReplica(shardId).getGroup();
+    return group.getAppliedIndex() >= logIndex || group.needsCheckpoint()
+        ? completedFuture(null)
+        : completedFuture(null)
+            .thenComposeAsync(
+                _ -> awaitReplay(shardId, logIndex),
+                task -> environment.executor().schedule(REPLAY_POLL_INTERVAL, task));
   }
 
   private ReplicaPosition createPosition(

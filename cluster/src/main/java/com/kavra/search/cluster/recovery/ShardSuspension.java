@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +51,11 @@ final class ShardSuspension {
 
   private record PendingShard(ShardId id, Survivor survivor, List<IncomingMove> moves) {}
 
-  private record IncomingMove(MoveInfo info, MissingImport missingImport) {}
+  /**
+   * @param hasEnded whether the map shows the move's end, and so no longer its source. {@code info}
+   *     then names one of the lost shards, whose survivor may not have dropped the partition.
+   */
+  private record IncomingMove(MoveInfo info, MissingImport missingImport, boolean hasEnded) {}
 
   ShardSuspension(
       GroupRecovery groups, ShardClient shardClient, SortedMap<ShardId, LostGroup> lostGroups) {
@@ -79,12 +85,15 @@ final class ShardSuspension {
                 return completedFuture(null);
               }
               survivors.put(shard.id(), survivor.get());
-              return listIncomingMoves(shard, survivor.get())
-                  .thenAccept(
-                      moves ->
-                          pendingShards.put(
-                              shard.id(), new PendingShard(shard.id(), survivor.get(), moves)));
+              return updatePendingShard(survivor.get());
             });
+  }
+
+  private CompletableFuture<?> updatePendingShard(Survivor survivor) {
+    ShardInfo shard = requireNonNull(survivor.group().shard());
+    return listIncomingMoves(shard, survivor)
+        .thenAccept(
+            moves -> pendingShards.put(shard.id(), new PendingShard(shard.id(), survivor, moves)));
   }
 
   private CompletableFuture<List<IncomingMove>> listIncomingMoves(
@@ -98,33 +107,35 @@ final class ShardSuspension {
             answer ->
                 answer.imports().stream()
                     .filter(missing -> missing.logIndex() > survivor.computeLastIndexOfPeers())
-                    .flatMap(
-                        missing ->
-                            findMove(shard, missing.export().move()).stream()
-                                .map(info -> new IncomingMove(info, missing)))
+                    .flatMap(missing -> findMoves(shard, missing))
                     .toList());
   }
 
-  /** Returns nothing if the map shows that the source has ended {@code move}. */
-  private Optional<MoveInfo> findMove(ShardInfo target, MoveId move) {
+  /** Returns the move of {@code missing}, once for each shard that may be its source. */
+  private Stream<IncomingMove> findMoves(ShardInfo target, MissingImport missing) {
     ClusterMap map = getMap();
-    return Optional.ofNullable(map.findMove(move.epoch()))
-        .or(
-            () ->
-                Optional.ofNullable(map.getRouting(target.indexId()).findShard(move.partition()))
-                    .filter(
-                        owner ->
-                            map.isUnknownToRecovery(move.epoch()) && !owner.equals(target.id()))
-                    .map(
-                        owner ->
-                            new MoveInfo(
-                                move.epoch(),
-                                target.indexId(),
-                                move.partition(),
-                                owner,
-                                target.id(),
-                                0,
-                                /* abortRequested= */ true)));
+    MoveId move = missing.export().move();
+    MoveInfo listedMove = map.findMove(move.epoch());
+    if (listedMove != null) {
+      return Stream.of(new IncomingMove(listedMove, missing, /* hasEnded= */ false));
+    }
+    Optional<ShardId> mappedSource =
+        Optional.ofNullable(map.getRouting(target.indexId()).findShard(move.partition()))
+            .filter(owner -> map.isUnknownToRecovery(move.epoch()) && !owner.equals(target.id()));
+    return mappedSource
+        .map(Stream::of)
+        .orElseGet(() -> lostGroups.keySet().stream().filter(id -> !id.equals(target.id())))
+        .map(
+            source ->
+                new MoveInfo(
+                    move.epoch(),
+                    target.indexId(),
+                    move.partition(),
+                    source,
+                    target.id(),
+                    0,
+                    /* abortRequested= */ true))
+        .map(info -> new IncomingMove(info, missing, mappedSource.isEmpty()));
   }
 
   /** A lost source applies its log before its targets ask it, unless the moves form a cycle. */
@@ -134,24 +145,48 @@ final class ShardSuspension {
     }
     List<PendingShard> independentShards =
         pendingShards.values().stream()
-            .filter(
-                shard ->
-                    shard.moves().stream()
-                        .noneMatch(move -> pendingShards.containsKey(move.info().source())))
+            .filter(shard -> shard.moves().stream().noneMatch(this::hasPendingSource))
             .toList();
-    List<PendingShard> nextShards =
-        independentShards.isEmpty()
-            ? List.of(pendingShards.firstEntry().getValue())
-            : independentShards;
-    nextShards.forEach(shard -> pendingShards.remove(shard.id()));
-    return groups
-        .awaitAll(nextShards.stream().map(this::suspendShard))
+    return (independentShards.isEmpty() ? resolveCycle() : suspendAll(independentShards))
         .thenCompose(_ -> suspendPendingShards());
+  }
+
+  /**
+   * Copies what the pending shards can supply from the entries before their own missing imports.
+   * That includes the earliest export, unless its source has lost it.
+   */
+  private CompletableFuture<Void> resolveCycle() {
+    List<PendingShard> shards = List.copyOf(pendingShards.values());
+    int moveCount = countPendingMoves();
+    return groups
+        .awaitAll(shards.stream().map(shard -> copyImports(shard, this::hasPendingSource)))
+        .thenCompose(
+            _ ->
+                groups.awaitAll(shards.stream().map(shard -> updatePendingShard(shard.survivor()))))
+        .thenCompose(
+            _ ->
+                countPendingMoves() < moveCount
+                    ? completedFuture(null)
+                    : suspendAll(List.of(pendingShards.firstEntry().getValue())));
+  }
+
+  private int countPendingMoves() {
+    return pendingShards.values().stream().mapToInt(shard -> shard.moves().size()).sum();
+  }
+
+  private boolean hasPendingSource(IncomingMove move) {
+    return pendingShards.containsKey(move.info().source());
+  }
+
+  private CompletableFuture<Void> suspendAll(List<PendingShard> shards) {
+    shards.forEach(shard -> pendingShards.remove(shard.id()));
+    return groups.awaitAll(shards.stream().map(this::suspendShard));
   }
 
   private CompletableFuture<?> suspendShard(PendingShard shard) {
     List<MoveInfo> blockingMoves =
         shard.moves().stream()
+            .filter(move -> !move.hasEnded())
             .map(IncomingMove::info)
             .filter(move -> isUnreadable(move.source()))
             .toList();
@@ -165,11 +200,7 @@ final class ShardSuspension {
           blockingMoves.stream()
               .map(move -> groups.retryWhileUnavailable(() -> addMoveToMap(move))));
     }
-    return groups
-        .awaitAll(
-            shard.moves().stream()
-                .filter(move -> !hasNoCopy(move.info().source()))
-                .map(move -> copyFiles(move, shard.survivor().nodeId())))
+    return copyImports(shard, move -> !hasNoCopy(move.info().source()))
         .thenCompose(_ -> groups.closeOmittedReplicas(shard.survivor()))
         .thenCompose(_ -> groups.closeMajorityOfPeers(shard.survivor()))
         .thenCompose(
@@ -194,6 +225,13 @@ final class ShardSuspension {
                 List.of(new MapChange.PutMove(move)),
                 map.getIndex(move.indexId()).schema()))
         .thenApply(_ -> true);
+  }
+
+  private CompletableFuture<Void> copyImports(PendingShard shard, Predicate<IncomingMove> filter) {
+    return groups.awaitAll(
+        shard.moves().stream()
+            .filter(filter)
+            .map(move -> copyFiles(move, shard.survivor().nodeId())));
   }
 
   private CompletableFuture<Void> copyFiles(IncomingMove move, NodeId targetNode) {

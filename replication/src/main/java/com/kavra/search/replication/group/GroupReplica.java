@@ -190,6 +190,13 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public void applyEntriesUpTo(LogPosition position) {
+    log.recordCommittedPosition(position);
+    checkpointInstaller.cancelRequestForStateMachine();
+    applyCommittedEntries();
+  }
+
+  @Override
   public CompletableFuture<Void> forceSoleVoter(
       long changeNumber,
       List<byte[]> commands,

@@ -31,8 +31,9 @@ import com.kavra.search.simulation.fault.DiskImage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -76,11 +77,7 @@ final class RecoveryFixture {
     completeMove();
     client.fillIndex(INDEX, 20);
     cluster.getNodes().forEach(SimulatedNode::crash);
-    for (SimulatedNode node : cluster.getNodes()) {
-      DiskImage.capture(getDirectory(node, ShardService.toGroupId(target)).resolve("imports"))
-          .damageFiles("")
-          .restore();
-    }
+    cluster.getNodes().forEach(node -> damageImports(node, target));
     startNodes(cluster.getNodes());
   }
 
@@ -372,6 +369,86 @@ final class RecoveryFixture {
             .toList());
   }
 
+  /**
+   * Each of {@code slots} has moved to the other shard, in that order. Each survivor has {@code
+   * writes} in its log, but no drop and no imported files.
+   *
+   * @param isEndInMap whether the source's other voters end their moves before the crash
+   */
+  void loseBothShardsAfterMoves(
+      List<Integer> slots, boolean isEndInMap, Consumer<NodeClient> writes) {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 4);
+    List<SimulatedNode> survivors = List.of(selectTargetSurvivor(), selectSourceFollower());
+    Map<PartitionId, ShardCommand> activations = recordActivations();
+    Hold commands =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.CommandRequest request
+                        && request.command() instanceof ShardCommand.TargetCommand command
+                        && (command instanceof ShardCommand.Activate
+                            || activations.containsKey(command.move().partition())));
+    for (int slot : slots) {
+      PartitionId partition = new PartitionId(0, slot);
+      ShardId owner =
+          cluster.getNewestMap().getRouting(cluster.getIndex().id()).findShard(partition);
+      ShardId newOwner = owner.equals(source) ? target : source;
+      simulator.waitFor(client.getAdmin().startMove(INDEX, partition, newOwner));
+      simulator.waitUntil(() -> activations.containsKey(partition));
+      appendCommand(newOwner, activations.get(partition));
+    }
+    writes.accept(client);
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getNewestMap().getMoves()).hasSameSizeAs(slots);
+    Hold entries =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.toHost().equals(survivors.getLast().getName())
+                        && message
+                            .body()
+                            .toString()
+                            .contains("groupId=" + ShardService.toGroupId(source)));
+    if (isEndInMap) {
+      commands.release();
+      simulator.waitUntil(() -> cluster.getNewestMap().getMoves().isEmpty());
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    entries.stopHolding();
+    commands.stopHolding();
+    damageImports(survivors.getFirst(), target);
+    damageImports(survivors.getLast(), source);
+    startNodes(survivors);
+  }
+
+  /** Returns a live map of the first {@code Activate} that is sent for each partition. */
+  private Map<PartitionId, ShardCommand> recordActivations() {
+    Map<PartitionId, ShardCommand> activations = new HashMap<>();
+    cluster
+        .getNetwork()
+        .addListener(
+            message -> {
+              if (message.body() instanceof ShardMessages.CommandRequest request
+                  && request.command() instanceof ShardCommand.Activate activation) {
+                activations.putIfAbsent(activation.move().partition(), activation);
+              }
+            });
+    return activations;
+  }
+
+  private void appendCommand(ShardId shard, ShardCommand command) {
+    cluster.findLeader(shard).orElseThrow().findReplica(shard).appendCommand(command);
+  }
+
+  private static void damageImports(SimulatedNode node, ShardId shard) {
+    DiskImage.capture(getDirectory(node, ShardService.toGroupId(shard)).resolve("imports"))
+        .damageFiles("")
+        .restore();
+  }
+
   /** The target has deleted documents that were then created again in the next generation. */
   void abandonFencedSourceOfSealedPartition() {
     startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
@@ -403,26 +480,13 @@ final class RecoveryFixture {
    * survivor} has the target's log, but not the imported files.
    */
   private void writeBeforeDrop(SimulatedNode survivor, Runnable writes) {
-    List<ShardCommand> sentActivations = new ArrayList<>();
-    cluster
-        .getNetwork()
-        .addListener(
-            message -> {
-              if (message.body() instanceof ShardMessages.CommandRequest request
-                  && request.command() instanceof ShardCommand.Activate) {
-                sentActivations.add(request.command());
-              }
-            });
+    Map<PartitionId, ShardCommand> activations = recordActivations();
     survivor.crash();
     startMoveAndHold(ShardCommand.Activate.class).stopHolding();
     Hold commands = holdCommands(ShardCommand.TargetCommand.class);
     Hold leases = startWithoutImportFiles(survivor);
     // The network cannot hold a response, so the source's request is applied without one.
-    cluster
-        .findLeader(target)
-        .orElseThrow()
-        .findReplica(target)
-        .appendCommand(sentActivations.getFirst());
+    appendCommand(target, activations.get(PARTITION));
     writes.run();
     simulator.runFor(Duration.ofSeconds(1));
     assertThat(listHosts(source))
@@ -543,6 +607,14 @@ final class RecoveryFixture {
   private SimulatedNode selectTargetSurvivor() {
     return listHosts(target).stream()
         .filter(host -> !host.equals(client.node()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private SimulatedNode selectSourceFollower() {
+    SimulatedNode leader = cluster.findLeader(source).orElseThrow();
+    return listHosts(source).stream()
+        .filter(host -> !host.equals(client.node()) && !host.equals(leader))
         .findFirst()
         .orElseThrow();
   }

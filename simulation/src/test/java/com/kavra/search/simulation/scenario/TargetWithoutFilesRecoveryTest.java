@@ -10,11 +10,13 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The writes of a move's target keep their outcomes if its survivor lacks the moved files. */
@@ -33,6 +35,34 @@ final class TargetWithoutFilesRecoveryTest {
     fixture.getClient().runRecovery();
 
     assertOnlyUpdatesWereApplied();
+  }
+
+  @Test
+  void laggingSourceSuppliesTheFilesOfAMoveThatHasEnded() {
+    fixture.loseBothShardsAfterMoves(
+        List.of(0),
+        /* isEndInMap= */ true,
+        TargetWithoutFilesRecoveryTest::createAndUpdateDocuments);
+
+    fixture.getClient().runRecovery();
+
+    assertOnlyUpdatesWereApplied();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMovedSlots")
+  void shardsThatLackEachOthersFilesSupplyThem(List<Integer> slots) {
+    fixture.loseBothShardsAfterMoves(
+        slots, /* isEndInMap= */ false, TargetWithoutFilesRecoveryTest::createAndUpdateDocuments);
+
+    fixture.getClient().runRecovery();
+
+    assertOnlyUpdatesWereApplied();
+  }
+
+  static List<List<Integer>> listMovedSlots() {
+    return List.of(
+        List.of(0), List.of(0, 3), List.of(3, 0), List.of(0, 3, 1, 2), List.of(3, 0, 2, 1));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard.state;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,8 @@ import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.protocol.ChangeBatch;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
@@ -21,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A target on the real engine replays its log on an export that the source made after its fence.
@@ -115,6 +119,64 @@ final class ReplayedImportTest {
       assertThat(target.getDocument(PARTITION, "a").source())
           .asString(UTF_8)
           .isEqualTo("{\"weight\":20}");
+    }
+  }
+
+  @Test
+  void updatesWithinTheBudgetAreReplayedAfterANewField(@TempDir Path directory) {
+    assertUpdatesAreReplayedAfter("{\"type\": \"long\"}", directory);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the later export marks documents as having late fields, which uses the budget",
+      withExceptions = AssertionError.class)
+  void updatesWithinTheBudgetAreReplayedAfterANewUnmappedObject(@TempDir Path directory) {
+    assertUpdatesAreReplayedAfter(
+        "{\"dynamic\": false, \"properties\": {\"code\": {\"type\": \"long\"}}}", directory);
+  }
+
+  /** The mapping gains a field with {@code definition} between the export and the activation. */
+  private static void assertUpdatesAreReplayedAfter(String definition, Path directory) {
+    Mapping addition =
+        MappingParser.parse(
+            Json.MAPPER.readTree("{\"properties\": {\"zone\": %s}}".formatted(definition)));
+    var schema =
+        new IndexSchema(
+            2, TestShard.SCHEMA.mapping().merge(addition, 1000), AnalysisSettings.EMPTY);
+    try (TestShard source = new TestShard(directory, 1);
+        TestShard original = new TestShard(directory, 2);
+        TestShard replayed = new TestShard(directory, 3)) {
+      source.applyCommand(new ShardCommand.CreatePartitions(List.of(PARTITION)));
+      IDS.forEach(id -> source.applyWrite(PARTITION, id, TestShard.createIndexAction(1)));
+      source.applyCommand(new ShardCommand.BeginMove(MOVE, original.getLocation()));
+      ShardCommand.Import importCommand = source.stageExport(MOVE, original);
+      source.applyCommand(new ShardCommand.ChangeSchema(schema));
+      source.applyCommand(new ShardCommand.Fence(MOVE));
+      source.stageFiles(
+          importCommand.export(),
+          replayed,
+          path ->
+              source.getStateMachine().getEngine().exportForReplay(PARTITION, IDS.size(), path));
+
+      for (TestShard target : List.of(original, replayed)) {
+        target.applyCommand(importCommand);
+        target.applyCommand(
+            new ShardCommand.Activate(
+                MOVE, new ChangeBatch(IDS.size(), IDS.size(), new byte[0], schema), null));
+        target.setWriteSchema(schema);
+        target.applyEntry(
+            new ShardEntry.Writes(
+                /* timestampMillis= */ 1000,
+                /* isBufferFull= */ false,
+                new WriteBudget(/* indexingBytes= */ 16, /* documentMemoryBytes= */ 1 << 26),
+                IDS.stream()
+                    .map(id -> target.createBatch(PARTITION, id, TestShard.createPriceUpdate(2)))
+                    .toList()));
+      }
+
+      checkState(IDS.stream().allMatch(id -> original.getDocument(PARTITION, id).version() == 2));
+      assertThat(IDS).map(id -> replayed.getDocument(PARTITION, id).version()).containsOnly(2L);
     }
   }
 
