@@ -183,15 +183,30 @@ class CooccurrenceSearchTest {
                           random,
                           match.group().equals("$") ? 1 : random.nextInt(2, 7),
                           random.nextInt(4) == 0 ? VOCABULARY_SIZE : 100));
-      String key = pick(random, SORT_KEYS);
-      SearchFixture.Response expected =
-          plain.searchWithoutCache(
-              "{%s, \"sort\": [%s, %s]}".formatted(body, PruningTest.CONSTANT_KEY, key));
-      for (int repeat = 0; repeat < 5; repeat++) {
-        assertThat(describeAnswer(indexed.search("{%s, \"sort\": [%s]}".formatted(body, key))))
-            .as("search %d of %s by %s", repeat, body, key)
-            .isEqualTo(describeAnswer(expected));
-      }
+      assertEqualsExhaustiveSearch(body, pick(random, SORT_KEYS));
+    }
+  }
+
+  /** No other term starts with w300 to w330, so each is one term with a base score. */
+  @Test
+  void fuzzyTextWithoutExpansionsEqualsExhaustiveSearch() {
+    for (int number = 300; number < 330; number++) {
+      assertEqualsExhaustiveSearch(
+          "\"query\": {\"match\": {\"title\": {\"query\": \"w%d w%d\", \"fuzziness\": \"AUTO\", \"prefix_length\": 4}}}"
+              .formatted(number, number + 1),
+          "\"_score\"");
+    }
+  }
+
+  /** Repeats the search until it uses the caches. */
+  private void assertEqualsExhaustiveSearch(String body, String key) {
+    SearchFixture.Response expected =
+        plain.searchWithoutCache(
+            "{%s, \"sort\": [%s, %s]}".formatted(body, PruningTest.CONSTANT_KEY, key));
+    for (int repeat = 0; repeat < 5; repeat++) {
+      assertThat(describeAnswer(indexed.search("{%s, \"sort\": [%s]}".formatted(body, key))))
+          .as("search %d of %s by %s", repeat, body, key)
+          .isEqualTo(describeAnswer(expected));
     }
   }
 

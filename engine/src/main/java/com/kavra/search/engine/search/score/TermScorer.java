@@ -89,9 +89,15 @@ public final class TermScorer extends Scorer {
     visitor.accept(this);
   }
 
-  /** A phrase occurs no more often than its rarest term, which therefore gets the whole weight. */
+  /**
+   * A phrase occurs no more often than its rarest term, which therefore gets the whole weight. No
+   * sum of BM25 scores bounds a fuzzy word, which adds {@link #baseScore}.
+   */
   @Override
   public List<ScoreSum> listScoreSums() {
+    if (baseScore != 0) {
+      return List.of();
+    }
     List<ScoreSum> sums = new ArrayList<>();
     for (SegmentTerm term : getMatcher().listRequiredTerms()) {
       boolean isFirst = sums.isEmpty();
