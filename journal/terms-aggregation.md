@@ -46,6 +46,13 @@ Top 10 of 2,643,378 sellers in 4 million listings on two shards of one node, on 
 A threshold from each leaf's own tenth count would be higher. It was rejected because sellers upload their listings together,
 so each leaf has other frequent sellers, and the sum of the thresholds can exceed the shard's tenth count.
 
+## The limit on hash bits
+
+Seed 100 of the long `SearchPropertyTest` got "too many buckets" for a `terms` of size 1 on 12,000 documents. The test lowers a pass's limit
+from 250,000 buckets to between 2 and 256, while the resolver allowed 12 hash bits whatever that limit, so a few keys with equal low bits
+exhausted them. A node, with the real limit, would need about a billion keys. The bound is now on the buckets of all parts together, 2^30,
+which still gives a node 12 bits. `TermsResolverTest` failed before.
+
 ## Left open
 
 Over a million values on a shard still need nine scans if they are numbers, are about equally frequent, or have

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Not thread-safe. See journal/terms-aggregation.md.
  */
 public final class TermsResolver {
-  private static final int MAX_HASH_BIT_COUNT = 12;
+  /** Bounds the buckets of all parts together. At 250,000 a pass, that allows 4,096 parts. */
+  private static final long MAX_TOTAL_BUCKET_COUNT = 1L << 30;
 
   /** A shard that has stopped collecting does not know how many keys it has. */
   private static final int BIT_COUNT_AFTER_OVERFLOW = 3;
@@ -156,6 +157,8 @@ public final class TermsResolver {
   private void splitPass(Pass pass, long missingCount) {
     TermsSelection selection = pass.selection();
     long missingCountPerShard = Math.ceilDiv(missingCount, shardCount);
+    int maxHashBitCount =
+        LongMath.log2(MAX_TOTAL_BUCKET_COUNT / bucketLimit / shardCount, RoundingMode.FLOOR);
     int bitCount =
         LongMath.log2(
             1 + Math.ceilDiv(missingCountPerShard, selection.bucketLimit()), RoundingMode.CEILING);
@@ -164,7 +167,7 @@ public final class TermsResolver {
             missingCountPerShard >= BucketLimits.MAX_COLLECTED_BUCKETS
                 ? BIT_COUNT_AFTER_OVERFLOW
                 : bitCount,
-            MAX_HASH_BIT_COUNT - selection.hashBitCount());
+            maxHashBitCount - selection.hashBitCount());
     if (bitCount == 0) {
       throw BucketLimits.createCollectedLimitException();
     }
