@@ -32,7 +32,8 @@ public sealed interface Aggregation {
   /** Throws a 400 if a node that is limited to {@code version} cannot parse this aggregation. */
   default void checkSupported(FeatureVersion version) {
     for (BucketOrder criterion : order()) {
-      if (criterion instanceof BucketOrder.Metric metric && metric.path().size() > 1) {
+      if (criterion instanceof BucketOrder.Metric metric
+          && (metric.path().size() > 1 || metric.usesBrackets())) {
         version.checkSupports(FeatureVersion.V4, "a path in [order]");
       }
     }

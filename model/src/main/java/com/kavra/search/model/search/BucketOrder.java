@@ -20,7 +20,9 @@ public sealed interface BucketOrder {
    *     aggregations, to a metric, or to a cardinality or filter aggregation, whose count is
    *     compared
    * @param value which of its values is compared; never {@code STATS}
+   * @param usesBrackets whether the request names the value as in {@code price[min]}
    */
-  record Metric(List<Integer> path, Aggregation.MetricType value, boolean descending)
+  record Metric(
+      List<Integer> path, Aggregation.MetricType value, boolean descending, boolean usesBrackets)
       implements BucketOrder {}
 }

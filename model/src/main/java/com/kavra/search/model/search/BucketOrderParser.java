@@ -83,7 +83,7 @@ final class BucketOrderParser {
       List<Integer> indexes = Stream.concat(parentIndexes.stream(), Stream.of(index)).toList();
       MetricType value = findValue(child, suffix.replaceFirst("^\\[(\\w+)]$", ".$1"));
       if (value != null) {
-        return new BucketOrder.Metric(indexes, value, descending);
+        return new BucketOrder.Metric(indexes, value, descending, suffix.startsWith("["));
       }
       if (child instanceof Aggregation.SingleBucket && suffix.startsWith(">")) {
         return findMetric(suffix.substring(1), indexes, child.subAggregations(), descending);

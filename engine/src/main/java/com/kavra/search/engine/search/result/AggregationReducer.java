@@ -334,7 +334,7 @@ final class AggregationReducer {
     return switch (criterion) {
       case BucketOrder.Count _ -> Long.compare(sign * left.docCount(), sign * right.docCount());
       case BucketOrder.Key _ -> sign * Integer.signum(left.key().compareTo(right.key()));
-      case BucketOrder.Metric(List<Integer> path, Aggregation.MetricType type, _) -> {
+      case BucketOrder.Metric(List<Integer> path, Aggregation.MetricType type, _, _) -> {
         double leftValue = getOrderValue(left, path, type);
         double rightValue = getOrderValue(right, path, type);
         // As in OpenSearch, an empty average (NaN) is last, and an empty extreme is infinite.

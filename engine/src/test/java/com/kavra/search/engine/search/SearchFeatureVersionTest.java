@@ -1,0 +1,65 @@
+package com.kavra.search.engine.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.FeatureVersion;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Feature version 3 accepts the searches that a node of release 0.3.0 accepted, and no others. */
+class SearchFeatureVersionTest {
+  private static final String ORDERED_TERMS =
+      """
+      {"aggs": {"prices": {"terms": {"field": "price", "order": {"%s": "asc"}}, "aggs": {
+        "summary": {"stats": {"field": "price"}},
+        "high": {"max": {"field": "price"}},
+        "all": {"filter": {"match_all": {}}, "aggs": {"low": {"min": {"field": "price"}}}}}}}}
+      """;
+
+  @TempDir private Path directory;
+
+  private SearchFixture fixture;
+
+  @BeforeEach
+  void createFixture() throws IOException {
+    fixture = new SearchFixture(directory, "{\"price\": {\"type\": \"long\"}}", "{}");
+    fixture.addDocuments("{\"price\": 1}");
+    fixture.setSearchFeatureVersion(FeatureVersion.V3);
+  }
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"summary.min", "high", "high.value", "all.doc_count", "all>_count"})
+  void version3AcceptsOrder(String path) {
+    assertThat(fixture.search(ORDERED_TERMS.formatted(path)).listIds()).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"summary[min]", "high[value]", "all[doc_count]", "all>low"})
+  void orderNeedsVersion4(String path) {
+    assertNeedsVersion4(ORDERED_TERMS.formatted(path));
+  }
+
+  @Test
+  void storedFieldNameNeedsVersion4() {
+    assertNeedsVersion4("{\"stored_fields\": [\"price\"]}");
+  }
+
+  private void assertNeedsVersion4(String search) {
+    assertThatThrownBy(() -> fixture.search(search))
+        .hasMessageContaining("needs feature version 4");
+    fixture.setSearchFeatureVersion(FeatureVersion.V4);
+    assertThat(fixture.search(search).listIds()).containsExactly("0");
+  }
+}
