@@ -22,6 +22,11 @@ public record Compatibility(int minVersion, int maxVersion, long analysisFingerp
         requiredVersion.getNumber(), FeatureVersion.LATEST.getNumber(), analysisFingerprint);
   }
 
+  /** Returns a copy that accepts every version which this release supports. */
+  Compatibility withoutRequiredVersion() {
+    return new Compatibility(UNRESTRICTED.minVersion, maxVersion, analysisFingerprint);
+  }
+
   void checkPeer(Compatibility peer) {
     checkArgument(
         peer.minVersion <= maxVersion && minVersion <= peer.maxVersion,

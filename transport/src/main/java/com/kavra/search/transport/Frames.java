@@ -39,6 +39,10 @@ final class Frames {
    * version 3, and neither writes nor reads what follows the port.
    */
   record Handshake(NodeId node, InetSocketAddress advertisedAddress, Compatibility compatibility) {
+    Handshake withCompatibility(Compatibility newCompatibility) {
+      return new Handshake(node, advertisedAddress, newCompatibility);
+    }
+
     BinaryWriter encode() {
       return new BinaryWriter()
           .writeInt(MAGIC)

@@ -118,8 +118,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (isClosed) {
       return failAsUnreachable(type, "the transport is closed");
     }
+    Handshake handshake =
+        localHandshake.withCompatibility(localHandshake.compatibility().withoutRequiredVersion());
     OutboundConnection connection =
-        new OutboundConnection(channelFactory, type.lane(), () -> localHandshake, address, null);
+        new OutboundConnection(channelFactory, type.lane(), () -> handshake, address, null);
     CompletableFuture<R> response = connection.send(type, request, timeout);
     response.whenComplete((_, _) -> connection.close());
     return response;
@@ -181,8 +183,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /** Applies to the connections that open later. A peer's release changes only with a restart. */
   public synchronized void setCompatibility(Compatibility compatibility) {
-    localHandshake =
-        new Handshake(localHandshake.node(), localHandshake.advertisedAddress(), compatibility);
+    localHandshake = localHandshake.withCompatibility(compatibility);
   }
 
   /** Returns an executor on an I/O thread, for tasks that never block and take microseconds. */

@@ -28,7 +28,11 @@ public interface Transport {
   <Q, R> CompletableFuture<R> send(
       NodeId node, MessageType<Q, R> type, Q request, Duration timeout);
 
-  /** Like {@link #send}, to whichever node listens on {@code address}. For contacting seeds. */
+  /**
+   * Like {@link #send}, to whichever node listens on {@code address}. For contacting seeds, which
+   * may belong to a cluster of an earlier feature version, so every supported release must know
+   * {@code type}.
+   */
   <Q, R> CompletableFuture<R> sendToAddress(
       InetSocketAddress address, MessageType<Q, R> type, Q request, Duration timeout);
 

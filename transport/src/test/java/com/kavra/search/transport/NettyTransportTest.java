@@ -17,6 +17,7 @@ import com.kavra.search.transport.TransportException.Reason;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -289,6 +290,24 @@ final class NettyTransportTest {
       BinaryReader response = new BinaryReader(socket.getInputStream().readAllBytes());
       response.skipBytes(Integer.BYTES);
       assertThat(Frames.Handshake.decode(response).compatibility().minVersion()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void requestToAnAddressAnnouncesTheOldestSupportedVersion() throws IOException {
+    NettyTransport client = startClient(null);
+    client.setCompatibility(Compatibility.create(FeatureVersion.V4, 7));
+    try (ServerSocket seed = new ServerSocket()) {
+      seed.bind(serverAddress);
+      seed.setSoTimeout(30_000);
+      var _ = client.sendToAddress(serverAddress, ECHO, "", TIMEOUT);
+      try (Socket socket = seed.accept()) {
+        InputStream input = socket.getInputStream();
+        int length = new BinaryReader(input.readNBytes(Integer.BYTES)).readInt();
+        assertThat(
+                Frames.Handshake.decode(new BinaryReader(input.readNBytes(length))).compatibility())
+            .isEqualTo(Compatibility.create(FeatureVersion.V3, 7));
+      }
     }
   }
 

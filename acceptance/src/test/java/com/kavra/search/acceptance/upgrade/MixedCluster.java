@@ -49,6 +49,10 @@ final class MixedCluster implements AutoCloseable {
   }
 
   Process launchNode(LocalNode node, Release release) throws IOException {
+    return launchNode(node, release, /* bootstrap= */ processes.isEmpty());
+  }
+
+  Process launchNode(LocalNode node, Release release, boolean bootstrap) throws IOException {
     Map<String, String> properties = new TreeMap<>(node.getIdentityProperties());
     properties.put("data.directory", node.getDataDirectory().toString());
     properties.put("path.repo", directory.resolve("repositories").toString());
@@ -70,7 +74,7 @@ final class MixedCluster implements AutoCloseable {
             "node",
             "--config",
             node.getConfigFile().toString());
-    if (processes.isEmpty()) {
+    if (bootstrap) {
       builder.command().add("--bootstrap");
     }
     builder

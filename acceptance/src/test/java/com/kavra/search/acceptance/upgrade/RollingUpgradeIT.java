@@ -14,6 +14,7 @@ import com.kavra.search.acceptance.upgrade.MixedCluster.Release;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
+import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -79,6 +80,32 @@ final class RollingUpgradeIT {
       assertLastSnapshotRestores();
       assertPreviousReleaseCannotJoin();
       assertPreviousReleaseCannotStart();
+    }
+  }
+
+  @Test
+  void bootstrapOnAnEmptiedDiskJoinsThePreviousReleaseAndCanBeRolledBack(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    try (var mixedCluster = new MixedCluster(directory, 3)) {
+      for (LocalNode node : mixedCluster.getNodes()) {
+        mixedCluster.launchNode(node, Release.PREVIOUS);
+      }
+      mixedCluster.waitUntilGreen();
+      LocalNode emptied = mixedCluster.getNodes().getLast();
+      emptied.getClient().put("/kept/_doc/1", "{}").requireSuccess();
+      mixedCluster.waitUntilGreen();
+      emptied.kill();
+      DurableFiles.deleteRecursively(emptied.getDataDirectory());
+
+      for (Release release : List.of(Release.CURRENT, Release.PREVIOUS)) {
+        Process process = mixedCluster.launchNode(emptied, release, /* bootstrap= */ true);
+        await(release + " serves the document")
+            .atMost(Duration.ofMinutes(1))
+            .failFast(release + " exited", () -> !process.isAlive())
+            .ignoreExceptions()
+            .until(() -> emptied.getClient().get("/kept/_doc/1").status() == 200);
+        emptied.kill();
+      }
     }
   }
 

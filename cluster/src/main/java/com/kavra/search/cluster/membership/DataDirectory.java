@@ -264,6 +264,12 @@ public final class DataDirectory {
     DurableFiles.syncDirectory(root.resolve(MEMBER));
   }
 
+  /** Deletes the node id and the map of a member that has stopped. */
+  void deleteMembership() throws IOException {
+    Files.deleteIfExists(getMembershipFile(root.resolve(MEMBER)).path());
+    DurableFiles.syncDirectory(root.resolve(MEMBER));
+  }
+
   /**
    * Deletes the former members whose replicas the cluster has replaced. One that a recovery went on
    * without may have the only copy of acknowledged writes, so only an operator deletes it.

@@ -246,12 +246,21 @@ public final class MembershipService {
 
   /** Stops the node, so that it rejoins under a new id with an empty data directory. */
   public void discardIdentity(String reason) {
+    discardIdentity(reason, /* deletesMembership= */ false);
+  }
+
+  private void discardIdentity(String reason, boolean deletesMembership) {
     if (stopping != null) {
       return;
     }
     LOGGER.warn("Giving up the identity {} because {}", localNode.id(), reason);
     CompletableFuture.allOf(
             stop(), FileTask.submitTask(environment, () -> directory.markInvalid(reason)))
+        .thenCompose(
+            _ ->
+                deletesMembership
+                    ? FileTask.submitTask(environment, directory::deleteMembership)
+                    : CompletableFuture.<Void>completedFuture(null))
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
@@ -260,6 +269,15 @@ public final class MembershipService {
                 identityLoss.completeExceptionally(failure);
               }
             });
+  }
+
+  /**
+   * Like {@link #discardIdentity(String)}, for a cluster that has never held an index. Its map is
+   * deleted, because it may require a newer feature version than the next cluster does, and the
+   * previous release refuses to start with such a file in its quarantine.
+   */
+  public void leaveEmptyCluster(String reason) {
+    discardIdentity(reason, /* deletesMembership= */ true);
   }
 
   private static void checkIdentityUnchanged(@Nullable NodeInfo stored, NodeInfo configured) {

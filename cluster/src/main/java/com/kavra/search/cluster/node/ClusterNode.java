@@ -211,7 +211,7 @@ public final class ClusterNode {
               node.recoveryParticipant.start();
               node.controllerService.start();
               node.membership.start(node.replicas::getReports);
-              node.seedCheck.getSupersession().thenAccept(node.membership::discardIdentity);
+              node.seedCheck.getSupersession().thenAccept(node.membership::leaveEmptyCluster);
               node.seedCheck.start();
               ExpulsionCheck.start(
                   resources.transport(), node.mapSource, resources.timerExecutor());
