@@ -198,6 +198,15 @@ class CooccurrenceSearchTest {
     }
   }
 
+  @Test
+  void correlatedWordsMatchMoreOftenThanEstimated() {
+    assertEqualsExhaustiveSearch(
+        """
+        "query": {"match": {"body": {"query": "a b c d lead", "operator": "and"}}},
+        "aggs": {"brands": {"terms": {"field": "brand"}}}""",
+        "\"_score\"");
+  }
+
   /** Repeats the search until it uses the caches. */
   private void assertEqualsExhaustiveSearch(String body, String key) {
     SearchFixture.Response expected =
@@ -260,6 +269,13 @@ class CooccurrenceSearchTest {
             .put("body", drawText(random, 6, VOCABULARY_SIZE))
             .put("brand", drawWord(random))
             .put("price", random.nextInt(100, 100_000));
+    // A range of prices shares five words, which are far from independent.
+    int price = listing.get("price").asInt();
+    listing.put(
+        "body",
+        listing.get("body").asString()
+            + (price < 12_000 ? " lead".repeat(1 + price % 4) : "")
+            + (price > 2_300 && price < 16_000 ? " a b c d" : ""));
     String title =
         drawText(random, random.nextInt(1, random.nextInt(50) == 0 ? 90 : 12), VOCABULARY_SIZE);
     title += (" " + drawWord(random)).repeat(random.nextInt(20) == 0 ? random.nextInt(14) : 0);

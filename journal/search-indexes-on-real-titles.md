@@ -1,0 +1,37 @@
+# The search indexes on real titles
+
+The co-occurrence index, sorted prefixes and numeric lookups were tuned on generated listings. This check used 19,406 titles of the
+Icecat catalogue, repeated with random additions, and queries drawn from single titles, whose words are strongly correlated.
+
+## Answers
+
+About 11,000 random requests were compared with exhaustive searches of an engine without co-occurrence indexes, on 66,000 and 200,000
+documents. They had filters, sorts, paging, `collapse`, nested fields and aggregations, and ran during updates, on old snapshots, and after
+a move, a restart, a widening and changes of the scoring function. They found [one bug](bug-fuzzy-base-score-unbounded.md).
+
+## Speed
+
+Release 0.3.0 and this engine ran the same 344 request shapes on 600,000 documents, one core each, at the same time and beside other work.
+All ids, scores and counts were equal, except those of fuzzy texts, whose scoring changed. The sum of the shapes' CPU times fell from
+665 to 345 ms, and from 700 to 326 ms in an earlier run with another seed. But 52 shapes (42 in that run) took over 1.3 times as long.
+Each cell has the mean CPU µs of 12 new queries, in rounds 5, 6 and 7. The filter is a `post_filter` on one number, which keeps 1.5%.
+
+| Search | 0.3.0 | Now |
+|---|---|---|
+| Five words, `minimum_should_match` 70%, with the filter | 84 / 111 / 112 | 280 / 382 / 311 |
+| Both of two words, with the filter | 114 / 67 / 59 | 300 / 147 / 170 |
+| Either of two words, with the filter | 191 / 208 / 201 | 345 / 387 / 351 |
+| A keyword `term`, with the filter | 107 / 137 / 146 | 283 / 314 / 330 |
+| A phrase, collapsed by brand | 282 / 467 / 190 | 660 / 1,327 / 438 |
+| A phrase, `from` 500 | 343 / 469 / 238 | 781 / 861 / 456 |
+| Any of three words in two fields, by price | 251 / 292 / 306 | 435 / 465 / 479 |
+| Any of three words, `boost` 0 | 4,097 / 2,856 / 3,645 | 6,446 / 5,830 / 6,472 |
+
+None was profiled. The keyword row uses no co-occurrence index, so the first four probably pay for a lookup of 9,000 candidates
+that `ValueResolver` prefers to the scan.
+
+## Planted bugs
+
+The tests caught 11 of 14 one-line bugs. `EqualScoresTest` and `correlatedWordsMatchMoreOftenThanEstimated` now catch two more: a tie key
+taken from a hit with a lower score, and an unsorted list in `CooccurrenceMatcher`. `CooccurrenceSearchTest` still misses `>=` for `>` in
+`PrefixTierSource.isRankingComplete`, which needs a prefix that ends exactly at the threshold.
