@@ -114,3 +114,5 @@ merges fully every 2 h and writes 0.5 TB a day; with none it is the old rule.
 
 The sum is flat from 30 to 150. We took the upper end for what the simulation omits: a new segment has empty caches, and a disk wears.
 We had expected the number of segments to matter most. It is the size of the second one: its fixed cost is 8 µs, and 45M documents cost 290.
+
+The co-occurrence file came later, and doubles what a large merge writes. Its bytes count at the same price, so by this model full merges are about 40 minutes apart.

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,45 @@ final class ScarceDiskMergeTest {
       assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(1);
       assertThat(measureUsedBytes(directory)).isLessThan(capacityBytes);
       assertThat(harness.getSource("3999")).isEqualTo(createSource(3_999));
+    }
+  }
+
+  @Test
+  void searchesStartNoMergeThatWouldLoseTheCooccurrenceFile(@TempDir Path directory)
+      throws IOException {
+    EngineSettings settings =
+        new EngineSettings(
+            DOCUMENT_COUNT, 128 << 20, Duration.ZERO, 1 << 28, 16, 3, 0.3, 100, 1 << 30);
+    try (EngineHarness harness =
+        new EngineHarness(ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes), settings)) {
+      SplittableRandom random = new SplittableRandom(1);
+      // The second chunk has only one live document.
+      for (int number = 0; number < 2 * DOCUMENT_COUNT; number++) {
+        String title =
+            random.ints(10, 0, 60).mapToObj(word -> "w" + word).collect(Collectors.joining(" "));
+        harness.index(
+            Integer.toString(Math.min(number, DOCUMENT_COUNT)), "{\"title\":\"" + title + "\"}");
+        if (number == DOCUMENT_COUNT - 1) {
+          harness.reopen(harness.writeCheckpoint());
+          runMergesAndGetDiskBytes(harness);
+        }
+      }
+      long loadedBytes = runMergesAndGetDiskBytes(harness);
+      Path checkpoint = harness.writeCheckpoint();
+      long otherBytes = loadedBytes - Files.size(checkpoint.resolve("0.cooccurrences"));
+      freeDiskBytes = otherBytes + loadedBytes + harness.getEngine().getNodeUnflushedBytes();
+      harness.reopen(checkpoint);
+      EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+      IntStream.range(0, 1_000_000).forEach(_ -> snapshot.recordSearch());
+      snapshot.release();
+
+      assertThat(runMergesAndGetDiskBytes(harness)).isEqualTo(loadedBytes);
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(2);
+
+      freeDiskBytes = 1L << 30;
+      runMergesAndGetDiskBytes(harness);
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(1);
+      assertThat(Files.exists(harness.writeCheckpoint().resolve("0.cooccurrences"))).isTrue();
     }
   }
 

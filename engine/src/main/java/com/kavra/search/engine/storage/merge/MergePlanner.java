@@ -118,7 +118,13 @@ final class MergePlanner {
   /** Returns whether a merge may be waiting for disk space, which other work frees. */
   boolean mayLackDiskSpace() {
     long diskBytes =
-        leaves.getLeaves().stream().mapToLong(leaf -> leaf.getContent().getDiskBytes()).sum();
+        leaves.getLeaves().stream()
+            .filter(leaf -> !leaf.isBuffered())
+            .mapToLong(
+                leaf ->
+                    getSegment(leaf).getDiskBytes()
+                        + getSegment(leaf).estimateCooccurrenceBytes(leaf.getCurrentCount()))
+            .sum();
     return diskBytes > budget.getAvailable(disk.getMergeSpace()).diskBytes()
         || !listReclaimable().isEmpty();
   }
@@ -284,7 +290,28 @@ final class MergePlanner {
         segment.isClustered(),
         new Cost(estimateFullDiskBytes(leaf), heapBytes),
         (long) segment.getDocumentCount() + segment.getMaxLaterPositionCount(),
-        leaf.getSearchCount());
+        countRepayingSearches(leaf));
+  }
+
+  /**
+   * Returns the searches of {@code leaf} that count toward its {@link Candidate#mergeCost}. The
+   * others repay its co-occurrence file. None counts if a merge would lose that file, and so slow
+   * searches.
+   */
+  private long countRepayingSearches(OpenLeaf leaf) {
+    if (!getSegment(leaf).hasCooccurrences()) {
+      return leaf.getSearchCount();
+    }
+    List<OpenLeaf> inputs =
+        leaves.getLeaves().stream()
+            .filter(
+                input -> !input.isBuffered() && input.getCurrentCount() <= leaf.getCurrentCount())
+            .toList();
+    double cooccurrenceBytes = (double) estimateCooccurrenceBytes(inputs, Workload.SERVING);
+    double otherBytes = (double) inputs.stream().mapToLong(this::estimateFullDiskBytes).sum();
+    return cooccurrenceBytes == 0
+        ? 0
+        : (long) ((double) leaf.getSearchCount() * otherBytes / (otherBytes + cooccurrenceBytes));
   }
 
   /** Returns what a merge writes for {@code leaf} if the disk has room for all source copies. */
