@@ -41,5 +41,6 @@ The tests use invented fingerprints, and no second JDK.
 |---|---|
 | `UpgradeScenarioTest`: 8 steps, 5 faults | No violation |
 | `RollingUpgradeIT`, 3 nodes on 4 cores, 274 s | 259,499 writes (105,324 refused and 917 unknown, from clients that also address stopped nodes), 20,646 reads and 240 moves: no violation. 3,156 writes and searches through ready nodes: no failure. |
+| The same with 5 nodes, 737 s | 632,555 writes (245,177 refused, 11,873 unknown), 63,322 reads and 648 moves: no violation. 5,530 writes and searches through ready nodes: no failure. |
 
 Latency during a roll at half of peak load has not been measured.
