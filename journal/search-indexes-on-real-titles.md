@@ -8,6 +8,7 @@ Icecat catalogue, repeated with random additions, and queries drawn from single 
 About 11,000 random requests were compared with exhaustive searches of an engine without co-occurrence indexes, on 66,000 and 200,000
 documents. They had filters, sorts, paging, `collapse`, nested fields and aggregations, and ran during updates, on old snapshots, and after
 a move, a restart, a widening and changes of the scoring function. They found [one bug](bug-fuzzy-base-score-unbounded.md).
+Another 2,851 fuzzy requests, with non-ASCII words of up to 90 code points, equalled searches without the fuzzy term index.
 
 ## Speed
 
@@ -27,8 +28,9 @@ Each cell has the mean CPU µs of 12 new queries, in rounds 5, 6 and 7. The filt
 | Any of three words in two fields, by price | 251 / 292 / 306 | 435 / 465 / 479 |
 | Any of three words, `boost` 0 | 4,097 / 2,856 / 3,645 | 6,446 / 5,830 / 6,472 |
 
-None was profiled. The keyword row uses no co-occurrence index, so the first four probably pay for a lookup of 9,000 candidates
-that `ValueResolver` prefers to the scan.
+None was profiled. The keyword row uses no co-occurrence index, so the first guess was the lookup of the filter's 9,000 candidates.
+A third run, of only the filtered shapes, repeated the slowdown but did not support that guess: with `ValueResolver.CANDIDATE_COST`
+at 100, which rules the lookup out, they were no faster.
 
 ## Planted bugs
 
