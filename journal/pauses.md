@@ -122,3 +122,12 @@ one core, and moves one at its next tick. Each thread now has cores of its own. 
 | **On disjoint cores** | 25, 15, 17 | 36, 20, 20 |
 
 Six machines of 4 cores then had a median of 5.4 to 6.3 ms, at 3,000 searches a second with scans.
+
+## The changed ids of a move
+
+A node of 4 cores that split a shard of 150M listings under 22,500 updates a second paused for 40 to 88 ms, and for 5 to 10 once
+the updates stopped. Such a pause scanned 76,000 cards, against about 2,000 in a run without a move. Each update to a moving partition
+added five objects to a `HashMap` and a `TreeMap`, and one collector thread copied two thirds of the bytes.
+
+`ChangedIds` keeps them in a few flat arrays. In a program that only records 200,000 changes between collections, on 4 cores, in three
+alternating runs of six collections, pauses fell from 31 to 71 ms to 1.8 to 4.6. The split was not repeated.
