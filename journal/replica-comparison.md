@@ -41,6 +41,9 @@ the disk, and took 53 s. So 40M should take about a minute, and 150M three to fi
 - `ReplayLimitTest.finalizationDetectsReplicasThatDivergedUnderRelease2` builds the original divergence. It replaces an
   expected failure that asked two state machines without a network to converge, which no design can satisfy.
 - `ComparisonScenarioTest` repairs a follower, a leader and a search replica, across crashes, and covers the case without a majority.
+- `ComparisonIT` rewrites a document in one process's log, with valid checksums, and awaits its repair. The same change under benchmark traffic
+  on 20,000 listings was repaired within 10 s of the result, twice. In four runs with faults, moves, snapshots, widenings or a rolling upgrade,
+  2,569 comparisons were `equal`, 12 `incomplete`, and none differed.
 - `ReplicaComparisonChecker` fails a simulated run in which any comparison reports a difference. Half of the random runs and all
   snapshot runs compare every second.
 - `DigestTaskTest` and `ReplicaAgreementTest` show on the real engine that flushes, merges, restarts, exports and concurrent
