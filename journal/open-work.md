@@ -1,0 +1,60 @@
+# Open work
+
+What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.md) has the open bugs that have tests.
+
+## Lost data and wrong answers
+
+- A recovered move target can lose numeric updates beyond an entry's budget (`ReplayedImportTest`).
+- Pages can still repeat or skip a hit in five cases of changing statistics (`VersionSwitchTest`).
+- Five cases of inferred types remain (`InferenceContextTest`, `WideningIT`, `DynamicUpdateIT`), and a `scaled_float` histogram bound.
+- A `long` that 0.1.0 inferred [truncates](bug-old-inferred-long-truncates.md) until the operator sets `coerce` to false.
+- A stalled alias swap or mapping change still blocks healthy shards.
+- The 503 after a repeated recovery was not reproduced.
+- [Replica comparison](replica-comparison.md) was timed on 20M listings, and not on 40M.
+
+## The cost of a search
+
+- [Slower than 0.3.0](search-indexes-on-real-titles.md#speed) on real titles: 52 of 344 shapes, none profiled. One suspect is `CountingPass`, which
+  now counts from a list or a subset first. The ranking then reads the matches again, where 0.3.0 ranked them while it counted.
+- The mix without repeated texts misses 350 µs at 150M listings, and the main mix needs some 600,000 searches to warm up.
+- Searches sorted by a column take about half of the time: those with a range on that column, those for any word, and the building of prefixes.
+  Then come phrase counts, any-word searches with a rare word, and probes of category and brand filters.
+- The co-occurrence file adds half to a shard's size. Its cost when the page cache lacks it is unmeasured. See its [untried options](cooccurrence-index.md#untried).
+- No change was measured by itself at 150M. Plain Lucene was not run on the same shard.
+- A fuzzy text costs 2.9 to 7.7 times a plain one at 20M listings, against a goal of 3 ([options](fuzzy-expansion.md)).
+- `SearchCostModel` was not calibrated again after the new indexes.
+
+## One large node
+
+- `kavra bench node` has run for 10 minutes on 8M listings only. 150M, with a large merge and a checkpoint, is still to run, as is the growth from 6 to 24 cores.
+- Collections paused it for 23 ms, and merges reached safepoints up to 576 ms late. The limit is 20 ms.
+- With uncached sources the rate holds at 81%, but p99 is 24 to 81 ms. Nested hits, long ids and a move's catch-up still read sources serially.
+- A 150M shard was not yet loaded, merged or copied under traffic. A merge's heap grows with its size, and a checkpoint rewrites all columns.
+- [Copied segments lose their huge pages](node-benchmark.md#open).
+- `kavra bench small` has not been compared with OpenSearch again. The figures of the README and of `performance.md` are from 0.2.0.
+
+## Upgrades
+
+- Latency during a roll at half of peak load is unmeasured.
+- Ratis is still a back end. Its removal needs a migration of its directories.
+- Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps and a second JDK.
+- From reading only: a bucket order by an aggregation whose own name ends in `.value` or `.doc_count` parses before finalization, though 0.3.0 refuses it.
+- Goldens pin only the headers of engine files. The co-occurrence file has no golden bytes, and format 4 no fixtures.
+
+## Tests
+
+- `CooccurrenceSearchTest` misses `>=` for `>` in `PrefixTierSource.isRankingComplete`.
+- `ResidentTerm`, used from 8M documents, is checked only by the benchmark's hash of answers.
+- `UnopenedIndexRecoveryTest.restoreThatTheSurvivorLacksFails` depends on timing.
+- Fuzzy scoring before finalization has no property test.
+
+## Not started
+
+- The `storefront` benchmark, cheaper facets and deep pages, and `kavra bench features` beside OpenSearch.
+- A planner that chooses between copies and partitions, three round trips for a search, and the run on 40 machines.
+- One model for admission, slow nodes and batch writes, and one memory account.
+- Update scripts, by-query jobs, live reindexing and the connectors' requests.
+- Geo fields, point in time, S3 repositories, further ranking functions, facets and analyzers.
+- The guide and its test, an index of the journal, and a README of 3 KB.
+- Splitting `GroupReplica`, `ShardStateMachine` and the packages `scheduler`, `server/http` and `replication/group`, and renaming `Claim`, `ShardCover`,
+  `IndexSurvey`, `BulkInbox`, `LogOutline`, `Majorities`, `RefusalShortcut` and `HeapHolders`.
