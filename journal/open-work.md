@@ -10,7 +10,8 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - A `long` that 0.1.0 inferred [truncates](bug-old-inferred-long-truncates.md) until the operator sets `coerce` to false.
 - A stalled alias swap or mapping change still blocks healthy shards.
 - The 503 after a repeated recovery was not reproduced.
-- [Replica comparison](replica-comparison.md) was timed on 20M listings, and not on 40M.
+- [Replica comparison](replica-comparison.md) was timed on 20M listings with cached sources, and not on 40M. It reads sources in document order,
+  which is random on disk. Health does not report a shard whose comparisons stay `incomplete`. A minority copy is deleted, and not kept for inspection.
 
 ## The cost of a search
 
@@ -36,16 +37,20 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 ## Upgrades
 
 - Latency during a roll at half of peak load is unmeasured.
-- Ratis is still a back end. Its removal needs a migration of its directories.
-- Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps and a second JDK.
+- Ratis is still a back end. Its removal needs a migration before `ShardStateMachine.open`, and a restart of the whole cluster. Ratis counts indexes
+  from 0, its `joining` marker must become a vote that is not admitted, and `RatisIds.toEntry` flattens joint configurations. Keep the checks of `RatisDirectory.recoverLog`.
+- Finalization does not yet checkpoint and truncate old entries.
+- Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps, a second JDK, a rollback that races finalization, and the console's panel.
 - From reading only: a bucket order by an aggregation whose own name ends in `.value` or `.doc_count` parses before finalization, though 0.3.0 refuses it.
-- Goldens pin only the headers of engine files. The co-occurrence file has no golden bytes, and format 4 no fixtures.
+- Goldens pin only the headers of engine files. Log segments, session tables, the handshake and the co-occurrence file have none, and format 4 has no fixtures.
 
 ## Tests
 
 - `CooccurrenceSearchTest` misses `>=` for `>` in `PrefixTierSource.isRankingComplete`.
 - `ResidentTerm`, used from 8M documents, is checked only by the benchmark's hash of answers.
 - `UnopenedIndexRecoveryTest.restoreThatTheSurvivorLacksFails` depends on timing.
+- No `DeliberateBug` proves that `ReplicaComparisonChecker` catches a false difference.
+- A log segment with a newer header has no test.
 - Fuzzy scoring before finalization has no property test.
 
 ## Not started
