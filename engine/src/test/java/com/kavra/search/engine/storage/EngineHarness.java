@@ -156,7 +156,7 @@ public final class EngineHarness implements AutoCloseable {
     return admissions;
   }
 
-  OperationOutcome index(String id, String source) {
+  public OperationOutcome index(String id, String source) {
     return apply(createIndex(id, source));
   }
 
