@@ -63,6 +63,21 @@ copied replica have it at once, and the forward index is freed with the merge.
 - A count reads the matches in the order of the index and stops at its limit. The first version listed and sorted them all: 23,000 documents
   for a noun and a general word under a category filter, whose correlation the estimate missed. Counts without an index now read dense blocks first.
 
+## Result
+
+[search.md](../docs/internals/search.md#measuring) has the alternating runs of 43f4280f against 0.3.0 at 150M. The file was added to that shard by calling
+the writer directly, and lay in tmpfs. The third round cost a quarter more than the fourth, so longer runs checked which of them is the steady state.
+Each row is one run, with query µs by round. Fetches took 13 to 19 µs from the third round on.
+
+| Mix | Searches a round | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Main | 200,000 | 1,652 | 488 | 400 | 320 | 288 | 313 | 304 | 298 | 289 | 276 |
+| No repeated text | 150,000 | 2,072 | 547 | 530 | 394 | 321 | 315 | 315 | 325 | | |
+| The same, an earlier run | 150,000 | 1,928 | 505 | 478 | | | | | | | |
+| The same, release 0.3.0 | 150,000 | 2,708 | 1,692 | 1,009 | | | | | | | |
+
+The last two runs gave equal hashes. The cache never filled, so these runs show no eviction.
+
 ## Cost
 
 | Listings | Fields | File | Bytes a listing | CPU to write |

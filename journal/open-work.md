@@ -17,10 +17,12 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 - [Slower than 0.3.0](search-indexes-on-real-titles.md#speed) on real titles: 52 of 344 shapes, none profiled. One suspect is `CountingPass`, which
   now counts from a list or a subset first. The ranking then reads the matches again, where 0.3.0 ranked them while it counted.
-- The mix without repeated texts misses 350 µs at 150M listings, and the main mix needs some 600,000 searches to warm up.
+- At 150M listings a sub-request falls below 350 µs only after some 600,000 searches. No such run filled its cache.
 - Searches sorted by a column take about half of the time: those with a range on that column, those for any word, and the building of prefixes.
   Then come phrase counts, any-word searches with a rare word, and probes of category and brand filters.
 - The co-occurrence file adds half to a shard's size. Its cost when the page cache lacks it is unmeasured. See its [untried options](cooccurrence-index.md#untried).
+- A merge underestimates the heap of the co-occurrence encoder (`CooccurrenceEncoderTest`), and reserves none for `ForwardIndex`.
+- Some idle replicas of 560,000 documents had no co-occurrence file after a minute. Perhaps no segment had 500,000, and no merge was due.
 - No change was measured by itself at 150M. Plain Lucene was not run on the same shard.
 - A fuzzy text costs 2.9 to 7.7 times a plain one at 20M listings, against a goal of 3 ([options](fuzzy-expansion.md)).
 - `SearchCostModel` was not calibrated again after the new indexes.
@@ -51,6 +53,8 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - `UnopenedIndexRecoveryTest.restoreThatTheSurvivorLacksFails` depends on timing.
 - No `DeliberateBug` proves that `ReplicaComparisonChecker` catches a false difference.
 - A log segment with a newer header has no test.
+- `DamagedPostingsTest` does not assert that its co-occurrence case reads the damage.
+- `NettyTransportTest` no longer covers the shared event loops of nodes under 8 cores.
 - Fuzzy scoring before finalization has no property test.
 
 ## Not started
