@@ -78,6 +78,19 @@ Each row is one run, with query µs by round. Fetches took 13 to 19 µs from the
 
 The last two runs gave equal hashes. The cache never filled, so these runs show no eviction.
 
+A quiet 32-core machine then ran 0.3.0's engine and 7636190a alternately. Its 42M listings lay as the load had left them, in segments of 37M and 5M, and
+missed the goal of 170 µs that the single segment above met. All six runs gave one hash. The shard's rounds overlapped the start of `bench small`.
+
+| Benchmark | 0.3.0 | 7636190a |
+|---|---|---|
+| `shard`, 42M, third round: query µs | 346 / 344 / 325 | 192 / 196 / 189 |
+| The same, new texts | 478 / 476 / 450 | 236 / 241 / 233 |
+| The same, repeated texts | 257 / 257 / 242 | 162 / 165 / 160 |
+| `small` at 18,000 searches a second: server µs for a search | 525 / 534 / 526 | 540 / 542 / 552 |
+| The same, search p99 in ms | 10.7 / 56.3 / 10.5 | 12.2 / 11.5 / 13.6 |
+
+So the small cluster gains nothing, and loses 3%. That was not profiled.
+
 ## Cost
 
 | Listings | Fields | File | Bytes a listing | CPU to write |

@@ -13,8 +13,14 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - [Replica comparison](replica-comparison.md) was timed on 20M listings with cached sources, and not on 40M. It reads sources in document order,
   which is random on disk. Health does not report a shard whose comparisons stay `incomplete`. A minority copy is deleted, and not kept for inspection.
 
+## Progress
+
+- In one of two checked histories, the planner did not settle within 120 s. In the last 82 s it made 226 moves of 41 partitions, back and forth, in an index
+  of 182 constantly rewritten documents. It may follow their fluctuating sizes. The run was not repeated, or compared with 0.3.0.
+
 ## The cost of a search
 
+- [On a quiet machine](cooccurrence-index.md#result), 42M listings in two segments take 197 µs against a goal of 170, and `kavra bench small` takes 3% more CPU than in 0.3.0.
 - [Slower than 0.3.0](search-indexes-on-real-titles.md#speed) on real titles: 52 of 344 shapes, none profiled. One suspect is `CountingPass`, which
   now counts from a list or a subset first. The ranking then reads the matches again, where 0.3.0 ranked them while it counted.
 - At 150M listings a sub-request falls below 350 µs only after some 600,000 searches. No such run filled its cache.
@@ -55,6 +61,8 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - A log segment with a newer header has no test.
 - `DamagedPostingsTest` does not assert that its co-occurrence case reads the damage.
 - `NettyTransportTest` no longer covers the shared event loops of nodes under 8 cores.
+- `RandomRun` with short tombstone retention, and `SnapshotRun`, always compare copies every second, so their logs are never idle. Draw that interval separately.
+- No test follows a divergent copy from finalization to its repair.
 - Fuzzy scoring before finalization has no property test.
 
 ## Not started
