@@ -73,5 +73,5 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - Update scripts, by-query jobs, live reindexing and the connectors' requests.
 - Geo fields, point in time, S3 repositories, further ranking functions, facets and analyzers.
 - The guide and its test, an index of the journal, and a README of 3 KB.
-- Splitting `GroupReplica`, `ShardStateMachine` and the packages `scheduler`, `server/http` and `replication/group`, and renaming `Claim`, `ShardCover`,
-  `IndexSurvey`, `BulkInbox`, `LogOutline`, `Majorities`, `RefusalShortcut` and `HeapHolders`.
+- Splitting `GroupReplica`, `ShardStateMachine` and the packages `scheduler`, `server/http` and `replication/group`, and renaming
+  `BulkInbox`, `LogOutline`, `RefusalShortcut` and `HeapHolders`.

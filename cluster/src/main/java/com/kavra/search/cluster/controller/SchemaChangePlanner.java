@@ -356,7 +356,7 @@ final class SchemaChangePlanner {
   private void checkShardsReachable(IndexMetadata index) {
     for (ShardInfo shard : map.getShards(index.id())) {
       if (shard.state() != ShardState.CREATING
-          && !Majorities.isPermanentlyLost(map, shard)
+          && !QuorumLossDetector.isPermanentlyLost(map, shard)
           && !VoterPlanner.hasReachableMajority(map, shard.getVoters())) {
         throw ErrorType.UNAVAILABLE.createException(
             "index [%s] cannot change while shard %s has no reachable majority; if its nodes are permanently lost, run [kavra recover]",

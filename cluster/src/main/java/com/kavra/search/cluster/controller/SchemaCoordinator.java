@@ -185,7 +185,7 @@ final class SchemaCoordinator {
   private static Stream<ShardInfo> getInitializedShards(ClusterMap map, IndexId indexId) {
     return map.getShards(indexId).stream()
         .filter(shard -> shard.state() != ShardState.CREATING)
-        .filter(shard -> !Majorities.isPermanentlyLost(map, shard));
+        .filter(shard -> !QuorumLossDetector.isPermanentlyLost(map, shard));
   }
 
   private static void logChange(ClusterMap previousMap, SchemaChange change) {
@@ -226,7 +226,7 @@ final class SchemaCoordinator {
     if (!isPending(map, change) || !map.getRouting(index.id()).getGenerations().isEmpty()) {
       return List.of();
     }
-    String cause = Majorities.describeLostMajority(map, index).orElse(null);
+    String cause = QuorumLossDetector.describeLostMajority(map, index).orElse(null);
     if (cause == null) {
       return List.of();
     }

@@ -142,7 +142,7 @@ final class SnapshotCoordinator {
 
   private boolean isAwaitingRecovery(SnapshotJob job) {
     return job.getRestoredIndexIds().stream()
-        .anyMatch(indexId -> Majorities.isAwaitingRecovery(context.getMap(), indexId));
+        .anyMatch(indexId -> QuorumLossDetector.isAwaitingRecovery(context.getMap(), indexId));
   }
 
   /** A 503 leaves the job in the map, to be run again. */

@@ -112,7 +112,7 @@ final class SnapshotPlanner {
       if (map.findIndex(index.id()) == null || map.findSchemaChange(index.id()).isPresent()) {
         return Optional.of("index [%s] was deleted".formatted(index.name()));
       }
-      Optional<String> lostMajority = Majorities.describeLostMajority(map, index);
+      Optional<String> lostMajority = QuorumLossDetector.describeLostMajority(map, index);
       if (lostMajority.isPresent()) {
         return lostMajority;
       }

@@ -83,7 +83,7 @@ final class IndexRecovery {
   }
 
   /** Call it after {@link #suspendShards}. */
-  CompletableFuture<IndexSurvey> surveyIndex() {
+  CompletableFuture<IndexShardStates> surveyIndex() {
     return groups.retryWhileUnavailable(() -> surveyShards(groups.mapSource().getMap()));
   }
 
@@ -136,9 +136,9 @@ final class IndexRecovery {
             groups.environment().executor());
   }
 
-  private CompletableFuture<Void> applySurvey(IndexSurvey survey) {
+  private CompletableFuture<Void> applySurvey(IndexShardStates survey) {
     List<MoveInfo> moves = survey.listMovesToReclaim();
-    List<IndexSurvey.Copy> secondOwners = survey.listSecondOwners();
+    List<IndexShardStates.Copy> secondOwners = survey.listSecondOwners();
 
     if (!moves.isEmpty() || !secondOwners.isEmpty()) {
       return groups
@@ -173,7 +173,7 @@ final class IndexRecovery {
   private CompletableFuture<Void> reclaimMoves(ClusterMap map) {
     return groups.awaitAll(
         map.getMoves().stream()
-            .filter(move -> hasNoCopy(move.target()) && IndexSurvey.canReclaim(map, move))
+            .filter(move -> hasNoCopy(move.target()) && IndexShardStates.canReclaim(map, move))
             .map(move -> reclaimMove(map, move)));
   }
 
@@ -187,14 +187,14 @@ final class IndexRecovery {
             _ -> shardClient.execute(source, new ShardCommand.Reclaim(id), CommandResult.class));
   }
 
-  private CompletableFuture<?> disownPartition(ClusterMap map, IndexSurvey.Copy copy) {
+  private CompletableFuture<?> disownPartition(ClusterMap map, IndexShardStates.Copy copy) {
     return shardClient.execute(
         locateShard(map.getShard(copy.shardId())),
         new ShardCommand.DisownPartition(new MoveId(copy.content().id(), copy.getState().epoch())),
         CommandResult.class);
   }
 
-  private CompletableFuture<IndexSurvey> surveyShards(ClusterMap map) {
+  private CompletableFuture<IndexShardStates> surveyShards(ClusterMap map) {
     SortedMap<ShardId, ShardContent> contents = new TreeMap<>();
     return groups
         .awaitAll(
@@ -214,11 +214,13 @@ final class IndexRecovery {
                                 content -> contents.put(shard.id(), content),
                                 groups.environment().executor())))
         .thenApply(
-            _ -> new IndexSurvey(map, indexId, contents, lostGroups.keySet(), this::locateShard));
+            _ ->
+                new IndexShardStates(
+                    map, indexId, contents, lostGroups.keySet(), this::locateShard));
   }
 
   /** Checks one partition at a time. */
-  private CompletableFuture<Void> removeDuplicates(IndexSurvey survey) {
+  private CompletableFuture<Void> removeDuplicates(IndexShardStates survey) {
     CompletableFuture<Boolean> result = completedFuture(true);
     for (DuplicateCheck check : survey.listDuplicateChecks()) {
       NodeId nodeId = requireNonNull(survivors.get(check.copy().shard().shardId())).nodeId();

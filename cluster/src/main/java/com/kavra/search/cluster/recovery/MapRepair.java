@@ -3,7 +3,7 @@ package com.kavra.search.cluster.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.IndexRepair;
-import com.kavra.search.cluster.recovery.IndexSurvey.Copy;
+import com.kavra.search.cluster.recovery.IndexShardStates.Copy;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.model.IndexId;
@@ -35,7 +35,7 @@ import java.util.stream.Collectors;
  * unless the map has lost that move. Its move into a copy without files stays in the map.
  */
 final class MapRepair {
-  private final IndexSurvey survey;
+  private final IndexShardStates survey;
   private final IndexId indexId;
   private final Set<ShardId> reopenableShards;
   private final SortedMap<PartitionId, List<Copy>> copiesByPartition;
@@ -44,7 +44,7 @@ final class MapRepair {
   /** The surveyed map with {@link #changes}. */
   private ClusterMap map;
 
-  private MapRepair(IndexSurvey survey, Set<ShardId> reopenableShards) {
+  private MapRepair(IndexShardStates survey, Set<ShardId> reopenableShards) {
     this.survey = survey;
     this.reopenableShards = reopenableShards;
     indexId = survey.indexId();
@@ -53,13 +53,14 @@ final class MapRepair {
   }
 
   /** The first pass finds the shards that are kept even if they yield every partition they can. */
-  static IndexRepair planRepair(IndexSurvey survey) {
+  static IndexRepair planRepair(IndexShardStates survey) {
     ClusterMap map =
         survey.map().applyChanges(new MapRepair(survey, Set.of()).planChanges().changes());
     Set<ShardId> reopenableShards =
         map.getShards(survey.indexId()).stream()
             .map(ShardInfo::id)
-            .filter(shardId -> survey.mayReopen(shardId) && IndexSurvey.isShardKept(map, shardId))
+            .filter(
+                shardId -> survey.mayReopen(shardId) && IndexShardStates.isShardKept(map, shardId))
             .collect(Collectors.toSet());
     return new MapRepair(survey, reopenableShards).planChanges();
   }
@@ -125,7 +126,7 @@ final class MapRepair {
         addChange(new MapChange.RemoveMove(move.get().id()));
         mappedOwner = move.get().target();
       } else if ((survey.hasNoCopy(move.get().target())
-              && IndexSurvey.canReclaim(survey.map(), move.get()))
+              && IndexShardStates.canReclaim(survey.map(), move.get()))
           || survey.isSourceOnlyCompleteCopy(move.get())
           || wasRefused(move.get(), copies)) {
         // The source has ended the move before the survey.

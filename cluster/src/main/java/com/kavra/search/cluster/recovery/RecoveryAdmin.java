@@ -118,7 +118,7 @@ public final class RecoveryAdmin {
                 routing.getAllGenerations(),
                 map.getShards(indexId).stream()
                     .map(ShardInfo::id)
-                    .filter(id -> map.isShardAbandoned(id) && IndexSurvey.isShardKept(map, id))
+                    .filter(id -> map.isShardAbandoned(id) && IndexShardStates.isShardKept(map, id))
                     .<MapChange>map(MapChange.ReopenShard::new)
                     .toList(),
                 map.getIndex(indexId).schema()))

@@ -20,8 +20,8 @@ record RestoreRecovery(GroupRecovery groups, String jobId, List<IndexRecovery> i
                 .toList())
         .thenCompose(
             surveys ->
-                surveys.stream().allMatch(IndexSurvey::hasEveryPartition)
-                        || surveys.stream().anyMatch(IndexSurvey::hasWriteSession)
+                surveys.stream().allMatch(IndexShardStates::hasEveryPartition)
+                        || surveys.stream().anyMatch(IndexShardStates::hasWriteSession)
                     ? keepIndices()
                     : failIfShardIsLost());
   }

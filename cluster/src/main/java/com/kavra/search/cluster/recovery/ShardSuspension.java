@@ -275,7 +275,7 @@ final class ShardSuspension {
   }
 
   private boolean isUnreadable(ShardId shardId) {
-    return hasNoCopy(shardId) && IndexSurvey.hasRemainingHost(getMap(), shardId);
+    return hasNoCopy(shardId) && IndexShardStates.hasRemainingHost(getMap(), shardId);
   }
 
   private ClusterMap getMap() {

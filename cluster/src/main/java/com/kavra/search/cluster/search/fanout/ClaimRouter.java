@@ -1,7 +1,7 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.kavra.search.cluster.search.protocol.PartitionCoverage;
 import com.kavra.search.cluster.search.protocol.PartitionSet;
-import com.kavra.search.cluster.search.protocol.ShardCover;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
@@ -26,27 +26,28 @@ final class ClaimRouter {
    * Returns claims for everything that {@code cover}, the accepted reply to {@code claim}, leaves
    * open. A partition whose owner the shard does not know gets a claim without replicas.
    */
-  static List<Claim> followReports(Claim claim, ShardCover cover, ClusterMap map) {
+  static List<PendingPartitions> followReports(
+      PendingPartitions claim, PartitionCoverage cover, ClusterMap map) {
     int redirectCount = claim.getRedirectCount() + 1;
-    List<Claim> claims = new ArrayList<>();
+    List<PendingPartitions> claims = new ArrayList<>();
     Map<ShardLocation, List<PartitionId>> redirected = new LinkedHashMap<>();
-    for (ShardCover.Report report : cover.reports()) {
+    for (PartitionCoverage.Report report : cover.reports()) {
       PartitionId partition = report.partition();
       PartitionState state = report.state();
       ShardLocation nextGeneration = state.nextGeneration();
       ShardLocation successor = state.successor();
-      Claim.Fence fence = claim.getFence();
+      PendingPartitions.Fence fence = claim.getFence();
       if (report.covered() && nextGeneration != null) {
         addPartition(redirected, addKnownReplicas(nextGeneration, map), partition.getSuccessor());
       } else if (fence != null && !state.hasCompletedMove(fence.epoch())) {
         ShardTarget target = createTarget(fence.source(), partition, fence.epoch());
-        claims.add(new Claim(target, fence.source().replicas(), null, redirectCount));
+        claims.add(new PendingPartitions(target, fence.source().replicas(), null, redirectCount));
       } else if (state.phase() == PartitionPhase.FENCED && successor != null) {
         claims.add(
-            new Claim(
+            new PendingPartitions(
                 createTarget(successor, partition, ShardTarget.NO_FENCE),
                 addKnownReplicas(successor, map).replicas(),
-                new Claim.Fence(claim.getLocation(), state.epoch()),
+                new PendingPartitions.Fence(claim.getLocation(), state.epoch()),
                 redirectCount));
       } else if (state.phase() == PartitionPhase.MOVED && successor != null) {
         addPartition(redirected, addKnownReplicas(successor, map), partition);
@@ -65,8 +66,8 @@ final class ClaimRouter {
    *
    * @param newestGeneration the newest generation that the read covers without being told to
    */
-  static List<Claim> routeByMap(
-      Claim claim, ClusterMap map, IndexId indexId, int newestGeneration) {
+  static List<PendingPartitions> routeByMap(
+      PendingPartitions claim, ClusterMap map, IndexId indexId, int newestGeneration) {
     IndexRouting routing = map.getRouting(indexId);
     int newestInMap = routing.getNewestGeneration().number();
     Map<ShardLocation, List<PartitionId>> routed = new LinkedHashMap<>();
@@ -112,12 +113,13 @@ final class ClaimRouter {
     groups.computeIfAbsent(location, _ -> new ArrayList<>()).add(partition);
   }
 
-  private static List<Claim> createClaims(
+  private static List<PendingPartitions> createClaims(
       Map<ShardLocation, List<PartitionId>> groups, int redirectCount) {
     return groups.entrySet().stream()
         .map(
             group ->
-                Claim.create(group.getKey(), PartitionSet.copyOf(group.getValue()), redirectCount))
+                PendingPartitions.create(
+                    group.getKey(), PartitionSet.copyOf(group.getValue()), redirectCount))
         .toList();
   }
 }

@@ -2,10 +2,10 @@ package com.kavra.search.cluster.search.fanout;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.cluster.search.protocol.PartitionCoverage;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
-import com.kavra.search.cluster.search.protocol.ShardCover;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads every partition of a plan exactly once (I6).
  *
- * <p>Each event (a reply, a failure, a stall, the end of a backoff) updates the {@link Claim}s and
- * then calls {@link #advance}, which sends whatever is needed now. A reply is accepted whole, and
- * only while all its claims are open: accepting one reply abandons every other request that shares
- * a claim with it. Confined to its {@link ReadScope}.
+ * <p>Each event (a reply, a failure, a stall, the end of a backoff) updates the {@link
+ * PendingPartitions}s and then calls {@link #advance}, which sends whatever is needed now. A reply
+ * is accepted whole, and only while all its claims are open: accepting one reply abandons every
+ * other request that shares a claim with it. Confined to its {@link ReadScope}.
  */
 final class FanOut<Q, R> {
   /** Bounds the work of following redirects that are out of date on both sides. */
@@ -47,9 +47,9 @@ final class FanOut<Q, R> {
   private final CompletableFuture<List<NodeReply<R>>> result = new CompletableFuture<>();
 
   /** The open claims, and settled ones that have not been removed yet. */
-  private final List<Claim> claims = new ArrayList<>();
+  private final List<PendingPartitions> claims = new ArrayList<>();
 
-  private final Map<SubRequest, List<Claim>> claimsByRequest = new LinkedHashMap<>();
+  private final Map<SubRequest, List<PendingPartitions>> claimsByRequest = new LinkedHashMap<>();
 
   private final List<NodeReply<R>> replies = new ArrayList<>();
 
@@ -76,7 +76,7 @@ final class FanOut<Q, R> {
     this.plan = plan;
     this.operation = operation;
     for (ReadPlan.Route route : plan.routes()) {
-      claims.add(new Claim(route.target(), route.replicas(), null, 0));
+      claims.add(new PendingPartitions(route.target(), route.replicas(), null, 0));
     }
   }
 
@@ -90,7 +90,7 @@ final class FanOut<Q, R> {
     if (result.isDone() || scope.isClosed()) {
       return;
     }
-    claims.removeIf(Claim::isSettled);
+    claims.removeIf(PendingPartitions::isSettled);
     try {
       assignClaims().forEach(this::send);
     } catch (RuntimeException e) {
@@ -111,8 +111,8 @@ final class FanOut<Q, R> {
   private List<Outgoing> assignClaims() {
     ClusterMap map = dispatcher.getMap();
     long nowNanos = dispatcher.getNowNanos();
-    Map<PeerState, List<Claim>> claimsByPeer = new LinkedHashMap<>();
-    for (Claim claim : claims) {
+    Map<PeerState, List<PendingPartitions>> claimsByPeer = new LinkedHashMap<>();
+    for (PendingPartitions claim : claims) {
       boolean isRequired = claim.needsRequest();
       if (!isRequired && !claim.isBlocked() && !claim.tryBeginStragglerHedge()) {
         continue;
@@ -134,7 +134,7 @@ final class FanOut<Q, R> {
       }
     }
     List<Outgoing> outgoing = new ArrayList<>(claimsByPeer.size());
-    for (Map.Entry<PeerState, List<Claim>> entry : claimsByPeer.entrySet()) {
+    for (Map.Entry<PeerState, List<PendingPartitions>> entry : claimsByPeer.entrySet()) {
       outgoing.add(createRequest(entry.getKey(), entry.getValue()));
     }
     return outgoing;
@@ -155,7 +155,7 @@ final class FanOut<Q, R> {
         < MAX_EXPENSIVE_REQUESTS_PER_HOST;
   }
 
-  private Outgoing createRequest(PeerState peer, List<Claim> assignedClaims) {
+  private Outgoing createRequest(PeerState peer, List<PendingPartitions> assignedClaims) {
     SubRequest request =
         scope.addRequest(
             peer, dispatcher.createRequestId(), /* isFollowUp= */ false, this::advance);
@@ -163,7 +163,7 @@ final class FanOut<Q, R> {
     List<ShardTarget> targets = new ArrayList<>(assignedClaims.size());
     boolean hedge = false;
     boolean toleratesQueueing = false;
-    for (Claim claim : assignedClaims) {
+    for (PendingPartitions claim : assignedClaims) {
       hedge |= !claim.getOutstandingRequests().isEmpty();
       claim.getOutstandingRequests().add(request);
       targets.add(claim.getTarget());
@@ -231,7 +231,7 @@ final class FanOut<Q, R> {
     long nowNanos = dispatcher.getNowNanos();
     request.getPeer().recordLoad(response.queueDelayNanos(), overloaded, nowNanos);
     request.getPeer().recordServingPercent(response.servingPercent());
-    List<Claim> requestClaims = removeRequest(request);
+    List<PendingPartitions> requestClaims = removeRequest(request);
     if (requestClaims.isEmpty()) {
       return List.of(request);
     } else if (response.status() == ReadResponse.Status.STALE_SCHEMA) {
@@ -246,8 +246,8 @@ final class FanOut<Q, R> {
     List<SubRequest> abandoned = new ArrayList<>(0);
     List<ReadPlan.Route> routes = new ArrayList<>(requestClaims.size());
     for (int i = 0; i < requestClaims.size(); i++) {
-      Claim claim = requestClaims.get(i);
-      ShardCover cover = response.covers().get(i);
+      PendingPartitions claim = requestClaims.get(i);
+      PartitionCoverage cover = response.covers().get(i);
       String failure = cover.failure();
       if (failure != null) {
         request.getPeer().markReplicaUnavailable(claim.getTarget().shardId(), nowNanos);
@@ -273,7 +273,7 @@ final class FanOut<Q, R> {
   }
 
   /** A rejected hedge leaves the original request. Otherwise a claim gets at most one retry. */
-  private boolean survivesRejection(Claim claim) {
+  private boolean survivesRejection(PendingPartitions claim) {
     return !claim.getOutstandingRequests().isEmpty()
         || (claim.isFirstOfSeveralAttempts() && tryTolerateQueueing(claim));
   }
@@ -283,7 +283,7 @@ final class FanOut<Q, R> {
    * failing would waste the work of all its other shards. When many nodes are overloaded the budget
    * runs out, and wide reads are rejected as early as narrow ones.
    */
-  private boolean tryTolerateQueueing(Claim claim) {
+  private boolean tryTolerateQueueing(PendingPartitions claim) {
     if (!claim.toleratesQueueing()
         && claim.getOutstandingRequests().isEmpty()
         && plan.routes().size() >= ReadMessages.MIN_WIDE_READ_SHARD_COUNT
@@ -295,17 +295,17 @@ final class FanOut<Q, R> {
 
   /** Leaves the claims to another replica, or throws if every replica would fail alike. */
   private List<SubRequest> recordFailure(SubRequest request, Throwable failure) {
-    List<Claim> requestClaims = removeRequest(request);
+    List<PendingPartitions> requestClaims = removeRequest(request);
     if (!ReadScope.isRetryable(failure) && !requestClaims.isEmpty()) {
       throw KavraException.from(failure);
     }
-    for (Claim claim : requestClaims) {
+    for (PendingPartitions claim : requestClaims) {
       recordClaimFailure(claim, request, String.valueOf(failure.getMessage()));
     }
     return List.of();
   }
 
-  private void recordClaimFailure(Claim claim, SubRequest request, String failure) {
+  private void recordClaimFailure(PendingPartitions claim, SubRequest request, String failure) {
     dispatcher.getMetrics().failovers().increment();
     claim.recordFailure(request.getPeer());
     lastFailure = failure;
@@ -313,7 +313,7 @@ final class FanOut<Q, R> {
   }
 
   /** Settles {@code claim}, and adds the requests that still carry it to {@code abandoned}. */
-  private void settleClaim(Claim claim, List<SubRequest> abandoned) {
+  private void settleClaim(PendingPartitions claim, List<SubRequest> abandoned) {
     claim.markSettled();
     planUnchanged = false;
     while (!claim.getOutstandingRequests().isEmpty()) {
@@ -324,12 +324,12 @@ final class FanOut<Q, R> {
   }
 
   /** Detaches {@code request} from its claims. Returns them, or none if it was abandoned before. */
-  private List<Claim> removeRequest(SubRequest request) {
-    List<Claim> requestClaims = claimsByRequest.remove(request);
+  private List<PendingPartitions> removeRequest(SubRequest request) {
+    List<PendingPartitions> requestClaims = claimsByRequest.remove(request);
     if (requestClaims == null) {
       return List.of();
     }
-    for (Claim claim : requestClaims) {
+    for (PendingPartitions claim : requestClaims) {
       claim.getOutstandingRequests().remove(request);
     }
     return requestClaims;
@@ -373,11 +373,12 @@ final class FanOut<Q, R> {
 
   private void rerouteClaims(ClusterMap map) {
     backoffPending = false;
-    List<Claim> waitingClaims = claims.stream().filter(Claim::needsRequest).toList();
+    List<PendingPartitions> waitingClaims =
+        claims.stream().filter(PendingPartitions::needsRequest).toList();
     if (waitingClaims.isEmpty()) {
       backoff = null;
     }
-    for (Claim claim : waitingClaims) {
+    for (PendingPartitions claim : waitingClaims) {
       if (claim.getOutstandingRequests().isEmpty()) {
         settleClaim(claim, List.of());
         claims.addAll(

@@ -68,7 +68,11 @@ final class ReplicaSelector {
    * @param chosenPeers the nodes to which other claims of the read are about to be sent
    */
   @Nullable PeerState selectPeer(
-      Claim claim, int affinityKey, Map<PeerState, ?> chosenPeers, ClusterMap map, long nowNanos) {
+      PendingPartitions claim,
+      int affinityKey,
+      Map<PeerState, ?> chosenPeers,
+      ClusterMap map,
+      long nowNanos) {
     List<NodeId> replicas = claim.getReplicas();
     PeerState bestPeer = null;
     long bestCost = Long.MAX_VALUE;
@@ -128,7 +132,7 @@ final class ReplicaSelector {
   }
 
   /** Returns how many of the claim's first replicas are voters. The others are search replicas. */
-  private static int countVoters(Claim claim, ClusterMap map) {
+  private static int countVoters(PendingPartitions claim, ClusterMap map) {
     int replicaCount = claim.getReplicas().size();
     ShardInfo shard =
         replicaCount > DEFAULT_COPY_COUNT ? map.findShard(claim.getTarget().shardId()) : null;

@@ -19,7 +19,7 @@ public record ReadResponse<R>(
     int servingPercent,
     ReadTiming timing,
     boolean pinned,
-    List<ShardCover> covers,
+    List<PartitionCoverage> covers,
     @Nullable R body) {
 
   private static final Status[] STATUSES = Status.values();
@@ -37,7 +37,7 @@ public record ReadResponse<R>(
 
   /** Returns whether the node read every requested partition, and none needs a follow-up. */
   public boolean isComplete() {
-    for (ShardCover cover : covers) {
+    for (PartitionCoverage cover : covers) {
       if (!cover.isComplete()) {
         return false;
       }
@@ -55,7 +55,7 @@ public record ReadResponse<R>(
           ReadTiming.CODEC.write(writer, response.timing);
           writer
               .writeBoolean(response.pinned)
-              .writeList(response.covers, ShardCover.CODEC::write)
+              .writeList(response.covers, PartitionCoverage.CODEC::write)
               .writeNullable(response.body, bodyCodec::write);
         },
         reader ->
@@ -65,7 +65,7 @@ public record ReadResponse<R>(
                 reader.readVarInt(),
                 ReadTiming.CODEC.read(reader),
                 reader.readBoolean(),
-                reader.readList(ShardCover.CODEC::read),
+                reader.readList(PartitionCoverage.CODEC::read),
                 reader.readNullable(bodyCodec::read)));
   }
 }

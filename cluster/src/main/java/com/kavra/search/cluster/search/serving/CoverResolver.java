@@ -1,8 +1,8 @@
 package com.kavra.search.cluster.search.serving;
 
 import com.google.common.collect.MapMaker;
+import com.kavra.search.cluster.search.protocol.PartitionCoverage;
 import com.kavra.search.cluster.search.protocol.PartitionSet;
-import com.kavra.search.cluster.search.protocol.ShardCover;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
@@ -25,7 +25,7 @@ final class CoverResolver {
    * @param readable the partitions whose documents are to be read
    * @param wholeShard whether the snapshot holds no document outside {@code readable}
    */
-  record Resolution(PartitionSet readable, boolean wholeShard, ShardCover cover) {}
+  record Resolution(PartitionSet readable, boolean wholeShard, PartitionCoverage cover) {}
 
   private record CachedResolution(
       ShardTarget target, int newestGeneration, Resolution resolution) {}
@@ -47,7 +47,7 @@ final class CoverResolver {
   private static Resolution computeResolution(
       PartitionTable table, ShardTarget target, int newestGeneration) {
     List<PartitionId> readable = new ArrayList<>();
-    List<ShardCover.Report> reports = new ArrayList<>();
+    List<PartitionCoverage.Report> reports = new ArrayList<>();
     for (PartitionId partition : target.partitions().toList()) {
       PartitionState state = table.getState(partition);
       boolean isReadable =
@@ -59,7 +59,7 @@ final class CoverResolver {
         readable.add(partition);
       }
       if (!covered || (state.isSealed() && partition.generation() >= newestGeneration)) {
-        reports.add(new ShardCover.Report(partition, covered, state));
+        reports.add(new PartitionCoverage.Report(partition, covered, state));
       }
     }
     boolean wholeShard =
@@ -71,6 +71,8 @@ final class CoverResolver {
     return new Resolution(
         PartitionSet.copyOf(readable),
         wholeShard,
-        reports.isEmpty() ? ShardCover.COMPLETE : new ShardCover(null, List.copyOf(reports)));
+        reports.isEmpty()
+            ? PartitionCoverage.COMPLETE
+            : new PartitionCoverage(null, List.copyOf(reports)));
   }
 }

@@ -2,12 +2,12 @@ package com.kavra.search.cluster.search.serving;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.kavra.search.cluster.search.protocol.PartitionCoverage;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.cluster.search.protocol.ReadResponse.Status;
 import com.kavra.search.cluster.search.protocol.ReadTiming;
-import com.kavra.search.cluster.search.protocol.ShardCover;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.shard.ReadableReplica;
 import com.kavra.search.cluster.shard.state.ShardSnapshot;
@@ -192,10 +192,10 @@ public final class ReadServer {
       ReadRequest<Q> request,
       List<BarrierOutcome> outcomes,
       ReadHandler<Q, R> handler) {
-    List<ShardCover> covers = new ArrayList<>(outcomes.size());
+    List<PartitionCoverage> covers = new ArrayList<>(outcomes.size());
     boolean coverComplete = true;
     for (int i = 0; i < outcomes.size(); i++) {
-      ShardCover cover = openView(read, request, request.targets().get(i), outcomes.get(i));
+      PartitionCoverage cover = openView(read, request, request.targets().get(i), outcomes.get(i));
       if (cover == null) {
         return CompletableFuture.completedFuture(
             createEmptyResponse(Status.STALE_SCHEMA, List.of()));
@@ -213,7 +213,7 @@ public final class ReadServer {
   }
 
   /** Adds a view of the target to {@code read}. Returns null if the request's schema is stale. */
-  private @Nullable ShardCover openView(
+  private @Nullable PartitionCoverage openView(
       ActiveRead read, ReadRequest<?> request, ShardTarget target, BarrierOutcome outcome) {
     ReadableReplica replica = outcome.replica();
     if (replica == null) {
@@ -249,12 +249,13 @@ public final class ReadServer {
     return resolution.cover();
   }
 
-  private ShardCover createFailedCover(ShardTarget target, String reason) {
-    return ShardCover.createFailed(
+  private PartitionCoverage createFailedCover(ShardTarget target, String reason) {
+    return PartitionCoverage.createFailed(
         "shard " + target.shardId() + " on node " + transport.getLocalNodeId() + ": " + reason);
   }
 
-  private <R> ReadResponse<R> createResponse(ActiveRead read, List<ShardCover> covers, R body) {
+  private <R> ReadResponse<R> createResponse(
+      ActiveRead read, List<PartitionCoverage> covers, R body) {
     ActiveRead.Pin pin = read.getPin();
     long nowNanos = executor.getMonotonicNanos();
     if (pin != null) {
@@ -270,7 +271,7 @@ public final class ReadServer {
         body);
   }
 
-  private <R> ReadResponse<R> createEmptyResponse(Status status, List<ShardCover> covers) {
+  private <R> ReadResponse<R> createEmptyResponse(Status status, List<PartitionCoverage> covers) {
     return new ReadResponse<>(
         status,
         scheduler.estimateQueueDelayNanos(),

@@ -1,8 +1,8 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.google.common.collect.Iterables;
+import com.kavra.search.cluster.search.protocol.PartitionCoverage;
 import com.kavra.search.cluster.search.protocol.PartitionSet;
-import com.kavra.search.cluster.search.protocol.ShardCover;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.model.NodeId;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * is settled once, by an accepted reply or by being replaced, which is what makes the cover exact
  * (I6).
  */
-final class Claim {
+final class PendingPartitions {
   /** The source of a move that answered that it is fenced. */
   record Fence(ShardLocation source, long epoch) {}
 
@@ -38,16 +38,18 @@ final class Claim {
    * @param fence not null if the shard is the target of a move that may not have been activated
    * @param redirectCount the replies that led to this claim since it was last routed by the map
    */
-  Claim(ShardTarget target, List<NodeId> replicas, @Nullable Fence fence, int redirectCount) {
+  PendingPartitions(
+      ShardTarget target, List<NodeId> replicas, @Nullable Fence fence, int redirectCount) {
     this.target = target;
     this.replicas = replicas;
     this.fence = fence;
     this.redirectCount = redirectCount;
   }
 
-  static Claim create(ShardLocation location, PartitionSet partitions, int redirectCount) {
+  static PendingPartitions create(
+      ShardLocation location, PartitionSet partitions, int redirectCount) {
     ShardTarget target = new ShardTarget(location.shardId(), partitions, ShardTarget.NO_FENCE);
-    return new Claim(target, location.replicas(), null, redirectCount);
+    return new PendingPartitions(target, location.replicas(), null, redirectCount);
   }
 
   ShardTarget getTarget() {
@@ -63,7 +65,7 @@ final class Claim {
   }
 
   /** Returns the route to those of the claim's partitions that {@code cover} includes. */
-  ReadPlan.Route createRoute(ShardCover cover) {
+  ReadPlan.Route createRoute(PartitionCoverage cover) {
     return new ReadPlan.Route(
         new ShardTarget(
             target.shardId(), cover.selectCovered(target.partitions()), ShardTarget.NO_FENCE),

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * @param contents lacks the shards that have no copy, or no log yet
  * @param lostShards those without a majority. The ones among {@code contents} are suspended.
  */
-record IndexSurvey(
+record IndexShardStates(
     ClusterMap map,
     IndexId indexId,
     SortedMap<ShardId, ShardContent> contents,

@@ -17,8 +17,8 @@ import java.util.Optional;
  * address: a host name can move to another machine. Only an operator can declare a node gone, by a
  * recovery.
  */
-final class Majorities {
-  private Majorities() {}
+final class QuorumLossDetector {
+  private QuorumLossDetector() {}
 
   /** Returns whether {@code shard} can never again acknowledge a write or pass a read barrier. */
   static boolean isPermanentlyLost(ClusterMap map, ShardInfo shard) {

@@ -15,20 +15,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failure why the replica read none of the partitions, or null
  */
-public record ShardCover(@Nullable String failure, List<Report> reports) {
+public record PartitionCoverage(@Nullable String failure, List<Report> reports) {
   /** Every requested partition was read. */
-  public static final ShardCover COMPLETE = new ShardCover(null, List.of());
+  public static final PartitionCoverage COMPLETE = new PartitionCoverage(null, List.of());
 
   private static final Codec<Report> REPORT_CODEC = Codec.ofRecord(Report.class);
 
-  static final Codec<ShardCover> CODEC =
+  static final Codec<PartitionCoverage> CODEC =
       Codec.of(
           (writer, cover) ->
               writer
                   .writeNullable(cover.failure, BinaryWriter::writeString)
                   .writeList(cover.reports, REPORT_CODEC::write),
           reader ->
-              new ShardCover(
+              new PartitionCoverage(
                   reader.readNullable(input -> input.readString()),
                   reader.readList(REPORT_CODEC::read)));
 
@@ -40,8 +40,8 @@ public record ShardCover(@Nullable String failure, List<Report> reports) {
    */
   public record Report(PartitionId partition, boolean covered, PartitionState state) {}
 
-  public static ShardCover createFailed(String failure) {
-    return new ShardCover(failure, List.of());
+  public static PartitionCoverage createFailed(String failure) {
+    return new PartitionCoverage(failure, List.of());
   }
 
   /** Returns those of the {@code requested} partitions that need not be read elsewhere. */
