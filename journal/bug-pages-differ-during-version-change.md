@@ -44,10 +44,52 @@ An independent test on three node processes, with 60,000 documents, found both.
 
 **It waited for a write that had happened.** About 1,500 edits went to one shard, whose partition then moved away with no search in between. No remaining shard passed the point, and its presence suppressed every further build: the score stayed 1.712 instead of 1.893, in one of two runs. A node now drops the waiting version when a shard is emptied.
 
-## What remains
+## Five cases that remained
 
 The write may never come, so waiting trades accuracy for stability. The old version serves on only while the size is within 10% and there have been fewer changes than documents. Past that, a wrong ranking for ever is worse than one shifted page, and the new version takes effect at once. In most such cases searches count exactly from the first page, so nothing shifts: for any index under a million documents whose size has changed, and for one that was rewritten between two searches.
 
-Scores can therefore still change without a write when a larger index has grown by 10%, an index was rewritten while it was searched, a shard was removed, or a node has just started. So can they if the last write to an index, and a page, fall within the one message delay of the activation point.
+Scores could therefore still change without a write when a larger index has grown by 10%, an index was rewritten while it was searched, a shard was removed, or a node has just started. So could they if the last write to an index, and a page, fall within the one message delay of the activation point.
 
-**Test.** `VersionSwitchTest`, in which each of those five cases is expected to fail. `pagesWithNoWriteBetweenThemHaveTheSameStatistics` passes unchanged. `nodesAgreeWhileANewVersionIsTransferred` required the opposite, a switch with no write, and now writes once before it checks that all nodes have switched.
+**Test.** `VersionSwitchTest`. `pagesWithNoWriteBetweenThemHaveTheSameStatistics` passes unchanged. `nodesAgreeWhileANewVersionIsTransferred` required the opposite, a switch with no write, and now writes once before it checks that all nodes have switched.
+
+## Statistics as a function of the logged state
+
+All five had one cause: something other than the state that a search read chose its statistics. That was the arrival of a message, the
+completion of a build, or whether a search was the first on its node to find a version due.
+
+Now two functions of the state (`CorpusState`) decide. The schedule assigns a version to it. That version's limits say whether it serves the
+state, or the search counts exactly. A search guesses both from the previous search, and runs again if it was wrong.
+
+**The schedule changes only for unread states.** The builder invalidates it on every node, and waits for their replies. Then it reads the shards' progress P,
+and assigns the new version to the states after P. A search checks its node's schedule after its last shard has replied. If the schedule is
+valid then, the invalidation comes later, so P includes every acknowledged write that the search saw, and its state keeps its version. Otherwise
+the search waits while the node fetches the schedule. A node that has just started has none, and fetches it in the same way, with any version
+that it lacks. That replaced the rebuild for a node that had missed a version. The one switch without a write is from exact counts to a version of
+the same state, which has the same values.
+
+Scored searches wait for about four round trips, once for each version. A node that does not reply ends the attempt after 250 ms; the builder then finds out in
+the background who is only slow, and tries again without the rest.
+
+| Option | Verdict |
+|---|---|
+| Each search asks the builder while its node holds a staged version | No invalidation message, but an extra round trip for as long as staging takes, which is up to minutes. |
+| An activation point far enough in the future | No margin is safe against a message delay, and a quiet index never reaches it. |
+| The version in each shard's log | Shards switch at different times, and one search needs one version. |
+| Exact counts beyond 10% growth at any size | One rule, but a fast load would again make every search of a large index count its terms. |
+
+### What cannot be had
+
+**Stable, cheap and accurate at once.** Let the last write leave state S, for which no table exists yet. The first page either counts exactly, or
+waits for a build, or uses an older table. If it uses the older table, stability makes every later search of S use it too. An index of a million
+documents or more takes that last option until it has doubled, so after a rewrite or a smaller load it keeps its old weights until one more write.
+Smaller indices count exactly.
+
+**Stable and available across a network partition.** A node that cannot reach the builder cannot tell an unchanged schedule from a changed one. Either
+it refuses searches, or no version changes while any node is unreachable, or its scores can differ. We chose the last.
+
+**Stable across the removal of a shard, with today's counters.** An emptied shard takes its count of changes with it. A history in which it rewrote all
+its documents just before, and one in which it changed none, leave the same readable state. A small index must have new statistics in the first,
+so it has them in the second. Scores then move from the version's to the exact ones, which differ only if there were writes since the build. Counts
+that move with their partition would remove this limit, at the cost of a change to checkpoints and exports. Not tried.
+
+**Test.** The five cases pass unchanged. `statisticsChangeOnlyAtAWrite` checks random growth, shrinkage and edits under delayed messages.

@@ -14,7 +14,6 @@ import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
-import com.kavra.search.cluster.search.statistics.StatisticsVersion;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -31,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * to its {@link ReadScope}, except for the getters.
  */
 final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
+  /** Each repeat after the first implies a concurrent write. The last counts its own terms. */
+  private static final int MAX_REPEAT_COUNT = 3;
+
   private final QueryService service;
   private final StatisticsService statistics;
   private final IndexTarget target;
@@ -41,9 +43,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private volatile @Nullable ReadScope startedScope;
   private volatile List<IndexMetadata> resolvedIndices = List.of();
 
-  /**
-   * How often the statistics proved wrong. The second repeat counts its own, and so is the last.
-   */
+  /** How often the statistics proved wrong. */
   private int repeatCount;
 
   CoordinatedSearch(QueryService service, IndexTarget target, ParsedSearch search) {
@@ -118,7 +118,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     trace.enterPhase(Phase.STATISTICS);
     return statistics
         .resolveKeys(
-            scope, plan, compiled.getStatisticsKeys(), /* mayUseVersion= */ repeatCount < 2)
+            scope,
+            plan,
+            compiled.getStatisticsKeys(),
+            /* mayUseVersion= */ repeatCount < MAX_REPEAT_COUNT)
         .thenApply(
             values -> {
               for (UsedStatistics pinned : target.pinnedStatistics()) {
@@ -152,6 +155,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     QueryPhase query = new QueryPhase(context, indices);
     return query
         .searchPartitions()
+        .thenCompose(results -> awaitSchedules(scope, indices).thenApply(_ -> results))
         .thenCompose(
             results -> {
               if (confirmStatistics(indices, results)) {
@@ -172,10 +176,17 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
             });
   }
 
-  /**
-   * Returns false if scores came from a version that no longer describes its index, or that the
-   * next page would not use.
-   */
+  private CompletableFuture<?> awaitSchedules(ReadScope scope, List<SearchedIndex> indices) {
+    CompletableFuture<Void> validity = completedFuture(null);
+    for (SearchedIndex index : indices) {
+      if (index.statistics().values().length > 0) {
+        validity = validity.thenCompose(_ -> statistics.awaitSchedule(scope, index.getIndexId()));
+      }
+    }
+    return validity;
+  }
+
+  /** Returns whether the search used the statistics of the state that it has read. */
   private boolean confirmStatistics(List<SearchedIndex> indices, List<NodeResult> results) {
     boolean areScoresValid = true;
     for (SearchedIndex index : indices) {
@@ -187,10 +198,8 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
       }
       statistics.recordProgress(index.getIndexId(), shards);
       areScoresValid &=
-          repeatCount > 0
+          repeatCount == MAX_REPEAT_COUNT
               || !statistics.isSuperseded(index.getIndexId(), index.statistics(), shards);
-      StatisticsVersion version = index.statistics().version();
-      areScoresValid &= version == null || statistics.confirmVersion(version, shards);
     }
     return areScoresValid;
   }

@@ -6,10 +6,7 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The statistics of all live documents in some partitions. Immutable.
@@ -27,8 +24,9 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
   static final long MAX_TABLE_BYTES = 24L << 20;
 
   /**
-   * A summary of this many documents serves however much the index grows. Weights depend on ratios,
-   * which a sample of this size estimates well, and an extra round for each search would be costly.
+   * A summary of this many documents serves until the index has doubled, however much is rewritten.
+   * Weights depend on ratios, which a sample of this size estimates well, and an extra round for
+   * each search would be costly.
    */
   private static final long LARGE_INDEX_DOCUMENT_COUNT = 1_000_000;
 
@@ -73,18 +71,12 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
     return new CorpusSummary(
         documentCount,
         textChangeCounts,
-        // Searches may be counting their own terms, and this table must not change their scores.
         Math.min(documentCount, previous.documentCount) < SMALL_INDEX_DOCUMENT_COUNT
-                || previous.hasMisleadingGrowth(documentCount)
-                || previous.isRewritten(textChangeCounts)
             ? table
             : table.retainSimilarValues(previous.counts, RETAINED_VALUE_TOLERANCE));
   }
 
-  /**
-   * Returns whether this summary is never misleading for growth, and has the size of {@code
-   * previous}.
-   */
+  /** Returns whether this summary is large, and has the size of {@code previous}. */
   boolean isLargeAndSteadySince(CorpusSummary previous) {
     return documentCount >= LARGE_INDEX_DOCUMENT_COUNT
         && Math.abs(documentCount - previous.documentCount) <= NOTICEABLE_FRACTION * documentCount;
@@ -92,30 +84,15 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
 
   /**
    * Compares this summary of a whole index with the progress of all its shards. The inputs are the
-   * same on every coordinator, so all reach one verdict. A count of changes stays with its shard
-   * when a partition moves, so a shard that is no longer read may have had any number of them.
+   * same on every coordinator, so all reach one verdict.
    *
-   * @param hasHiddenChanges whether there is such a shard, even if this summary does not list it
+   * @param hasHiddenChanges whether a shard has been emptied, even one that this summary does not
+   *     list
    */
-  Freshness assessFreshness(List<ShardProgress> shards, boolean hasHiddenChanges) {
-    long changeCount = 0;
-    long currentDocumentCount = 0;
-    boolean documentCountKnown = true;
-    int unreadShardCount = textChangeCounts.size();
-    Set<ShardId> readShards = HashSet.newHashSet(shards.size());
-    for (ShardProgress shard : shards) {
-      documentCountKnown &= shard.wholeShard();
-      currentDocumentCount += shard.documentCount();
-      // After a redirect, a search may have read a shard twice.
-      if (readShards.add(shard.shardId())) {
-        Long baseline = textChangeCounts.get(shard.shardId());
-        changeCount += Math.max(0, shard.textChangeCount() - (baseline == null ? 0 : baseline));
-        unreadShardCount -= baseline == null ? 0 : 1;
-      }
-    }
-    if (hasHiddenChanges || unreadShardCount > 0) {
-      changeCount = Long.MAX_VALUE;
-    }
+  Freshness assessFreshness(CorpusState state, boolean hasHiddenChanges) {
+    long changeCount = countChanges(state, hasHiddenChanges);
+    long currentDocumentCount = state.documentCount();
+    boolean documentCountKnown = state.isDocumentCountKnown();
     long growth = documentCountKnown ? Math.abs(currentDocumentCount - documentCount) : 0;
     if (documentCount < SMALL_INDEX_DOCUMENT_COUNT) {
       return Math.max(changeCount, growth) > NOTICEABLE_FRACTION * documentCount
@@ -133,18 +110,18 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
         : Freshness.CURRENT;
   }
 
-  /** Returns whether there have been as many changes as this summary has documents. */
-  boolean isRewritten(Map<ShardId, Long> currentChangeCounts) {
-    return countChanges(textChangeCounts, currentChangeCounts) >= documentCount;
+  /**
+   * Returns whether this summary is too far from {@code state} to serve it until the next write,
+   * which may never come.
+   */
+  boolean isObsolete(CorpusState state, boolean hasHiddenChanges) {
+    return documentCount < LARGE_INDEX_DOCUMENT_COUNT
+        ? countChanges(state, hasHiddenChanges) >= documentCount
+        : state.isDocumentCountKnown() && state.documentCount() > 2 * documentCount;
   }
 
-  /**
-   * Returns whether this summary is accurate enough to serve an index that stays at {@code next}.
-   */
-  boolean approximates(CorpusSummary next) {
-    return next.textChangeCounts.keySet().containsAll(textChangeCounts.keySet())
-        && !hasMisleadingGrowth(next.documentCount)
-        && !isRewritten(next.textChangeCounts);
+  CorpusState getState() {
+    return new CorpusState(textChangeCounts, documentCount, /* isDocumentCountKnown= */ true);
   }
 
   private boolean hasMisleadingGrowth(long currentDocumentCount) {
@@ -152,10 +129,15 @@ record CorpusSummary(long documentCount, Map<ShardId, Long> textChangeCounts, Co
         > MISLEADING_GROWTH_FRACTION * documentCount;
   }
 
-  private static long countChanges(Map<ShardId, Long> before, Map<ShardId, Long> after) {
-    return after.entrySet().stream()
-        .mapToLong(entry -> Math.max(0, entry.getValue() - before.getOrDefault(entry.getKey(), 0L)))
-        .sum();
+  /**
+   * A count of changes stays with its shard when a partition moves, so a shard that is no longer
+   * read may have had any number of them.
+   */
+  private long countChanges(CorpusState state, boolean hasHiddenChanges) {
+    return hasHiddenChanges
+            || !state.textChangeCounts().keySet().containsAll(textChangeCounts.keySet())
+        ? Long.MAX_VALUE
+        : state.countChangesSince(textChangeCounts);
   }
 
   private static void write(BinaryWriter writer, CorpusSummary summary) {

@@ -4,9 +4,6 @@ import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.Codec;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * How far a shard's corpus has come. Every search reply carries this, which is how coordinators
@@ -39,12 +36,5 @@ public record ShardProgress(
         engine.getTextChangeCount(),
         engine.getLiveDocumentCount(),
         view.wholeShard());
-  }
-
-  /** Returns {@link #textChangeCount} by shard. */
-  static Map<ShardId, Long> getTextChangeCounts(List<ShardProgress> shards) {
-    return shards.stream()
-        .collect(
-            Collectors.toMap(ShardProgress::shardId, ShardProgress::textChangeCount, Math::max));
   }
 }

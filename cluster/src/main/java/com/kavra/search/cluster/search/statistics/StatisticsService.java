@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.cluster.search.statistics.CorpusSummary.Freshness;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountTable;
@@ -31,8 +32,9 @@ import java.util.stream.IntStream;
  * <p>Normally they come from a {@link StatisticsVersion} in this node's memory, at the cost of a
  * lookup. While an index has no version that describes it, such as right after a load, each search
  * counts its own terms in an extra round, and a version is requested. Both give the same numbers
- * for the same corpus, so a search never waits for a version or for the node that builds it. See
- * journal/statistics.md. Thread-safe.
+ * for the same corpus, so a search never waits for a build. Which of them applies is a function of
+ * the {@link CorpusState} that the search has read, so a search guesses, and runs again if it was
+ * wrong. See journal/statistics.md. Thread-safe.
  */
 public final class StatisticsService {
   private final StatisticsReads reads;
@@ -88,6 +90,21 @@ public final class StatisticsService {
     if (keys.isEmpty()) {
       return completedFuture(new SearchStatistics(new long[0], null));
     }
+    return awaitSchedule(scope, plan.index().id())
+        .thenCompose(_ -> lookUpKeys(scope, plan, keys, mayUseVersion));
+  }
+
+  /**
+   * Completes in {@code scope} when this node knows the version of each state that was read before
+   * the call.
+   */
+  public CompletableFuture<Void> awaitSchedule(ReadScope scope, IndexId indexId) {
+    CompletableFuture<Void> validity = exchange.awaitSchedule(indexId);
+    return validity.isDone() ? validity : validity.thenRunAsync(() -> {}, scope);
+  }
+
+  private CompletableFuture<SearchStatistics> lookUpKeys(
+      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys, boolean mayUseVersion) {
     StatisticsVersion version = store.findUsableVersion(plan.index().id());
     if (version == null) {
       exchange.requestBuild(plan.index().id());
@@ -154,39 +171,30 @@ public final class StatisticsService {
    * progress of all shards that the search read. Requests a new version if one is due.
    */
   public boolean confirmVersion(StatisticsVersion version, List<ShardProgress> shards) {
-    CorpusSummary.Freshness freshness =
-        version.getSummary().assessFreshness(shards, version.hasHiddenChanges());
-    if (freshness == CorpusSummary.Freshness.CURRENT) {
-      return true;
-    }
-    // An index that was rewritten between two searches has little traffic to pay the extra round.
-    boolean isMisleading =
-        freshness == CorpusSummary.Freshness.MISLEADING
-            || (version.markDue()
-                && version.getSummary().isRewritten(ShardProgress.getTextChangeCounts(shards)));
-    if (isMisleading) {
-      store.markUnusable(version);
-    }
+    Freshness freshness = version.assessFreshness(CorpusState.of(shards), exchange.hasSchedules());
     IndexId indexId = version.getIndexId();
-    if (store.getVersionNumber(indexId) == version.getNumber()
+    if (freshness != Freshness.CURRENT
+        && store.getVersionNumber(indexId) == version.getNumber()
         && store.findActivationPoint(indexId) == null) {
       exchange.requestBuild(indexId);
     }
-    return store.isUsable(version);
+    return freshness != Freshness.MISLEADING;
   }
 
   /**
-   * Returns whether a later search of the same state would use another version than {@code
-   * statistics} came from. Call {@link #recordProgress} first.
+   * Returns whether the state of {@code shards} has other statistics than those that a search used.
+   * Call {@link #awaitSchedule} and {@link #recordProgress} first.
    */
   public boolean isSuperseded(
       IndexId indexId, SearchStatistics statistics, List<ShardProgress> shards) {
+    if (statistics.values().length == 0) {
+      return false;
+    }
     StatisticsVersion used = statistics.version();
-    StatisticsVersion newest = store.findUsableVersion(indexId);
-    return statistics.values().length > 0
-        && newest != null
-        && (used == null || used.getNumber() != newest.getNumber())
-        && confirmVersion(newest, shards);
+    StatisticsVersion active = store.findVersion(indexId);
+    return active != null && confirmVersion(active, shards)
+        ? used == null || used.getNumber() != active.getNumber()
+        : used != null;
   }
 
   /**
@@ -194,10 +202,7 @@ public final class StatisticsService {
    * write, and remembers the size of the index for the cost estimates of later searches.
    */
   public void recordProgress(IndexId indexId, List<ShardProgress> shards) {
-    ActivationPoint point = store.findActivationPoint(indexId);
-    if (point != null && point.isPassed(shards)) {
-      exchange.activateVersion(indexId, point.versionNumber());
-    }
+    exchange.activateScheduledVersion(indexId, shards);
     long documentCount = 0;
     for (ShardProgress shard : shards) {
       documentCount += shard.documentCount();

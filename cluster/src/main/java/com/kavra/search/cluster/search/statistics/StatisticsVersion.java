@@ -2,10 +2,10 @@ package com.kavra.search.cluster.search.statistics;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.kavra.search.cluster.search.statistics.CorpusSummary.Freshness;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.codec.Codec;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The statistics of one index, as one node built them and every node holds them. Thread-safe. */
 public final class StatisticsVersion {
@@ -28,7 +28,7 @@ public final class StatisticsVersion {
   private final IndexId indexId;
   private final long number;
   private final CorpusSummary summary;
-  private final AtomicBoolean isDue = new AtomicBoolean();
+  private volatile boolean wasMisleading;
   private volatile boolean hasHiddenChanges;
 
   StatisticsVersion(IndexId indexId, long number, CorpusSummary summary) {
@@ -56,15 +56,33 @@ public final class StatisticsVersion {
     hasHiddenChanges = true;
   }
 
-  boolean hasHiddenChanges() {
-    return hasHiddenChanges;
+  /**
+   * Returns how well this version describes {@code state}, and remembers the result.
+   *
+   * @param servesUntilWrite whether the next version takes effect only at a write
+   */
+  Freshness assessFreshness(CorpusState state, boolean servesUntilWrite) {
+    // A move hides the size of the index, and must not undo the result that the size gave.
+    if (wasMisleading && !state.isDocumentCountKnown()) {
+      return Freshness.MISLEADING;
+    }
+    Freshness freshness = summary.assessFreshness(state, hasHiddenChanges);
+    if (freshness == Freshness.DUE
+        && servesUntilWrite
+        && summary.isObsolete(state, hasHiddenChanges)) {
+      freshness = Freshness.MISLEADING;
+    }
+    boolean isMisleading = freshness == Freshness.MISLEADING;
+    // Every search calls this, and a store would take the cache line from all other cores.
+    if (wasMisleading != isMisleading) {
+      wasMisleading = isMisleading;
+    }
+    return freshness;
   }
 
-  /**
-   * Records that a search has found this version out of date, and returns whether it is the first.
-   */
-  boolean markDue() {
-    return !isDue.get() && isDue.compareAndSet(false, true);
+  /** Returns the last result of {@link #assessFreshness}, which predicts the next. */
+  boolean wasMisleading() {
+    return wasMisleading;
   }
 
   IndexId getIndexId() {

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.statistics;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.search.statistics.ScheduleExchange.VersionId;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
@@ -23,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -33,19 +36,17 @@ import org.slf4j.event.Level;
  * <p>The builder of an index is the first responsive replica of its first shard. That is a
  * convention to save work, not an election: two builders produce two versions, and the higher
  * number wins everywhere. The builder stages a new version on all nodes. If it would change scores,
- * they use it only after an {@link ActivationPoint}. A node that missed it, or has just started,
- * gets it by comparing numbers with one of those replicas every few seconds.
+ * they use it only after an {@link ActivationPoint}, on which {@link ScheduleExchange} makes them
+ * agree. A node that was cut off gets it by comparing numbers with one of those replicas every few
+ * seconds.
  *
- * <p>Confined to the executor, except for {@link #requestBuild} and {@link #activateVersion}.
+ * <p>Confined to the executor, except for the methods that are not private.
  */
 final class VersionExchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(VersionExchange.class);
 
   private static final OneWayMessageType<Announcement> ANNOUNCE =
       new OneWayMessageType<>("statistics.announce", Codec.ofRecord(Announcement.class));
-
-  private static final OneWayMessageType<ActivationPoint> SCHEDULE =
-      new OneWayMessageType<>("statistics.schedule", ActivationPoint.CODEC);
 
   private static final MessageType<StatisticsVersion, Boolean> INSTALL =
       createTransferType("statistics.install");
@@ -54,8 +55,11 @@ final class VersionExchange {
 
   private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(3);
   private static final Duration BUILD_REQUEST_INTERVAL = Duration.ofMillis(250);
-  private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(15);
+  static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_CONCURRENT_INSTALL_COUNT = 4;
+
+  /** A node that has just started asks this many, because others may have restarted too. */
+  private static final int SCHEDULE_SOURCE_COUNT = 3;
 
   /** A build is followed by a pause this many times as long, which bounds its share of the CPU. */
   private static final int PAUSE_MULTIPLE_OF_BUILD = 4;
@@ -71,6 +75,7 @@ final class VersionExchange {
   private final ReadDispatcher dispatcher;
   private final StatisticsReads reads;
   private final VersionStore store;
+  private final ScheduleExchange schedules;
   private final RandomGenerator random;
 
   /** The indices for which a build is running, or the pause after one. */
@@ -102,9 +107,9 @@ final class VersionExchange {
     transport = environment.transport();
     executor = environment.executor();
     random = environment.random();
+    schedules = new ScheduleExchange(environment, store);
     transport.registerOneWay(
         ANNOUNCE, (sender, message) -> executor.execute(() -> handleAnnouncement(sender, message)));
-    transport.registerOneWay(SCHEDULE, (_, point) -> receiveActivationPoint(point));
     transport.register(INSTALL, (_, version) -> receiveVersion(version, store::installVersion));
     transport.register(STAGE, (_, version) -> receiveVersion(version, store::stageVersion));
     environment.mapSource().addListener(_ -> executor.execute(this::startComparisons));
@@ -120,11 +125,45 @@ final class VersionExchange {
     transport.sendOneWay(getBuilder(indexId), ANNOUNCE, request);
   }
 
+  /** Completes, on any thread, when this node has a valid schedule of the index. */
+  CompletableFuture<Void> awaitSchedule(IndexId indexId) {
+    if (store.needsFirstSchedule(indexId) && hasSchedules()) {
+      fetchFirstSchedule(indexId);
+    }
+    return store.awaitSchedule(indexId);
+  }
+
+  /** Returns false before feature version 4, when each version takes effect at once. */
+  boolean hasSchedules() {
+    return getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4);
+  }
+
+  private synchronized void fetchFirstSchedule(IndexId indexId) {
+    if (store.needsFirstSchedule(indexId)) {
+      schedules.fetchSchedule(
+          indexId,
+          Stream.concat(getBuilderCandidates(indexId).stream(), listPeers().stream())
+              .filter(
+                  peer -> !peer.equals(transport.getLocalNodeId()) && !dispatcher.isSuspected(peer))
+              .distinct()
+              .limit(SCHEDULE_SOURCE_COUNT)
+              .toList());
+    }
+  }
+
+  /** Starts to use the scheduled version if {@code shards} have passed its point. */
+  void activateScheduledVersion(IndexId indexId, List<ShardProgress> shards) {
+    ActivationPoint point = store.findActivationPoint(indexId);
+    if (point != null && point.isPassed(shards)) {
+      activateVersion(indexId, point.versionNumber());
+    }
+  }
+
   /**
    * Starts to use the version that has {@code number}, if this node holds it. The builder tells the
-   * nodes that have not searched since. Thread-safe.
+   * nodes that have not searched since.
    */
-  void activateVersion(IndexId indexId, long number) {
+  private void activateVersion(IndexId indexId, long number) {
     if (store.activateVersion(indexId, number)) {
       NodeId builder = getBuilder(indexId);
       List<NodeId> recipients =
@@ -186,14 +225,7 @@ final class VersionExchange {
     } else if (announcement.versionNumber() > localNumber) {
       announceVersion(indexId, sender);
     } else if (point != null) {
-      transport.sendOneWay(sender, SCHEDULE, point);
-    }
-  }
-
-  /** A node without the version would not switch with the others, so it has another one staged. */
-  private void receiveActivationPoint(ActivationPoint point) {
-    if (!store.scheduleStagedVersion(point)) {
-      requestBuild(point.indexId());
+      schedules.sendInvalidation(sender, new VersionId(indexId, point.versionNumber()));
     }
   }
 
@@ -226,7 +258,12 @@ final class VersionExchange {
             dispatcher.getPlan(map, index), /* isPaced= */ store.findUsableVersion(indexId) != null)
         .thenApplyAsync(
             summary ->
-                summary.prepareVersion(previousSummary, store.computeAvailableBytes(indexId)),
+                summary.prepareVersion(
+                    // A version that replaces exact counts must not change their scores.
+                    servesState(previous, summary.getState())
+                        ? previousSummary
+                        : CorpusSummary.EMPTY,
+                    store.computeAvailableBytes(indexId)),
             environment.scheduler().getBackgroundExecutor())
         .whenCompleteAsync(
             (summary, failure) -> {
@@ -279,46 +316,40 @@ final class VersionExchange {
   /** Lets {@code version}, which every node has staged, take effect now or at the next write. */
   private CompletableFuture<Void> planActivation(StatisticsVersion version) {
     IndexId indexId = version.getIndexId();
-    ClusterMap map = getMap();
-    if (!map.getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
-      activateAndAnnounce(version);
+    if (!hasSchedules()) {
+      store.activateVersion(indexId, version.getNumber());
+      listPeers().forEach(peer -> announceVersion(indexId, peer));
       return CompletableFuture.completedFuture(null);
     }
-    return reads
-        .readProgress(dispatcher.getPlan(map, map.getIndex(indexId)))
-        .thenAcceptAsync(
-            shards -> {
-              if (!shouldWaitForWrite(version, shards)) {
-                activateAndAnnounce(version);
-                return;
-              }
-              ActivationPoint point =
-                  new ActivationPoint(
-                      indexId, version.getNumber(), ShardProgress.getTextChangeCounts(shards));
-              store.scheduleStagedVersion(point);
-              listPeers().forEach(peer -> transport.sendOneWay(peer, SCHEDULE, point));
-            },
-            executor);
+    return schedules.changeSchedule(
+        new VersionId(indexId, version.getNumber()),
+        listPeers(),
+        () -> {
+          ClusterMap map = getMap();
+          return reads
+              .readProgress(dispatcher.getPlan(map, map.getIndex(indexId)))
+              .thenAcceptAsync(shards -> scheduleVersion(version, shards), executor);
+        });
   }
 
-  private boolean shouldWaitForWrite(StatisticsVersion version, List<ShardProgress> shards) {
-    StatisticsVersion previous = store.findUsableVersion(version.getIndexId());
-    if (previous == null
-        || previous.getSummary().assessFreshness(shards, previous.hasHiddenChanges())
-            == CorpusSummary.Freshness.MISLEADING) {
-      // Searches count their own terms, which gives the values of a version of the same state.
-      return !version
-          .getSummary()
-          .textChangeCounts()
-          .equals(ShardProgress.getTextChangeCounts(shards));
+  /** Assigns {@code version} to the states after {@code shards}, which no search has read. */
+  private void scheduleVersion(StatisticsVersion version, List<ShardProgress> shards) {
+    IndexId indexId = version.getIndexId();
+    CorpusState state = CorpusState.of(shards);
+    activateScheduledVersion(indexId, shards);
+    // Exact counts have the values of a version of the same state.
+    if (!servesState(store.findVersion(indexId), state)
+        && version.getSummary().textChangeCounts().equals(state.textChangeCounts())) {
+      store.activateVersion(indexId, version.getNumber());
+    } else {
+      store.scheduleStagedVersion(
+          new ActivationPoint(indexId, version.getNumber(), state.textChangeCounts()));
     }
-    // The write may never come.
-    return !previous.hasHiddenChanges() && previous.getSummary().approximates(version.getSummary());
   }
 
-  private void activateAndAnnounce(StatisticsVersion version) {
-    store.activateVersion(version.getIndexId(), version.getNumber());
-    listPeers().forEach(peer -> announceVersion(version.getIndexId(), peer));
+  private boolean servesState(@Nullable StatisticsVersion version, CorpusState state) {
+    return version != null
+        && version.assessFreshness(state, hasSchedules()) != CorpusSummary.Freshness.MISLEADING;
   }
 
   private List<NodeId> listPeers() {

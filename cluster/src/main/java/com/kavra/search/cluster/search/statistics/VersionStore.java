@@ -1,9 +1,14 @@
 package com.kavra.search.cluster.search.statistics;
 
 import com.google.common.collect.Streams;
+import com.kavra.search.cluster.search.statistics.ScheduleExchange.Schedule;
+import com.kavra.search.cluster.search.statistics.ScheduleExchange.VersionId;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -26,7 +31,10 @@ final class VersionStore {
     volatile @Nullable StatisticsVersion version;
     volatile @Nullable StatisticsVersion stagedVersion;
     volatile @Nullable ScheduledVersion scheduledVersion;
-    volatile long highestUnusableNumber;
+
+    /** Null until the schedule is first fetched, and incomplete while it is invalid. */
+    volatile @Nullable CompletableFuture<Void> scheduleValidity;
+
     volatile long documentCount;
   }
 
@@ -53,11 +61,43 @@ final class VersionStore {
     return getEntry(indexId).version;
   }
 
-  /** Returns the newest version, unless a search has found it misleading. */
+  /** Returns the version in use, unless the last search found it misleading. */
   @Nullable StatisticsVersion findUsableVersion(IndexId indexId) {
-    Entry entry = getEntry(indexId);
-    StatisticsVersion version = entry.version;
-    return version != null && version.getNumber() > entry.highestUnusableNumber ? version : null;
+    StatisticsVersion version = findVersion(indexId);
+    return version == null || version.wasMisleading() ? null : version;
+  }
+
+  /** Returns a version that this node holds, or throws a 503 if it has been replaced. */
+  synchronized StatisticsVersion getVersion(VersionId id) {
+    return streamVersions(getEntry(id.indexId()))
+        .filter(version -> version.getNumber() == id.number())
+        .findAny()
+        .orElseThrow(() -> new KavraException(ErrorType.UNAVAILABLE, id + " has been replaced"));
+  }
+
+  /** Returns whether version {@code id} is newer than the one in use, and this node lacks it. */
+  synchronized boolean needsVersion(VersionId id) {
+    return id.number() > getVersionNumber(id.indexId())
+        && streamVersions(getEntry(id.indexId()))
+            .noneMatch(version -> version.getNumber() == id.number());
+  }
+
+  synchronized Schedule getSchedule(IndexId indexId) {
+    return new Schedule(getVersionNumber(indexId), findActivationPoint(indexId));
+  }
+
+  boolean needsFirstSchedule(IndexId indexId) {
+    return getEntry(indexId).scheduleValidity == null;
+  }
+
+  /** Completes when every invalidation up to now has ended. */
+  CompletableFuture<Void> awaitSchedule(IndexId indexId) {
+    CompletableFuture<Void> validity = getEntry(indexId).scheduleValidity;
+    return validity == null ? CompletableFuture.completedFuture(null) : validity;
+  }
+
+  synchronized void invalidateScheduleUntil(IndexId indexId, CompletableFuture<Void> end) {
+    getEntry(indexId).scheduleValidity = CompletableFuture.allOf(awaitSchedule(indexId), end);
   }
 
   /** Returns the number of the newest version, or 0. */
@@ -85,11 +125,8 @@ final class VersionStore {
     getEntry(version.getIndexId()).stagedVersion = version;
   }
 
-  /**
-   * Lets the staged version take effect after {@code point}, if that is its point. Returns false if
-   * this node lacks that version and has no newer one.
-   */
-  synchronized boolean scheduleStagedVersion(ActivationPoint point) {
+  /** Lets the staged version take effect after {@code point}, if that is its point. */
+  synchronized void scheduleStagedVersion(ActivationPoint point) {
     Entry entry = getEntry(point.indexId());
     StatisticsVersion staged = entry.stagedVersion;
     if (staged != null && staged.getNumber() == point.versionNumber()) {
@@ -98,9 +135,6 @@ final class VersionStore {
         entry.scheduledVersion = new ScheduledVersion(staged, point);
       }
     }
-    ActivationPoint heldPoint = findActivationPoint(point.indexId());
-    return point.versionNumber()
-        <= (heldPoint == null ? getVersionNumber(point.indexId()) : heldPoint.versionNumber());
   }
 
   /**
@@ -141,16 +175,6 @@ final class VersionStore {
     return getVersionNumber(indexId) != previousNumber;
   }
 
-  /** Returns false once a search has found {@code version}, or a newer one, misleading. */
-  boolean isUsable(StatisticsVersion version) {
-    return version.getNumber() > getEntry(version.getIndexId()).highestUnusableNumber;
-  }
-
-  synchronized void markUnusable(StatisticsVersion version) {
-    Entry entry = getEntry(version.getIndexId());
-    entry.highestUnusableNumber = Math.max(entry.highestUnusableNumber, version.getNumber());
-  }
-
   /** Returns whether no request for a new version of the index is pending, and makes one so. */
   boolean tryBeginBuildRequest(IndexId indexId) {
     AtomicBoolean buildRequested = getEntry(indexId).buildRequested;
@@ -175,12 +199,7 @@ final class VersionStore {
 
   long computeMemoryBytes() {
     return entries.values().stream()
-        .flatMap(
-            entry ->
-                Streams.concat(
-                    Stream.ofNullable(entry.version),
-                    Stream.ofNullable(entry.stagedVersion),
-                    Stream.ofNullable(entry.scheduledVersion).map(ScheduledVersion::version)))
+        .flatMap(VersionStore::streamVersions)
         .mapToLong(version -> version.getSummary().counts().getMemoryBytes())
         .sum();
   }
@@ -192,6 +211,13 @@ final class VersionStore {
   /** Forgets the indices that have been deleted. */
   void retainIndices(ClusterMap map) {
     entries.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
+  }
+
+  private static Stream<StatisticsVersion> streamVersions(Entry entry) {
+    return Streams.concat(
+        Stream.ofNullable(entry.version),
+        Stream.ofNullable(entry.stagedVersion),
+        Stream.ofNullable(entry.scheduledVersion).map(ScheduledVersion::version));
   }
 
   private Entry getEntry(IndexId indexId) {

@@ -16,9 +16,12 @@ import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,13 +29,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replacement of the statistics of an index that is large enough for the old ones to serve. */
 final class VersionSwitchTest {
-  private static final String REPLACED_AT_ONCE =
-      "an inaccurate version is replaced without a write";
-
   private final ReadCluster cluster = new ReadCluster(1);
   private final FakeSearcher searcher = new FakeSearcher();
   private final Map<ReadNode, StatisticsService> services = new LinkedHashMap<>();
@@ -186,7 +185,6 @@ final class VersionSwitchTest {
   }
 
   @Test
-  @ExpectedToFail(value = REPLACED_AT_ONCE, withExceptions = AssertionError.class)
   void pagesAgreeAfterALargeIndexHasGrown() {
     addDocuments(900_000);
     searchOnAllNodesFor10Seconds();
@@ -198,7 +196,6 @@ final class VersionSwitchTest {
   }
 
   @Test
-  @ExpectedToFail(value = REPLACED_AT_ONCE, withExceptions = AssertionError.class)
   void pagesAgreeAfterARewriteDuringSearches() {
     editDocuments(60_000);
     cluster.nodes.forEach(this::runSearch);
@@ -209,7 +206,6 @@ final class VersionSwitchTest {
   }
 
   @Test
-  @ExpectedToFail(value = REPLACED_AT_ONCE, withExceptions = AssertionError.class)
   void pagesAgreeAfterAShardIsEmptied() {
     emptyShard(2);
 
@@ -217,9 +213,6 @@ final class VersionSwitchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node without a version counts the current terms",
-      withExceptions = AssertionError.class)
   void pagesAgreeOnANodeThatHasJustStarted() {
     ReadNode newNode = new ReadNode(cluster, new NodeId(cluster.nodes.size()));
     for (ReadNode peer : cluster.nodes) {
@@ -235,9 +228,6 @@ final class VersionSwitchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node uses the old version until the activation point arrives",
-      withExceptions = AssertionError.class)
   void pagesAgreeIfTheLastWriteOvertakesTheActivationPoint() {
     Hold points =
         cluster.network.holdMessages(message -> message.typeName().equals("statistics.schedule"));
@@ -248,6 +238,57 @@ final class VersionSwitchTest {
     points.release();
 
     assertPagesAgree(firstPageValue);
+  }
+
+  @Test
+  void largeIndexThatHasDoubledHasItsNewStatisticsFromTheFirstPage() {
+    addDocuments(900_000);
+    searchOnAllNodesFor10Seconds();
+
+    addDocuments(1_000_001);
+    searcher.tokenCount = 300;
+
+    assertPagesAgree(900);
+  }
+
+  @Test
+  void searchContinuesIfTheBuilderPausesDuringAScheduleChange() {
+    ReadNode builder = cluster.nodes.getFirst();
+    Hold progressReads =
+        cluster.network.holdMessages(
+            message -> message.typeName().equals("statistics.read_progress"));
+    requestNextVersion();
+    assertThat(progressReads.getHeldCount()).isPositive();
+    builder.process.pause();
+
+    assertThat(runSearch(lastNode)).isEqualTo(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void statisticsChangeOnlyAtAWrite(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    cluster.nodes.forEach(ReadNode::receiveMap);
+    cluster.network.setMaxDelay(Duration.ofMillis(20));
+    cluster.network.setLateMessages(0.02, Duration.ofMillis(500));
+    Set<Long> distinctValues = new HashSet<>();
+    for (int writeIndex = 0; writeIndex < 300; writeIndex++) {
+      long documentCount = cluster.shards.getFirst().documentCount;
+      long growth = random.nextInt(4) == 0 ? documentCount * random.nextInt(-15, 25) / 100 : 0;
+      cluster.shards.forEach(shard -> shard.documentCount += growth);
+      editDocuments(1 + Math.abs(growth) + (documentCount >> random.nextInt(6)));
+      searcher.tokenCount++;
+      long firstPageValue = runSearch(lastNode);
+      distinctValues.add(firstPageValue);
+
+      for (int pageCount = random.nextInt(8); pageCount > 0; pageCount--) {
+        cluster.simulator.runFor(Duration.ofMillis(random.nextInt(100)));
+        assertThat(runSearch(cluster.nodes.get(random.nextInt(cluster.nodes.size()))))
+            .as("after write %d", writeIndex)
+            .isEqualTo(firstPageValue);
+      }
+    }
+    assertThat(distinctValues).hasSizeGreaterThan(30);
   }
 
   private void assertPagesAgree(long firstPageValue) {

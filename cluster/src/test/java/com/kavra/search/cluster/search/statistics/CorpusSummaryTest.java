@@ -49,7 +49,8 @@ class CorpusSummaryTest {
 
     assertThat(
             summary.assessFreshness(
-                List.of(new ShardProgress(SHARD, 7 + changeCount, documentCount, true)),
+                CorpusState.of(
+                    List.of(new ShardProgress(SHARD, 7 + changeCount, documentCount, true))),
                 /* hasHiddenChanges= */ false))
         .isEqualTo(expected);
   }
@@ -60,9 +61,10 @@ class CorpusSummaryTest {
 
     assertThat(
             summary.assessFreshness(
-                List.of(
-                    new ShardProgress(SHARD, 200_000, 1_000_000, true),
-                    new ShardProgress(new ShardId(1), 0, 300_000, false)),
+                CorpusState.of(
+                    List.of(
+                        new ShardProgress(SHARD, 200_000, 1_000_000, true),
+                        new ShardProgress(new ShardId(1), 0, 300_000, false))),
                 /* hasHiddenChanges= */ false))
         .isEqualTo(Freshness.CURRENT);
   }
@@ -90,7 +92,7 @@ class CorpusSummaryTest {
     ShardProgress progress =
         new ShardProgress(new ShardId(shardNumber), textChangeCount, documentCount, isWholeShard);
 
-    assertThat(summary.assessFreshness(List.of(progress), hasHiddenChanges))
+    assertThat(summary.assessFreshness(CorpusState.of(List.of(progress)), hasHiddenChanges))
         .as(description)
         .isEqualTo(expected);
   }
