@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler;
 
+import com.kavra.search.scheduler.memory.MemoryBudget;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -1,6 +1,7 @@
 package com.kavra.search.scheduler;
 
 import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

@@ -1,5 +1,6 @@
 package com.kavra.search.scheduler;
 
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.util.concurrent.Executor;
 
 /**

@@ -1,5 +1,6 @@
 package com.kavra.search.scheduler;
 
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import org.jspecify.annotations.Nullable;
 
 /**

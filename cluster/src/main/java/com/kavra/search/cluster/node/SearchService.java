@@ -18,9 +18,9 @@ import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.shard.ReadableReplica;
 import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.scheduler.MemoryAccount;
-import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.scheduler.SearchClass;
+import com.kavra.search.scheduler.memory.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -3,7 +3,7 @@ package com.kavra.search.cluster.search;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -5,7 +5,7 @@ import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.model.ShardId;
-import com.kavra.search.scheduler.SharedHeap;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 

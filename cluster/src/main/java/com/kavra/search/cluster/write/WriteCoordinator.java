@@ -13,8 +13,8 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.ParsingCost;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
-import com.kavra.search.scheduler.HeapReservation;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapReservation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -50,7 +50,7 @@ public final class WriteCoordinator {
   private static final long MAX_COSTED_REQUEST_BYTES = 16 << 10;
 
   /** The state that is confined to one executor. */
-  private record Pipeline(PendingBulk.Context bulkContext, BulkInbox inbox) {}
+  private record Pipeline(PendingBulk.Context bulkContext, BulkRequestQueue queue) {}
 
   private final ClusterMapSource mapSource;
   private final SerialExecutor executor;
@@ -97,7 +97,7 @@ public final class WriteCoordinator {
                   new ChunkSelector(settings.maxChunkBytes(), mapSource, validator),
                   router::submitGroup,
                   owner);
-          return new Pipeline(bulkContext, new BulkInbox(owner, settings.batchDelay()));
+          return new Pipeline(bulkContext, new BulkRequestQueue(owner, settings.batchDelay()));
         };
     ordinaryPipeline = pipelineFactory.apply(executor);
     slowPipeline = Suppliers.memoize(() -> pipelineFactory.apply(slowWriteExecutor));
@@ -189,7 +189,7 @@ public final class WriteCoordinator {
 
   private static CompletableFuture<List<WriteOutcome>> startBulk(
       Pipeline pipeline, PendingBulk bulk) {
-    pipeline.inbox().addBulk(bulk);
+    pipeline.queue().addBulk(bulk);
     return bulk.getResult();
   }
 

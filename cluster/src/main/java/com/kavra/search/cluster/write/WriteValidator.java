@@ -19,7 +19,7 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.scheduler.HeapReservation;
+import com.kavra.search.scheduler.memory.HeapReservation;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package com.kavra.search.engine.clustering;
 
 import com.google.common.primitives.Ints;
-import com.kavra.search.scheduler.HeapReservation;
+import com.kavra.search.scheduler.memory.HeapReservation;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 

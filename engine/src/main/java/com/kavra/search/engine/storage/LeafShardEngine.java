@@ -42,7 +42,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.scheduler.SharedHeap;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package com.kavra.search.engine.search;
 
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.scheduler.ExpensiveWorkMode;
-import com.kavra.search.scheduler.MemoryAccount;
-import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.scheduler.SchedulerConfig;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
+import com.kavra.search.scheduler.memory.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 

@@ -22,7 +22,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.IndexSchema;
-import com.kavra.search.scheduler.SharedHeap;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.KavraException;
-import com.kavra.search.scheduler.HeapReservation;
-import com.kavra.search.scheduler.MemoryAccount;
-import com.kavra.search.scheduler.MemoryBudget;
-import com.kavra.search.scheduler.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapReservation;
+import com.kavra.search.scheduler.memory.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryBudget;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import com.kavra.search.testing.SmallHeapProcess;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package com.kavra.search.replication.group;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.replication.GroupId;
-import com.kavra.search.scheduler.SharedHeap;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
-import com.kavra.search.scheduler.SharedHeap;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

@@ -38,7 +38,7 @@ public record AccessPolicy(@Nullable ApiKeys apiKeys, Set<String> allowedHosts) 
   }
 
   /** Returns the caller, or fails with 401 or 403. */
-  Caller admit(HttpRequest request) {
+  public Caller admit(HttpRequest request) {
     HttpHeaders headers = request.headers();
     String host = headers.get(HttpHeaderNames.HOST, "");
     checkOrigin(request, host);

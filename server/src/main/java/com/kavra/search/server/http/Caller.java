@@ -10,5 +10,5 @@ public record Caller(String name, Role role) {
   static final Caller ANONYMOUS_ADMIN = new Caller("anonymous", Role.ADMIN);
 
   /** Every caller of a public route. */
-  static final Caller UNAUTHENTICATED = new Caller("anonymous", Role.PUBLIC);
+  public static final Caller UNAUTHENTICATED = new Caller("anonymous", Role.PUBLIC);
 }

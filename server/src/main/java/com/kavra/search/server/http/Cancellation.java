@@ -6,17 +6,17 @@ import java.util.List;
 import java.util.concurrent.Future;
 
 /** The futures of one request that end with its connection. Thread-safe. */
-final class Cancellation {
+public final class Cancellation {
   @GuardedBy("this")
   private final List<Future<?>> futures = new ArrayList<>(1);
 
   private volatile boolean isCancelled;
 
-  boolean isCancelled() {
+  public boolean isCancelled() {
     return isCancelled;
   }
 
-  void add(Future<?> future) {
+  public void add(Future<?> future) {
     synchronized (this) {
       if (!isCancelled) {
         futures.add(future);
@@ -26,7 +26,7 @@ final class Cancellation {
     future.cancel(false);
   }
 
-  void cancelAll() {
+  public void cancelAll() {
     List<Future<?>> cancelled;
     synchronized (this) {
       isCancelled = true;

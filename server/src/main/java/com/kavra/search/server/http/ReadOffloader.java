@@ -1,11 +1,11 @@
 package com.kavra.search.server.http;
 
 import com.kavra.search.scheduler.CurrentTask;
-import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param shape the {@linkplain SearchTask#computeShape shape} of the steps
  * @param dedicatedExecutor if not null, runs the steps in place of the workers
  */
-record ReadOffloader(
+public record ReadOffloader(
     Scheduler scheduler,
     MemoryAccount memoryAccount,
     Cancellation cancellation,
@@ -26,7 +26,7 @@ record ReadOffloader(
     @Nullable Executor dedicatedExecutor) {
 
   /** Calls {@code step} in a task of its own. */
-  <T> CompletableFuture<T> submitStep(Supplier<T> step) {
+  public <T> CompletableFuture<T> submitStep(Supplier<T> step) {
     if (dedicatedExecutor != null) {
       CompletableFuture<T> result = CompletableFuture.supplyAsync(step, dedicatedExecutor);
       cancellation.add(result);

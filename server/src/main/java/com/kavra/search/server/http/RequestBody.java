@@ -16,7 +16,7 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
  * Collects the body of one request. Memory is reserved as bytes arrive, never on the word of a
  * {@code Content-Length} alone. Used by one thread at a time.
  */
-final class RequestBody {
+public final class RequestBody {
   /** Stands for the objects of a request, so that empty requests are bounded too. */
   private static final int OVERHEAD_BYTES = 1024;
 
@@ -31,7 +31,7 @@ final class RequestBody {
   private long reservedBytes;
 
   /** {@code memoryReserver} reserves a number of bytes, or throws. */
-  RequestBody(LongConsumer memoryReserver, int maxBytes) {
+  public RequestBody(LongConsumer memoryReserver, int maxBytes) {
     this.memoryReserver = memoryReserver;
     this.maxBytes = maxBytes;
   }
@@ -42,19 +42,19 @@ final class RequestBody {
   }
 
   /** Appends a chunk; {@code declaredLength} is the length of the whole body, or -1 if unknown. */
-  void append(ByteBuf chunk, long declaredLength) {
+  public void append(ByteBuf chunk, long declaredLength) {
     int chunkLength = chunk.readableBytes();
     ensureCapacity((long) length + chunkLength, declaredLength < 0 ? maxBytes : declaredLength);
     chunk.readBytes(bytes, length, chunkLength);
     length += chunkLength;
   }
 
-  int getLength() {
+  public int getLength() {
     return length;
   }
 
   /** Returns the whole body, decompressed if {@code isGzip}, and without a byte order mark. */
-  byte[] finish(boolean isGzip) {
+  public byte[] finish(boolean isGzip) {
     if (isGzip && length > 0) {
       inflate();
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bodyLength the declared length, or -1 for a chunked body
  */
-record RequestHead(
+public record RequestHead(
     Caller caller,
     String method,
     RequestTarget target,
@@ -32,7 +32,7 @@ record RequestHead(
   private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?]+)/?(.*)");
 
   /** Authenticates, routes and validates {@code request}, or fails with a 4xx. */
-  static RequestHead check(HttpRequest request, Router router, HttpServerConfig config) {
+  public static RequestHead check(HttpRequest request, Router router, HttpServerConfig config) {
     convertToOriginForm(request);
     Caller caller =
         router.isPublic(request.uri()) ? Caller.UNAUTHENTICATED : config.access().admit(request);
@@ -66,11 +66,11 @@ record RequestHead(
   }
 
   /** Returns whether the request changes nothing, so that it may run beside others like it. */
-  boolean isReadOnly() {
+  public boolean isReadOnly() {
     return Role.SEARCH.includes(endpoint.route().role());
   }
 
-  boolean isAdministrative() {
+  public boolean isAdministrative() {
     return endpoint.route().role() == Role.ADMIN;
   }
 

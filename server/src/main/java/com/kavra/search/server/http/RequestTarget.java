@@ -20,10 +20,10 @@ import java.util.Map;
  * @param segments split before they are decoded, so that an id may contain {@code %2F}
  * @param length of the whole URI as sent
  */
-record RequestTarget(
+public record RequestTarget(
     String path, List<String> segments, Map<String, String> parameters, int length) {
   /** Parses a URI with one character for each byte, as Netty reads it. */
-  static RequestTarget parse(String uri) {
+  public static RequestTarget parse(String uri) {
     int queryIndex = uri.indexOf('?');
     String path = queryIndex < 0 ? uri : uri.substring(0, queryIndex);
     if (!path.startsWith("/")) {
@@ -37,7 +37,7 @@ record RequestTarget(
     }
   }
 
-  int countPathCommas() {
+  public int countPathCommas() {
     int commaCount = 0;
     for (String segment : segments) {
       commaCount += CharMatcher.is(',').countIn(segment);

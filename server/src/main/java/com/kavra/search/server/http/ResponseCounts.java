@@ -19,7 +19,7 @@ public final class ResponseCounts {
 
   private final LongAdder openConnectionCount = new LongAdder();
 
-  void addOpenConnections(int delta) {
+  public void addOpenConnections(int delta) {
     openConnectionCount.add(delta);
   }
 
@@ -27,7 +27,7 @@ public final class ResponseCounts {
     return openConnectionCount.sum();
   }
 
-  void recordShedSearch() {
+  public void recordShedSearch() {
     shedSearchCount.increment();
   }
 
@@ -36,7 +36,7 @@ public final class ResponseCounts {
     return shedSearchCount.sum();
   }
 
-  void recordResponse(int status) {
+  public void recordResponse(int status) {
     countsByStatus[status].increment();
   }
 

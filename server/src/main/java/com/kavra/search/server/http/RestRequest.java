@@ -2,8 +2,8 @@ package com.kavra.search.server.http;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.TimeValues;
-import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -30,7 +30,7 @@ public final class RestRequest {
   /** Runs a task on the calling thread if the handler has left the event loop already. */
   private final Executor slowWriteExecutor;
 
-  RestRequest(
+  public RestRequest(
       RequestHead head,
       byte[] body,
       Cancellation cancellation,

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Maps methods and paths to handlers. All routes are registered before the server starts. */
 public final class Router {
   /** A handler at one path template, whose segments name the path variables. */
-  record Endpoint(Route route, List<String> template, RestHandler handler) {}
+  public record Endpoint(Route route, List<String> template, RestHandler handler) {}
 
   private static final class Node {
     final Map<String, Node> literalChildren = new HashMap<>();
@@ -70,7 +70,7 @@ public final class Router {
   }
 
   /** Returns the endpoint for a request, or fails with 400 or 405. */
-  Endpoint resolve(String method, RequestTarget target) {
+  public Endpoint resolve(String method, RequestTarget target) {
     Node node = findNode(root, target.segments(), 0);
     if (node == null) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(

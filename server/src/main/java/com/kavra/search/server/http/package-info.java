@@ -1,4 +1,4 @@
-/** The HTTP/1.1 server: connections, routing, limits and access control. It knows no endpoint. */
+/** What an endpoint sees of HTTP: routes, requests, responses, limits and access control. */
 @NullMarked
 package com.kavra.search.server.http;
 

@@ -17,10 +17,10 @@ import com.kavra.search.server.admin.ComparisonEndpoints;
 import com.kavra.search.server.admin.RecoveryEndpoints;
 import com.kavra.search.server.admin.UpgradeEndpoints;
 import com.kavra.search.server.console.ConsoleRoutes;
-import com.kavra.search.server.http.HttpServer;
 import com.kavra.search.server.http.HttpServerConfig;
 import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.http.Router;
+import com.kavra.search.server.http.connection.HttpServer;
 import com.kavra.search.server.metrics.MonitoringApi;
 import com.kavra.search.server.metrics.Readiness;
 import com.kavra.search.server.metrics.StatisticsCollector;
@@ -137,7 +137,7 @@ final class NodeInstance implements Closeable {
         .executor()
         .execute(() -> updateCompatibility.accept(clusterNode.getMapSource().getMap()));
     closer.register(
-        new HeapHolders(clusterNode, engines, executors.createExecutor("heap"))
+        new HeapUsageSampler(clusterNode, engines, executors.createExecutor("heap"))
             .registerHolders(scheduler.getMemoryBudget(), cache));
 
     ResponseCounts responseCounts = new ResponseCounts();

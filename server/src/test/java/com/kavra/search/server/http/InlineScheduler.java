@@ -1,10 +1,10 @@
 package com.kavra.search.server.http;
 
-import com.kavra.search.scheduler.MemoryBudget;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.util.concurrent.Executor;
 
 /** Runs each task to its end on the thread that submits it. */

@@ -3,6 +3,7 @@ package com.kavra.search.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.kavra.search.server.http.connection.HttpServer;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -24,14 +25,14 @@ public final class RawConnection implements AutoCloseable {
     this(new Socket(server.getAddress().getAddress(), server.getAddress().getPort()));
   }
 
-  RawConnection(Socket socket) throws IOException {
+  public RawConnection(Socket socket) throws IOException {
     this.socket = socket;
     socket.setSoTimeout(20_000);
     input = new BufferedInputStream(socket.getInputStream());
   }
 
   /** Returns a request head; it has a {@code Host} of localhost unless {@code headers} has one. */
-  static String formatHead(String methodAndUri, String... headers) {
+  public static String formatHead(String methodAndUri, String... headers) {
     String lines = String.join("\r\n", headers) + (headers.length == 0 ? "" : "\r\n");
     String host = lines.contains("Host:") ? "" : "Host: localhost\r\n";
     return methodAndUri + " HTTP/1.1\r\n" + host + lines + "\r\n";
@@ -43,7 +44,7 @@ public final class RawConnection implements AutoCloseable {
         + body;
   }
 
-  RawConnection send(String text) throws IOException {
+  public RawConnection send(String text) throws IOException {
     return send(text.getBytes(UTF_8));
   }
 
@@ -58,7 +59,7 @@ public final class RawConnection implements AutoCloseable {
     return new Response(head.status(), head.headers(), new String(input.readNBytes(length), UTF_8));
   }
 
-  Response readHead() throws IOException {
+  public Response readHead() throws IOException {
     int status =
         Integer.parseInt(readLine().substring("HTTP/1.1 ".length(), "HTTP/1.1 200".length()));
     Map<String, String> headers = new HashMap<>();
@@ -69,7 +70,7 @@ public final class RawConnection implements AutoCloseable {
     return new Response(status, headers, "");
   }
 
-  boolean isClosedByServer() throws IOException {
+  public boolean isClosedByServer() throws IOException {
     return input.read() < 0;
   }
 

@@ -1,9 +1,9 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.kavra.search.engine.search.ResumableTask;
-import com.kavra.search.scheduler.MemoryAccount;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 

@@ -9,7 +9,7 @@ import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
-import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

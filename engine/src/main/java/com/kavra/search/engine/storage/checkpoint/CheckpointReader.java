@@ -10,7 +10,7 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
-import com.kavra.search.scheduler.SharedHeap;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -10,7 +10,7 @@ import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.scheduler.SharedHeap;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.ParsedDocument;
-import com.kavra.search.scheduler.HeapReservation;
+import com.kavra.search.scheduler.memory.HeapReservation;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

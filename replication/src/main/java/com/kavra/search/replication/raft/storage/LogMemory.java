@@ -1,7 +1,7 @@
 package com.kavra.search.replication.raft.storage;
 
 import com.google.common.primitives.Ints;
-import com.kavra.search.scheduler.SharedHeap;
+import com.kavra.search.scheduler.memory.SharedHeap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

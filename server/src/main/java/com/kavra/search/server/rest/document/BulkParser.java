@@ -5,7 +5,7 @@ import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.JsonCursor;
-import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.server.rest.common.LineReader;
 import com.kavra.search.server.rest.common.Parameters;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.rest.common.Responses;
 import com.kavra.search.server.rest.document.WriteEndpoints;

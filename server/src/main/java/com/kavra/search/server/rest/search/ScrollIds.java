@@ -12,7 +12,7 @@ import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequestParser;
-import com.kavra.search.scheduler.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteAction;
-import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

@@ -20,7 +20,7 @@ import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequestParser;
-import com.kavra.search.scheduler.MemoryBudget;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import com.kavra.search.server.rest.common.IndexSelector;
 import com.kavra.search.server.rest.search.ScrollCursor.HitKey;
 import java.util.ArrayList;

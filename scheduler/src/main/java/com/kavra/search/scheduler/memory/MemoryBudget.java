@@ -1,0 +1,194 @@
+package com.kavra.search.scheduler.memory;
+
+import com.google.common.base.Suppliers;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that all requests on a node may hold (I12). Each request reserves what it expands to
+ * through a {@link MemoryAccount}. The more a request holds, the less of the budget it may fill, so
+ * large requests are refused while small ones are still served. Thread-safe.
+ */
+public final class MemoryBudget {
+  private static final long MAX_SMALL_REQUEST_BYTES = 64 << 10;
+  private static final long MAX_MEDIUM_REQUEST_BYTES = 1 << 20;
+
+  /** Lets a search build about as much field data as the cache can hold, a third of the heap. */
+  private static final double SHARED_WORK_MULTIPLE = 1.5;
+
+  private final long limitBytes;
+  private final BooleanSupplier isHeapFull;
+
+  /** Null if the other holders of the heap do not limit this budget. */
+  private final @Nullable SharedHeap heap;
+
+  /** Whether this is the budget of shared work, all of which one account may hold. */
+  private final boolean isForSharedWork;
+
+  private final Supplier<MemoryBudget> sharedWorkBudget;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final LongAdder refusalCount = new LongAdder();
+
+  public MemoryBudget(long limitBytes) {
+    this(limitBytes, () -> false);
+  }
+
+  MemoryBudget(long limitBytes, BooleanSupplier isHeapFull) {
+    this(limitBytes, isHeapFull, null, /* isForSharedWork= */ false);
+  }
+
+  private MemoryBudget(
+      long limitBytes,
+      BooleanSupplier isHeapFull,
+      @Nullable SharedHeap heap,
+      boolean isForSharedWork) {
+    this.heap = heap;
+    this.isHeapFull = isHeapFull;
+    this.limitBytes = limitBytes;
+    this.isForSharedWork = isForSharedWork;
+    long sharedWorkBytes = (long) (SHARED_WORK_MULTIPLE * (double) limitBytes);
+    sharedWorkBudget =
+        Suppliers.memoize(
+            () -> new MemoryBudget(sharedWorkBytes, isHeapFull, heap, /* isForSharedWork= */ true));
+  }
+
+  /** Returns the budget of a node whose heap has at most {@code heapBytes}. */
+  public static MemoryBudget createForHeap(long heapBytes, SharedHeap heap) {
+    return new MemoryBudget(
+        heapBytes / 4, new HeapPressure()::isHeapFull, heap, /* isForSharedWork= */ false);
+  }
+
+  /** Returns a budget that refuses nothing. */
+  public static MemoryBudget createUnlimited() {
+    return new MemoryBudget(Long.MAX_VALUE);
+  }
+
+  /** Returns an empty account, which the caller closes when its request has ended. */
+  public MemoryAccount openAccount() {
+    return new MemoryAccount(this);
+  }
+
+  /** Returns an account of the separate budget of {@link CurrentTask#callAsSharedWork}. */
+  public MemoryAccount openSharedWorkAccount() {
+    return sharedWorkBudget.get().openAccount();
+  }
+
+  /** Like {@link #openSharedWorkAccount()}, for a step of the request of {@code requestAccount}. */
+  public MemoryAccount openSharedWorkAccount(MemoryAccount requestAccount) {
+    return new MemoryAccount(sharedWorkBudget.get(), requestAccount);
+  }
+
+  /**
+   * Throws a 413 if the shared work of a request would also be refused without any other request.
+   */
+  void checkSharedWorkFitsAlone(long sharedWorkBytes, long requestBytes) {
+    long maxBytes =
+        Math.min(
+            sharedWorkBudget.get().limitBytes,
+            heap == null
+                ? Long.MAX_VALUE
+                : Math.max(0, heap.getRecentMaxRequestBytes() - requestBytes));
+    if (sharedWorkBytes > maxBytes) {
+      throw ErrorType.TOO_LARGE.createException(
+          "the search needs at least %d bytes of memory to build field data, and the limit beside the node's data is %d bytes; sort or aggregate on fewer fields, or raise the heap size",
+          sharedWorkBytes, maxBytes);
+    }
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** Returns the most that one account may hold. */
+  public long getMaxRequestBytes() {
+    return isForSharedWork ? limitBytes : limitBytes / 2;
+  }
+
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  /** Returns {@link #getUsedBytes} with that of the budget of shared work. */
+  public long getTotalUsedBytes() {
+    return getUsedBytes() + sharedWorkBudget.get().getUsedBytes();
+  }
+
+  /** Returns the number of reservations that have failed. */
+  public long getRefusalCount() {
+    return refusalCount.sum();
+  }
+
+  /** Returns whether a request of {@link #getMaxRequestBytes} would be refused now. */
+  public boolean isContended() {
+    return getUsedBytes() + getMaxRequestBytes() > getFillLimitBytes(Long.MAX_VALUE);
+  }
+
+  /** Takes {@code byteCount} for a request that then holds {@code requestBytes}, or throws. */
+  void acquire(long byteCount, long requestBytes) {
+    if (requestBytes > getMaxRequestBytes()) {
+      refusalCount.increment();
+      if (isForSharedWork) {
+        throw ErrorType.TOO_LARGE.createException(
+            "building the field data of one segment needs at least %d bytes of memory, and the"
+                + " limit is %d bytes; the node needs a larger heap for this search",
+            requestBytes, limitBytes);
+      }
+      throw ErrorType.TOO_LARGE.createException(
+          "the request needs at least %d bytes of memory, and the limit for one request is %d"
+              + " bytes; send or ask for fewer documents, clauses or buckets",
+          requestBytes, getMaxRequestBytes());
+    }
+    if (requestBytes > MAX_MEDIUM_REQUEST_BYTES) {
+      checkHeap();
+    }
+    // The check reads many counters, so a request makes it once for each 64 KiB of its growth.
+    if (requestBytes > MAX_SMALL_REQUEST_BYTES
+        && requestBytes % MAX_SMALL_REQUEST_BYTES <= byteCount
+        && heap != null
+        && !heap.tryAdmitRequestBytes(byteCount)) {
+      refusalCount.increment();
+      throw ErrorType.BUSY.createException(
+          "the data, large writes and requests on the node have reached the memory limit of its heap, and the request needs %d bytes; retry later",
+          requestBytes);
+    }
+    long fillLimitBytes = getFillLimitBytes(requestBytes);
+    long previousBytes;
+    do {
+      previousBytes = usedBytes.get();
+      if (previousBytes + byteCount > fillLimitBytes) {
+        refusalCount.increment();
+        throw ErrorType.BUSY.createException(
+            "the requests in flight on the node have reached their memory limit of %d bytes;"
+                + " retry later",
+            fillLimitBytes);
+      }
+    } while (!usedBytes.compareAndSet(previousBytes, previousBytes + byteCount));
+  }
+
+  /** Throws a 429 if the heap is full. Only requests that have allocated much call it. */
+  public void checkHeap() {
+    if (isHeapFull.getAsBoolean()) {
+      refusalCount.increment();
+      throw new KavraException(
+          ErrorType.BUSY,
+          "the node has reached the limit of its heap, and serves only small requests; retry later");
+    }
+  }
+
+  /** Adds {@code byteCount}, which may be negative, whatever the limit. */
+  void addUsedBytes(long byteCount) {
+    usedBytes.addAndGet(byteCount);
+  }
+
+  private long getFillLimitBytes(long requestBytes) {
+    if (isForSharedWork || requestBytes <= MAX_SMALL_REQUEST_BYTES) {
+      return limitBytes;
+    }
+    return limitBytes / 8 * (requestBytes <= MAX_MEDIUM_REQUEST_BYTES ? 7 : 6);
+  }
+}
