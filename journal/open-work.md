@@ -13,11 +13,6 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - [Replica comparison](replica-comparison.md) was timed on 20M listings with cached sources, and not on 40M. It reads sources in document order,
   which is random on disk. Health does not report a shard whose comparisons stay `incomplete`. A minority copy is deleted, and not kept for inspection.
 
-## Progress
-
-- In one of two checked histories, the planner did not settle within 120 s. In the last 82 s it made 226 moves of 41 partitions, back and forth, in an index
-  of 182 constantly rewritten documents. It may follow their fluctuating sizes. The run was not repeated, or compared with 0.3.0.
-
 ## The cost of a search
 
 - [On a quiet machine](cooccurrence-index.md#result), 42M listings in two segments take 197 µs against a goal of 170, and `kavra bench small` takes 3% more CPU than in 0.3.0.

@@ -2,11 +2,13 @@ package com.kavra.search.cluster.controller;
 
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.planner.GenerationSizes;
+import com.kavra.search.cluster.planner.GenerationWeights;
 import com.kavra.search.cluster.planner.LayoutContext;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.LeaderBalancer;
 import com.kavra.search.cluster.planner.MoveScheduler;
 import com.kavra.search.cluster.planner.PartitionBalancer;
+import com.kavra.search.cluster.planner.PlannedMove;
 import com.kavra.search.cluster.planner.SearchReplicaPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.cluster.shard.ShardService;
@@ -49,6 +51,7 @@ final class Rebalancer {
 
   private final ControllerContext context;
   private final Map<ShardId, Long> emptySinceNanos = new HashMap<>();
+  private final Map<IndexId, GenerationWeights> weightsByIndex = new HashMap<>();
 
   /** Shards whose leader is chosen for its links, and not for balance, until the work ends. */
   private final Set<ShardId> partlyCutShards = new HashSet<>();
@@ -73,6 +76,7 @@ final class Rebalancer {
   void reconcile(ClusterMap map) {
     lastAssessment = null;
     layoutContext = createLayoutContext(context);
+    weightsByIndex.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
     trackNodeChanges(map);
     context.commitIfNeeded(
         "start voter changes",
@@ -93,7 +97,8 @@ final class Rebalancer {
             shard ->
                 partlyCutShards.contains(shard.id())
                     ? List.of()
-                    : context.reports().getActiveVoters(shard))
+                    : context.reports().getActiveVoters(shard),
+            _ -> false)
         .forEach(
             (shardId, target) ->
                 context
@@ -169,7 +174,7 @@ final class Rebalancer {
                 index -> {
                   GenerationSizes sizes = context.reports().getGenerationSizes(map, index.id());
                   return !LayoutPlanner.planLayout(map, index, sizes, layoutContext).isEmpty()
-                      || !PartitionBalancer.planMoves(map, index, sizes).isEmpty();
+                      || !planMoves(map, index, sizes).isEmpty();
                 });
   }
 
@@ -185,12 +190,18 @@ final class Rebalancer {
     }
     return MoveScheduler.startMoves(
         map,
-        PartitionBalancer.planMoves(map, index, sizes),
+        planMoves(map, index, sizes),
         context.reports(),
         sizes,
         new MoveScheduler.Limits(
             context.settings().maxMovesPerNode(), context.settings().maxMovesPerHost()),
         context.getExecutor().getEpochMillis());
+  }
+
+  private List<PlannedMove> planMoves(ClusterMap map, IndexMetadata index, GenerationSizes sizes) {
+    GenerationWeights weights =
+        weightsByIndex.computeIfAbsent(index.id(), _ -> new GenerationWeights());
+    return PartitionBalancer.planMoves(map, index, weights.smoothSizes(sizes));
   }
 
   private List<MapChange> planShardRemovals(ClusterMap map) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Spreads shard leaders evenly over the nodes. */
 public final class LeaderBalancer {
@@ -22,12 +23,15 @@ public final class LeaderBalancer {
 
   /**
    * Returns the shards whose leader should change, with the new leader of each. Shards that are
-   * moving partitions or changing voters are left alone.
+   * moving partitions or changing voters are left alone, unless their leader is degraded.
    *
    * @param getActiveReplicas returns the voters of a shard that are up to date
+   * @param isDegraded accepts the nodes that should lead nothing while another voter can
    */
   public static SortedMap<ShardId, NodeId> planTransfers(
-      ClusterMap map, Function<ShardInfo, List<NodeId>> getActiveReplicas) {
+      ClusterMap map,
+      Function<ShardInfo, List<NodeId>> getActiveReplicas,
+      Predicate<NodeId> isDegraded) {
     Map<NodeId, Integer> leaderCounts = countLeaders(map);
     Comparator<NodeId> byLeaderCount =
         Comparator.comparingInt(nodeId -> leaderCounts.getOrDefault(nodeId, 0));
@@ -36,14 +40,20 @@ public final class LeaderBalancer {
     SortedMap<ShardId, NodeId> transfers = new TreeMap<>();
     for (ShardInfo shard : map.getShards()) {
       NodeId leader = shard.getLeader();
-      if (leader == null
-          || shard.state() != ShardState.ACTIVE
-          || !shard.hasPlannedVoters()
-          || movingShards.contains(shard.id())) {
+      if (leader == null) {
         continue;
       }
-      NodeId target = getActiveReplicas.apply(shard).stream().min(byLeaderCount).orElse(leader);
-      if (leaderCounts.getOrDefault(leader, 0) - leaderCounts.getOrDefault(target, 0) >= 2) {
+      NodeId target =
+          getActiveReplicas.apply(shard).stream()
+              .filter(isDegraded.negate())
+              .min(byLeaderCount)
+              .orElse(leader);
+      boolean improvesBalance =
+          shard.state() == ShardState.ACTIVE
+              && shard.hasPlannedVoters()
+              && !movingShards.contains(shard.id())
+              && leaderCounts.getOrDefault(leader, 0) - leaderCounts.getOrDefault(target, 0) >= 2;
+      if (improvesBalance || (isDegraded.test(leader) && !target.equals(leader))) {
         leaderCounts.merge(leader, -1, Integer::sum);
         leaderCounts.merge(target, 1, Integer::sum);
         transfers.put(shard.id(), target);

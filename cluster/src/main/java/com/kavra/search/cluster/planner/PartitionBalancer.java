@@ -33,16 +33,11 @@ public final class PartitionBalancer {
   /** Differences below this share of the mean shard's load are not worth a move. */
   private static final double TOLERANCE = 0.02;
 
-  /** The sizes of small generations drift by more, so a gap below both limits starts no move. */
-  private static final double DRIFT_TOLERANCE = 0.25;
-
-  private static final double MAX_DRIFT_BYTES = 1 << 20;
-
   /** A move must narrow a gap by this margin, so that drifting sizes cannot reverse it. */
   private static final double MIN_GAP_IN_UNITS = 1.1;
 
-  /** The weight of an empty partition. */
-  private static final double BASE_WEIGHT_BYTES = 4096;
+  /** Smaller partitions weigh the same, because a few writes can multiply their sizes. */
+  private static final double MIN_WEIGHT_BYTES = 1 << 20;
 
   private static final int MIN_SLOTS_PER_SHARD = 2;
   private static final int UNASSIGNED = -1;
@@ -86,7 +81,7 @@ public final class PartitionBalancer {
     boolean keepsSlotsWhole =
         !isManual && index.slotCount() >= MIN_SLOTS_PER_SHARD * balancer.shards.size();
     balancer.assignUnits(balancer.createUnits(index.slotCount(), keepsSlotsWhole, sizes));
-    if (!isManual && (keepsSlotsWhole || !balancer.isWithinDrift())) {
+    if (!isManual) {
       balancer.balanceUnits();
     }
     return balancer.collectMoves();
@@ -118,7 +113,9 @@ public final class PartitionBalancer {
           generations.stream()
               .mapToDouble(
                   generation ->
-                      BASE_WEIGHT_BYTES + sizes.getMeanPartitionBytes(generation.number()))
+                      Math.max(
+                          MIN_WEIGHT_BYTES,
+                          (double) sizes.getMeanPartitionBytes(generation.number())))
               .sum();
       for (int slot = 0; slot < slotCount; slot++) {
         List<PartitionId> partitions = new ArrayList<>(generations.size());
@@ -165,13 +162,6 @@ public final class PartitionBalancer {
   private void addUnit(int shard, Unit unit) {
     unitsByShard.get(shard).add(unit);
     loads.addLoad(shard, unit.weight());
-  }
-
-  /** Balancing that has begun continues down to {@link #TOLERANCE}. */
-  private boolean isWithinDrift() {
-    double toleratedGap = Math.min(MAX_DRIFT_BYTES, DRIFT_TOLERANCE * loads.getMeanShardLoad());
-    return moveTargets.isEmpty()
-        && findSource(loads.findCheapestShard(), toleratedGap) == UNASSIGNED;
   }
 
   private void balanceUnits() {

@@ -239,7 +239,8 @@ class PlacementTest {
     model.addNodes(3, 1);
     model.createIndex("{\"number_of_shards\": 3}", 1);
     NodeId busyNode = model.getActiveNodes().getFirst().id();
-    assertThat(LeaderBalancer.planTransfers(model.getMap(), ShardInfo::getVoters)).isEmpty();
+    assertThat(LeaderBalancer.planTransfers(model.getMap(), ShardInfo::getVoters, _ -> false))
+        .isEmpty();
     model.apply(
         model.getMap().getShards().stream()
             .map(
@@ -248,10 +249,27 @@ class PlacementTest {
                         shard.withMembership(shard.membership().withLeader(busyNode))))
             .toList());
 
-    assertThat(LeaderBalancer.planTransfers(model.getMap(), ShardInfo::getVoters).values())
+    assertThat(
+            LeaderBalancer.planTransfers(model.getMap(), ShardInfo::getVoters, _ -> false).values())
         .hasSize(2)
         .doesNotHaveDuplicates()
         .doesNotContain(busyNode);
+  }
+
+  @Test
+  void degradedNodesGiveUpLeadershipUnlessAllVotersAreDegraded() {
+    model.addNodes(3, 1);
+    model.createIndex("{\"number_of_shards\": 6}", 1);
+    NodeId healthyNode = model.getActiveNodes().getFirst().id();
+
+    assertThat(
+            LeaderBalancer.planTransfers(
+                    model.getMap(), ShardInfo::getVoters, node -> !node.equals(healthyNode))
+                .values())
+        .hasSize(4)
+        .containsOnly(healthyNode);
+    assertThat(LeaderBalancer.planTransfers(model.getMap(), ShardInfo::getVoters, _ -> true))
+        .isEmpty();
   }
 
   @Test
