@@ -71,10 +71,10 @@ export is before every missing import in its source's log. An import that an act
 missing import. Copying and applying then alternate while the number of missing imports falls. Forcing one shard first was rejected, since a forced
 survivor applies an import without files instead of waiting.
 
-**Open: the budget of a replayed entry.** If a mapping gains its first object with `dynamic: false` and a field during the move, the later export says that
+**The budget of a replayed entry.** If a mapping gains its first object with `dynamic: false` and a field during the move, the later export says that
 documents may have unmapped values. Replaying that mapping change then marks every document as having late fields, which the original did not. Each update in place
 reads its source, and once an entry has read its budget (up to 16 MB, or an eighth of that for documents over 16 KB), its other updates are deferred, and so lost. The
-source would have to store the original `LateFields` with the move. Replaying without a budget was rejected: it would apply deferred writes twice.
+`Import` entry now carries the original `LateFields`, which override those of any later export. Rewinding them on the source was rejected, because an export is not logged there. Replaying without a budget was rejected: it would apply deferred writes twice.
 
 **Test.** `TargetWithoutFilesRecoveryTest.laggingSourceSuppliesTheFilesOfAMoveThatHasEnded` and `shardsThatLackEachOthersFilesSupplyThem`.
-`ReplayedImportTest.updatesWithinTheBudgetAreReplayedAfterANewUnmappedObject` is expected to fail.
+`ReplayedImportTest.updatesWithinTheBudgetAreReplayedAfterANewUnmappedObject` failed before.

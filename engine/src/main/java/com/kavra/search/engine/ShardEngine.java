@@ -191,6 +191,14 @@ public interface ShardEngine extends AutoCloseable {
   /** Adds an import that this engine prepared, replacing any content of its partitions. */
   void attachPartition(PreparedImport preparedImport);
 
+  /** Returns the late fields that an export of {@code partition} would have now. */
+  LateFields getExportedLateFields(PartitionId partition);
+
+  /**
+   * Replaces the late fields of a partition that was just attached with those of another export.
+   */
+  void setExportedLateFields(PartitionId partition, LateFields lateFields);
+
   /** Removes the documents, tombstones and counter of {@code partition}. */
   void dropPartition(PartitionId partition);
 

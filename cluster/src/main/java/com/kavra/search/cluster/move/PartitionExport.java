@@ -9,6 +9,8 @@ import com.kavra.search.cluster.shard.ownership.MoveStatus;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.state.ShardDirectory;
+import com.kavra.search.engine.LateFields;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copy phase of a move: one export on the source's leader, and its download by each voter of
@@ -50,6 +53,7 @@ final class PartitionExport {
   private final AsyncSemaphore uploads;
   private final Path directory;
   private final IndexSchema schema;
+  private final @Nullable LateFields lateFields;
   private final CompletableFuture<Void> filesShared;
   private final Map<NodeId, Long> failingSinceNanos = new HashMap<>();
   private final Map<NodeId, ObservedProgress> progressByReplica = new HashMap<>();
@@ -97,6 +101,10 @@ final class PartitionExport {
 
     directory = createDirectoryPath(source, id);
     schema = source.getStateMachine().getMetadata().getSchema();
+    lateFields =
+        schema.featureVersion().isAtLeast(FeatureVersion.V4)
+            ? source.getStateMachine().getEngine().getExportedLateFields(id.move().partition())
+            : null;
     filesShared =
         filesWritten
             .thenApplyAsync(_ -> ShardDirectory.listNames(directory), context.fileExecutor())
@@ -291,7 +299,7 @@ final class PartitionExport {
     copiedBytes = replies.stream().mapToLong(Progress::copiedBytes).sum() / replies.size();
     return isWaiting || isWaitingForSpace || readyVoters.size() * 2 <= voters.size()
         ? Optional.empty()
-        : Optional.of(new ShardCommand.Import(id, readyVoters, schema));
+        : Optional.of(new ShardCommand.Import(id, readyVoters, schema, lateFields));
   }
 
   private ObservedProgress recordProgress(NodeId replica, Progress progress, long nowNanos) {

@@ -4,6 +4,7 @@ import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.IdCursor;
+import com.kavra.search.engine.LateFields;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
@@ -414,6 +415,16 @@ final class LeafShardEngine implements ShardEngine {
     addContent(content);
     mergeScheduler.getWorkloadDetector().recordImport();
     onLayoutChange();
+  }
+
+  @Override
+  public LateFields getExportedLateFields(PartitionId partition) {
+    return copyCountersForExport(partition).getLateFields();
+  }
+
+  @Override
+  public void setExportedLateFields(PartitionId partition, LateFields lateFields) {
+    totals.getOrCreate(partition.toOrdinal()).setExportedLateFields(lateFields, store.getMapping());
   }
 
   @Override

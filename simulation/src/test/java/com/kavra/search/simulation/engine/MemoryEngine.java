@@ -10,6 +10,7 @@ import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.IdCursor;
+import com.kavra.search.engine.LateFields;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
@@ -363,6 +364,14 @@ public final class MemoryEngine implements ShardEngine {
   public long getNextSequenceNumber(PartitionId partition) {
     return getPartition(partition).nextSequenceNumber();
   }
+
+  @Override
+  public LateFields getExportedLateFields(PartitionId partition) {
+    return LateFields.NONE;
+  }
+
+  @Override
+  public void setExportedLateFields(PartitionId partition, LateFields lateFields) {}
 
   @Override
   public void advanceSequenceNumber(PartitionId partition, long sequenceNumber) {

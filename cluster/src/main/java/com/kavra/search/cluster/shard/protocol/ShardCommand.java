@@ -1,12 +1,15 @@
 package com.kavra.search.cluster.shard.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.cluster.shard.ownership.AssignedPartition;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
+import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.engine.LateFields;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Codec;
@@ -181,8 +184,14 @@ public sealed interface ShardCommand {
    *
    * @param stagedReplicas the replicas that hold the export's files durably
    * @param schema the source's schema when it made the export
+   * @param lateFields those of the export, from feature version 4 on. They decide which later
+   *     writes are deferred, so they override those of a repeated export.
    */
-  record Import(ExportId export, List<NodeId> stagedReplicas, IndexSchema schema)
+  record Import(
+      ExportId export,
+      List<NodeId> stagedReplicas,
+      IndexSchema schema,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LateFields lateFields)
       implements TargetCommand {
     @Override
     public MoveId move() {

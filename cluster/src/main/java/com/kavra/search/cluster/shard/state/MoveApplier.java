@@ -150,6 +150,9 @@ final class MoveApplier {
       return;
     }
     attachExport(request.export(), request.schema());
+    if (request.lateFields() != null) {
+      engine.setExportedLateFields(move.partition(), request.lateFields());
+    }
     markImporting(move);
   }
 

@@ -261,7 +261,7 @@ final class MoveApplierTest {
   @Test
   void replicaWithoutTheFilesAsksForACheckpointAndChangesNothing() {
     ShardCommand request =
-        new ShardCommand.Import(new ExportId(MOVE, 1, 1), List.of(), TestShard.SCHEMA);
+        new ShardCommand.Import(new ExportId(MOVE, 1, 1), List.of(), TestShard.SCHEMA, null);
 
     assertThatThrownBy(() -> target.applyCommand(request))
         .isInstanceOf(CheckpointRequiredException.class);

@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A target on the real engine replays its log on an export that the source made after its fence.
@@ -113,7 +112,7 @@ final class ReplayedImportTest {
           export,
           target,
           path -> source.getStateMachine().getEngine().exportForReplay(PARTITION, 2, path));
-      target.applyCommand(new ShardCommand.Import(export, List.of(), longSchema));
+      target.applyCommand(new ShardCommand.Import(export, List.of(), longSchema, null));
       target.applyCommand(widening);
 
       assertThat(target.getDocument(PARTITION, "a").source())
@@ -128,9 +127,6 @@ final class ReplayedImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the later export marks documents as having late fields, which uses the budget",
-      withExceptions = AssertionError.class)
   void updatesWithinTheBudgetAreReplayedAfterANewUnmappedObject(@TempDir Path directory) {
     assertUpdatesAreReplayedAfter(
         "{\"dynamic\": false, \"properties\": {\"code\": {\"type\": \"long\"}}}", directory);

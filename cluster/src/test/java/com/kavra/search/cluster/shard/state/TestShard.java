@@ -159,7 +159,8 @@ final class TestShard implements AutoCloseable {
         export,
         target,
         path -> machine.getEngine().exportPartitions(Map.of(move.partition(), path)));
-    return new ShardCommand.Import(export, List.of(), SCHEMA);
+    return new ShardCommand.Import(
+        export, List.of(), SCHEMA, machine.getEngine().getExportedLateFields(move.partition()));
   }
 
   void stageFiles(

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.state;
 
+import com.kavra.search.engine.LateFields;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.Mapping;
@@ -45,6 +46,12 @@ public final class PartitionCounters {
 
   void setMapping(Mapping mapping) {
     lateFields = lateFields.withMapping(mapping, nextSequenceNumber);
+  }
+
+  /** Adopts the state of an export, which {@code mapping} may postdate. */
+  public void setExportedLateFields(LateFields exported, Mapping mapping) {
+    lateFields = exported;
+    setMapping(mapping);
   }
 
   /** Must precede each write of a log entry that has {@code entryVersion}. */

@@ -1,5 +1,6 @@
-package com.kavra.search.engine.storage.state;
+package com.kavra.search.engine;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.kavra.search.model.mapping.DynamicMode;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
@@ -27,17 +28,17 @@ public record LateFields(
     boolean hasVersion3Rules,
     int dynamicRulesHash) {
   /** The state of a partition without documents. */
-  static final LateFields NONE = new LateFields(0, false, 0, false, 0);
+  public static final LateFields NONE = new LateFields(0, false, 0, false, 0);
 
   /** The state of a partition that was last written by release 0.1.0, which did not record it. */
-  static final LateFields UNKNOWN = new LateFields(0, true, Long.MAX_VALUE, false, 0);
+  public static final LateFields UNKNOWN = new LateFields(0, true, Long.MAX_VALUE, false, 0);
 
   public boolean mayAffect(long sequenceNumber) {
     return sequenceNumber < sequenceNumberLimit;
   }
 
   /** Returns the state when {@code mapping} applies from {@code nextSequenceNumber} on. */
-  LateFields withMapping(Mapping mapping, long nextSequenceNumber) {
+  public LateFields withMapping(Mapping mapping, long nextSequenceNumber) {
     if (isUnknown()) {
       return this;
     }
@@ -73,7 +74,7 @@ public record LateFields(
    * Returns the state before a write that has a budget. Only such a write ends {@link #UNKNOWN},
    * since it has the same log index on every replica, and their checkpoints do not.
    */
-  LateFields resolveForWrite(Mapping mapping, long nextSequenceNumber) {
+  public LateFields resolveForWrite(Mapping mapping, long nextSequenceNumber) {
     if (nextSequenceNumber == 0) {
       return NONE.withMapping(mapping, 0);
     }
@@ -85,7 +86,8 @@ public record LateFields(
   /**
    * Returns the state before a write of version 3. The earlier rules may have missed any document.
    */
-  LateFields adoptVersion3Rules(Mapping mapping, long nextSequenceNumber, boolean hasDocuments) {
+  public LateFields adoptVersion3Rules(
+      Mapping mapping, long nextSequenceNumber, boolean hasDocuments) {
     return hasVersion3Rules
         ? this
         : new LateFields(mapping.getFields().size(), hasDocuments, nextSequenceNumber, true, 0)
@@ -97,11 +99,12 @@ public record LateFields(
   }
 
   /** Returns whether no write with a budget, and no export, has followed release 0.1.0. */
+  @JsonIgnore
   public boolean isUnknown() {
     return sequenceNumberLimit == UNKNOWN.sequenceNumberLimit;
   }
 
-  void writeTo(DataOutput output) throws IOException {
+  public void writeTo(DataOutput output) throws IOException {
     output.writeVInt(fieldCount);
     output.writeByte((byte) (mayHaveUnmappedValues ? 1 : 0));
     output.writeVLong(sequenceNumberLimit);
@@ -109,7 +112,7 @@ public record LateFields(
     output.writeInt(dynamicRulesHash);
   }
 
-  static LateFields readFrom(DataInput input, int manifestVersion) throws IOException {
+  public static LateFields readFrom(DataInput input, int manifestVersion) throws IOException {
     return new LateFields(
         input.readVInt(),
         input.readByte() != 0,
