@@ -19,8 +19,9 @@ With every cent from -5 to 5 on a node, 30 of 200 buckets of 0.05 had another co
 the same figures. A shopper who selects such a bucket gets other listings than it counted.
 
 From feature version 4 on, the interval and the offset are converted to the field's units by a decimal multiplication, so the division is one of integers. Both counts fell to 0.
-A bound between two units can still differ, because `range` rounds it like a stored value. The test has the cases 0.15 and 0.3.
-Rounding the buckets' bounds likewise was rejected: with a factor of 1 and an interval of 0.1, the value 5 would be in bucket 5.4.
+The test has the cases 0.15 and 0.3. A bound between two units still differed, because `range` rounds it like a stored value.
+Rounding the buckets' bounds likewise was rejected at first: with a factor of 1 and an interval of 0.1, the value 5 would be in bucket 5.4.
+They are now rounded if the interval has at least one unit (`histogramBoundBetweenTwoUnitsAgreesWithARangeQuery`).
 `extended_bounds` is still divided as a double, as in OpenSearch, so a `min` of 0.15 adds the empty bucket 0.1.
 
 A `missing` of 0.149 moved the stored 0.15 back to bucket 0.1, because such a value makes the aggregation read doubles. They are now converted back to units.

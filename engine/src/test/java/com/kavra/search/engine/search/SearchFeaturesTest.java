@@ -27,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Examples of what {@link SearchPropertyTest} does not model: synonyms, highlights and limits. */
@@ -302,9 +301,6 @@ class SearchFeaturesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a range query rounds its bounds to the field's units",
-      withExceptions = AssertionError.class)
   void histogramBoundBetweenTwoUnitsAgreesWithARangeQuery() {
     fixture.addDocuments("{\"fee\": 0.12}");
     String request =

@@ -37,8 +37,16 @@ final class HistogramAggregator extends KeyedAggregator {
   @Override
   int getKeyId(long value) {
     double number = usesEncodedUnits ? readEncodedUnits(value) : decodeValue(value);
+    // A range query rounds its bounds to whole units, so the last bound below number + 0.5 starts
+    // the bucket.
+    boolean roundsBounds =
+        usesEncodedUnits && interval >= 1 && Math.rint(number) == number && Math.ulp(number) < 1;
     // Adding 0 turns -0 into 0.
-    double intervalCount = Math.floor((number - offset) / interval) + 0.0;
+    double intervalCount =
+        (roundsBounds
+                ? Math.ceil((number + 0.5 - offset) / interval) - 1
+                : Math.floor((number - offset) / interval))
+            + 0.0;
     return keys.getOrAssignId(Double.doubleToRawLongBits(intervalCount));
   }
 
