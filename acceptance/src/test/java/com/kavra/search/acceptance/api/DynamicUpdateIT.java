@@ -10,7 +10,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Updates that add fields, which need both the write coordinator and the real engine. */
@@ -129,9 +128,6 @@ final class DynamicUpdateIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an update that adds no field does not wait for an earlier item",
-      withExceptions = AssertionError.class)
   void earlierFieldRefusesTheStoredValueOfAnUpdate() {
     storeUnmappedSize("caps");
     String bulk =

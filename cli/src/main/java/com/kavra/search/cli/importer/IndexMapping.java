@@ -5,6 +5,7 @@ import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.client.ErrorResponseException;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.InferenceContext;
@@ -28,6 +29,9 @@ import tools.jackson.databind.node.StringNode;
 
 /** The mapping of the target index, which is empty if the index does not exist. */
 record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
+  /** A cluster that is not finalized infers the narrowest types, which must hold the values too. */
+  static final FeatureVersion INFERENCE_VERSION = FeatureVersion.V3;
+
   private static final JsonNode TEXT_SAMPLE = StringNode.valueOf("text");
 
   /** A float cannot hold this fraction. */
@@ -152,7 +156,7 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
     }
     try {
       MappingBuilder.validatePath(ObjectMapping.trimName(path));
-      return new InferenceContext(Integer.MAX_VALUE)
+      return new InferenceContext(Integer.MAX_VALUE, INFERENCE_VERSION)
           .extendMapping(mapping, Json.MAPPER.writeValueAsBytes(document));
     } catch (KavraException _) {
       // The server refuses the row, and names the cause.

@@ -32,7 +32,8 @@ record Scalar(JsonToken token, String text) {
 
   /** Returns the field that dynamic mapping without templates gives this value. */
   FieldMapping inferField(MappingOptions options) {
-    return DynamicMapper.inferFields(options, "", token, text, /* hasFractions= */ false)
+    return DynamicMapper.inferFields(
+            options, "", token, text, /* hasFractions= */ false, IndexMapping.INFERENCE_VERSION)
         .getFirst();
   }
 

@@ -191,7 +191,9 @@ record MappingExtension(
         continue;
       }
       write.awaitsEarlierField =
-          isExtended && write.validated != null && dependsOnFields(write, base, extended);
+          isExtended
+              && write.validated != null
+              && (write.isUnfinishedUpdate() || dependsOnFields(write, base, extended));
       if (isExtended && hasOutdatedRefusal(write, extended, inference)) {
         write.refusal = null;
       }

@@ -68,7 +68,10 @@ final class PendingWrite {
    */
   boolean returnsRequiredMapping;
 
-  /** Whether this write is valid, but has a value in a field that an earlier one may yet add. */
+  /**
+   * Whether this write is valid, but it or its stored document may have a value in a field that an
+   * earlier one may yet add.
+   */
   boolean awaitsEarlierField;
 
   /** Set by a shard, and cleared when the definition of the index changes. */

@@ -33,14 +33,10 @@ public final class DynamicMapper {
    * Returns the field for a scalar at {@code path}, followed by its multi-fields.
    *
    * @param hasFractions whether the writes that add the field have a fraction among its values
+   * @param version selects the rules. The type decides which template applies, and so whether a
+   *     logged write needed a new field.
    */
   public static List<FieldMapping> inferFields(
-      MappingOptions options, String path, JsonToken token, String text, boolean hasFractions) {
-    return inferFields(options, path, token, text, hasFractions, FeatureVersion.LATEST);
-  }
-
-  /** The type decides which template applies, and so whether a logged write needed a new field. */
-  static List<FieldMapping> inferFields(
       MappingOptions options,
       String path,
       JsonToken token,
@@ -49,8 +45,7 @@ public final class DynamicMapper {
       FeatureVersion version) {
     return switch (detectToken(options, token, text)) {
       case VALUE_NUMBER_INT -> List.of(inferIntegerField(path, text, hasFractions, version));
-      case VALUE_NUMBER_FLOAT ->
-          List.of(createNumberField(path, fitsFloat(text) ? FieldType.FLOAT : FieldType.DOUBLE));
+      case VALUE_NUMBER_FLOAT -> List.of(inferFractionField(path, text, version));
       case VALUE_TRUE, VALUE_FALSE -> List.of(createField(path, FieldType.BOOLEAN));
       default -> {
         if (!options.detectsDates()) {
@@ -82,6 +77,13 @@ public final class DynamicMapper {
     return hasFractions && !LongWidening.isUnsafeInteger(text)
         ? LongWidening.widenField(field)
         : field;
+  }
+
+  /** From version 4 on, a field gets the same type whether an integer or a fraction comes first. */
+  private static FieldMapping inferFractionField(String path, String text, FeatureVersion version) {
+    return version.isAtLeast(FeatureVersion.V4)
+        ? LongWidening.widenField(createNumberField(path, FieldType.LONG))
+        : createNumberField(path, fitsFloat(text) ? FieldType.FLOAT : FieldType.DOUBLE);
   }
 
   private static boolean fitsFloat(String text) {

@@ -75,7 +75,7 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
     DynamicTemplate template = mapping.getOptions().findTemplate(path, null);
     if (template != null) {
       // The template may decide how the members are mapped, so they wait for the next parse.
-      changeUpdate(builder -> builder.addAll(template.createMapping(path, null)));
+      changeUpdate(builder -> builder.addAll(template.createMapping(path, null, version)));
     } else if (allowsMemberWithoutTemplate(path)) {
       changeUpdate(builder -> builder.addObject(ObjectMapping.create(path)));
       return true;
@@ -96,7 +96,8 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
           DynamicMapper.inferFields(options, path, token, text, hasFractions, version);
       DynamicTemplate template = findTemplate(path, fields.getFirst().type(), token, text);
       if (template != null) {
-        changeUpdate(builder -> builder.addAll(template.createMapping(path, fields.getFirst())));
+        changeUpdate(
+            builder -> builder.addAll(template.createMapping(path, fields.getFirst(), version)));
       } else if (allowsMemberWithoutTemplate(path)) {
         changeUpdate(builder -> fields.forEach(builder::addField));
       } else {

@@ -1,6 +1,7 @@
 package com.kavra.search.model.mapping;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.codec.Json;
@@ -49,7 +50,8 @@ public final class DynamicTemplate {
    *
    * @param inferred the field that the value would get without a template; null for an object
    */
-  public Mapping createMapping(String path, @Nullable FieldMapping inferred) {
+  public Mapping createMapping(
+      String path, @Nullable FieldMapping inferred, FeatureVersion version) {
     String inferredType = inferred == null ? "object" : inferred.type().toString();
     String quotedName = Json.MAPPER.writeValueAsString(getLastName(path));
     ObjectNode definition =
@@ -74,12 +76,36 @@ public final class DynamicTemplate {
     }
     Mapping member =
         MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType());
-    if (inferred == null || hasFixedType() || !LongWidening.isWidened(inferred)) {
+    if (inferred == null) {
       return member;
     }
     MappingBuilder builder = new MappingBuilder(member);
-    builder.replaceField(LongWidening.widenField(member.getFields().getFirst()));
+    for (FieldMapping field : member.getVisibleFields()) {
+      if (hasDynamicType(field, version)) {
+        builder.replaceField(
+            LongWidening.isWidened(inferred)
+                ? LongWidening.widenField(markInferred(field))
+                : markInferred(field));
+      }
+    }
     return builder.build();
+  }
+
+  private boolean hasDynamicType(FieldMapping field, FeatureVersion version) {
+    if (field.parentName() == null) {
+      return !hasFixedType();
+    }
+    JsonNode type = mapping.path("fields").path(getLastName(field.name())).path("type");
+    return version.isAtLeast(FeatureVersion.V4) && type.asString("").equals(TYPE_VARIABLE);
+  }
+
+  private static FieldMapping markInferred(FieldMapping field) {
+    return new FieldMapping(
+        field.ordinal(),
+        field.name(),
+        field.type(),
+        field.options().asInferred(),
+        field.parentName());
   }
 
   /** Returns the time to match one byte of a path, relative to that of parsing it. */
@@ -107,7 +133,8 @@ public final class DynamicTemplate {
   List<FieldMapping> listSampleFields() {
     String text = mapping.toString();
     return hasFixedType() && !text.contains(NAME_VARIABLE) && !text.contains(TYPE_VARIABLE)
-        ? createMapping("template " + name.replace('.', ' '), null).getFields()
+        ? createMapping("template " + name.replace('.', ' '), null, FeatureVersion.LATEST)
+            .getFields()
         : List.of();
   }
 

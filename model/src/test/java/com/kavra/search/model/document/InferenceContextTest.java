@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class InferenceContextTest {
   @ParameterizedTest
@@ -30,7 +29,7 @@ final class InferenceContextTest {
           {"n": 9}            | {"n": 10}   | LONG   | 9 10
           {"n": [9, 9.5]}     | {}          | DOUBLE | 9 9.5
           {"n": 0}            | {"n": 1.5}  | DOUBLE | 0 1.5
-          {"n": 1.5}          | {"n": 2}    | FLOAT  | 1.5 2
+          {"n": 1.5}          | {"n": 2}    | DOUBLE | 1.5 2
           {"n": 1773570600.5} | {}          | DOUBLE | 1773570600.5
           {"n.": 4}           | {"n": 5}    | LONG   | 4 5
           """)
@@ -47,11 +46,15 @@ final class InferenceContextTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 5.99, V3", "5, \"5.99\", V3", "5, 1e-1, V3", "0.5, 16777216.5, V4"})
+  @CsvSource({"5, 5.99, V3", "5, \"5.99\", V3", "5, 1e-1, V3", "0.5, 16777216.5, V3"})
   void inferredFieldRefusesAFractionThatItWouldDrop(
       String first, String later, FeatureVersion version) {
     IndexSchema schema =
-        new IndexSchema(1, inferMapping("{\"n\": " + first + "}"), AnalysisSettings.EMPTY);
+        new IndexSchema(
+            1,
+            new InferenceContext(100, version)
+                .extendMapping(Mapping.EMPTY, ("{\"n\": " + first + "}").getBytes(UTF_8)),
+            AnalysisSettings.EMPTY);
     Mapping mapping = IndexSchema.CODEC.decode(IndexSchema.CODEC.encode(schema)).mapping();
 
     assertThat(DocumentParser.parse(mapping, "{\"n\": 6.0}".getBytes(UTF_8)).values()).hasSize(1);
@@ -119,7 +122,6 @@ final class InferenceContextTest {
   }
 
   @Test
-  @ExpectedToFail(value = "an inferred float is not widened", withExceptions = AssertionError.class)
   void fieldThatStartsWithAFractionKeepsALaterInteger() {
     FieldMapping field = inferMapping("{\"n\": 0.5}", "{\"n\": 16777217}").findField("n");
 
@@ -127,9 +129,6 @@ final class InferenceContextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a sub-field is never marked as inferred",
-      withExceptions = AssertionError.class)
   void subFieldOfTheDynamicTypeKeepsAFraction() {
     Mapping templates =
         MappingParser.parse(
