@@ -103,7 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
     BenchmarkReport report;
     try (group;
         target) {
-      if ((configuration.isScaling() || trafficOptions.scenario != null)
+      if ((configuration.isScaling() || !trafficOptions.scenarios.isEmpty())
           && target.getSystem() != SearchSystem.KAVRA) {
         throw new ParameterException(
             spec.commandLine(), "--scenario and the stand-in configurations need Kavra Search");
@@ -137,7 +137,7 @@ public final class BenchCommand implements Callable<Integer> {
       checkArgument(
           groupOptions.processCount == 1
               || (!targetOptions.urls.isEmpty()
-                  && trafficOptions.scenario == null
+                  && trafficOptions.scenarios.isEmpty()
                   && !configuration.isScaling()),
           "--processes needs --url, and excludes --scenario and the stand-in configurations");
       checkArgument(
@@ -145,7 +145,7 @@ public final class BenchCommand implements Callable<Integer> {
           "full-size needs --url");
       createCorpus(trafficOptions.seed);
       checkArgument(
-          trafficOptions.scenario == null
+          trafficOptions.scenarios.isEmpty()
               || (targetOptions.faults.isEmpty() && !configuration.isScaling()),
           "--scenario excludes --fault and the stand-in configurations");
       if (!targetOptions.faults.isEmpty()) {
@@ -194,18 +194,17 @@ public final class BenchCommand implements Callable<Integer> {
     CheckResults checks = new CheckResults();
     TrafficRunner runner;
     ScalingResult scaling = null;
-    ScenarioResult isolation = null;
+    List<ScenarioResult> scenarios = List.of();
     target.getShutdownLock().lock();
     try (LoadGenerator generator =
         new LoadGenerator(settings, group, state, checks, target::startMonitor, seed)) {
       runner = new TrafficRunner(generator, trafficOptions, configuration, target, this::printLine);
       printLine("Latency is p50 / p99 / p99.9.");
       runner.warmUp();
-      if (trafficOptions.scenario == null) {
+      if (trafficOptions.scenarios.isEmpty()) {
         scaling = runTraffic(runner, target, index, settings);
       } else {
-        isolation =
-            runner.measureIsolation(trafficOptions.scenario, target.createScenarioCluster());
+        scenarios = runner.measureScenarios(target.createScenarioCluster());
       }
       index.saveState(state);
     } catch (CancellationException e) {
@@ -241,7 +240,7 @@ public final class BenchCommand implements Callable<Integer> {
         runner.getHighestRates(),
         runner.getFaults(),
         scaling,
-        isolation,
+        scenarios,
         checks.mergeOverGroup(group).getSummaries());
   }
 
@@ -257,7 +256,7 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable BulkLoad loadIndex(BenchmarkIndex index, ExpectedState state)
       throws IOException {
     try {
-      return index.loadMissingRows(state, this::printLine);
+      return index.loadMissingRows(state, !trafficOptions.startsCold(), this::printLine);
     } catch (RuntimeException e) {
       // With --reuse, the next command continues after the last complete stage.
       index.saveState(state);

@@ -116,7 +116,8 @@ final class BenchmarkIndex {
   /**
    * Loads the rows that {@code state} lacks, up to {@code --load-percent}. Null if it lacks none.
    */
-  @Nullable BulkLoad loadMissingRows(ExpectedState state, Consumer<String> progress) {
+  @Nullable BulkLoad loadMissingRows(
+      ExpectedState state, boolean waitsForMerges, Consumer<String> progress) {
     ProcessGroup group = target.getGroup();
     ListingGenerator listings = state.getListings();
     int endRow = (int) ((long) listings.getRowCount() * options.loadPercent / 100);
@@ -147,7 +148,9 @@ final class BenchmarkIndex {
             .orElseThrow();
     BulkLoad load = new BulkLoad(seconds, missingCount / seconds, usage);
     progress.accept(TextReport.formatBulkLoad(load));
-    progress.accept("Waited %d s for merges".formatted(waitForMerges(monitor).toSeconds()));
+    if (waitsForMerges) {
+      progress.accept("Waited %d s for merges".formatted(waitForMerges(monitor).toSeconds()));
+    }
     return load;
   }
 

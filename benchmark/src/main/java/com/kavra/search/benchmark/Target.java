@@ -54,7 +54,12 @@ final class Target implements AutoCloseable {
       int nodeCount = Objects.requireNonNullElse(options.nodeCount, configuration.nodeCount);
       LaunchSettings settings =
           new LaunchSettings(
-              directory, nodeCount, options.basePort, options.getCores(), options.heap);
+              directory,
+              nodeCount,
+              options.basePort,
+              options.getCores(),
+              options.heap,
+              options.kavraHome);
       Path home = options.openSearchHome;
       this.cluster =
           home == null ? new KavraCluster(settings) : new OpenSearchCluster(settings, home);
@@ -126,7 +131,7 @@ final class Target implements AutoCloseable {
     return new ScenarioCluster(
         client,
         options.index,
-        cluster,
+        cluster instanceof KavraCluster kavra ? kavra : null,
         cores == null ? OptionalInt.empty() : OptionalInt.of(cores.cores().size()));
   }
 

@@ -29,6 +29,12 @@ final class TargetOptions {
   @Nullable Path openSearchHome;
 
   @Option(
+      names = "--home",
+      paramLabel = "DIRECTORY",
+      description = "Launch the nodes from this build of Kavra Search. Default: this one.")
+  @Nullable Path kavraHome;
+
+  @Option(
       names = "--dir",
       paramLabel = "DIRECTORY",
       description =
@@ -130,6 +136,9 @@ final class TargetOptions {
   }
 
   void validateOptions() {
+    checkArgument(
+        kavraHome == null || (urls.isEmpty() && openSearchHome == null),
+        "--home excludes --url and --opensearch-home");
     checkArgument(
         urls.isEmpty() || openSearchHome == null, "--url and --opensearch-home exclude each other");
     for (URI url : urls) {

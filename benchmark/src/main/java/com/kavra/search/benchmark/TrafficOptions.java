@@ -20,6 +20,8 @@ import picocli.CommandLine.Option;
 /** The options that shape the traffic. */
 final class TrafficOptions {
   private static final Duration LEAD_IN = Duration.ofSeconds(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration STRESS_REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final int DEFAULT_STEP_COUNT = 18;
   private static final int DEFAULT_CONFIRMATION_COUNT = 3;
 
@@ -36,12 +38,13 @@ final class TrafficOptions {
 
   @Option(
       names = "--scenario",
+      split = ",",
       paramLabel = "NAME",
       converter = BenchCommand.ScenarioConverter.class,
       description =
-          "Test isolation: expensive-searches, backlog-drain, backlog-restart, search-overload or write-overload. "
+          "One isolation scenario, or stress scenarios to run in turn; docs/reference/benchmark.md lists them. "
               + "--rate gives the peak rate, which is otherwise searched for.")
-  @Nullable ScenarioKind scenario;
+  List<ScenarioKind> scenarios = new ArrayList<>();
 
   @Option(
       names = "--backlog",
@@ -152,8 +155,16 @@ final class TrafficOptions {
         rates.isEmpty() || startRate == null, "--rate and --start-rate exclude each other");
     rates.forEach(rate -> checkMinimum("--rate", rate, 0.1));
     checkArgument(
-        scenario == null || (variants.isEmpty() && rates.size() <= 1),
+        scenarios.isEmpty() || (variants.isEmpty() && rates.size() <= 1),
         "--scenario excludes --variant, and takes at most one --rate");
+    checkArgument(
+        scenarios.size() <= 1 || hasStressScenarios(),
+        "only stress scenarios can be combined, got --scenario %s",
+        scenarios);
+    checkArgument(
+        scenarios.lastIndexOf(ScenarioKind.RAMP_AFTER_LOAD) <= 0
+            && !(startsCold() && rates.isEmpty()),
+        "--scenario ramp-after-load must come first, and needs --rate");
     checkMinimum("--expensive-percent", expensivePercent, 0);
     checkMinimum("--model-percent", modelPercent, 0);
     checkMinimum("--backlog", backlogCount, 1);
@@ -172,9 +183,18 @@ final class TrafficOptions {
     checkMinimum("--connections", connectionCount, 1);
   }
 
+  /** Returns whether the first measured traffic follows the bulk load at once. */
+  boolean startsCold() {
+    return scenarios.contains(ScenarioKind.RAMP_AFTER_LOAD);
+  }
+
+  private boolean hasStressScenarios() {
+    return !scenarios.isEmpty() && scenarios.stream().allMatch(ScenarioKind::isStress);
+  }
+
   List<Variant> getVariants(Configuration configuration) {
-    if (scenario != null) {
-      return List.of(scenario.getPeakVariant());
+    if (!scenarios.isEmpty()) {
+      return List.of(scenarios.getFirst().getPeakVariant());
     }
     return variants.isEmpty() ? List.of(configuration.getVariant()) : variants;
   }
@@ -201,7 +221,8 @@ final class TrafficOptions {
 
   Duration getRunDuration(Configuration configuration) {
     return Duration.ofSeconds(
-        Objects.requireNonNullElse(seconds, configuration.isScaling() ? 30 : 120));
+        Objects.requireNonNullElse(
+            seconds, configuration.isScaling() || hasStressScenarios() ? 30 : 120));
   }
 
   RateSearch.Durations getSearchDurations(Configuration configuration) {
@@ -233,12 +254,13 @@ final class TrafficOptions {
         updateRate == null ? configuration.getUpdateRate() : OptionalInt.of(updateRate),
         expensivePercent / 100,
         LEAD_IN,
-        getWindow(configuration));
+        getWindow(configuration),
+        hasStressScenarios() ? STRESS_REQUEST_TIMEOUT : REQUEST_TIMEOUT);
   }
 
   Duration getWindow(Configuration configuration) {
-    if (windowSeconds == null && scenario != null) {
-      return scenario.getWindow();
+    if (windowSeconds == null && !scenarios.isEmpty()) {
+      return scenarios.getFirst().getWindow();
     }
     return Duration.ofSeconds(
         Objects.requireNonNullElse(windowSeconds, configuration.isScaling() ? 30 : 5));

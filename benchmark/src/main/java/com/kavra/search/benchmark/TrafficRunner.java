@@ -7,7 +7,6 @@ import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.isolation.ScenarioCluster;
 import com.kavra.search.benchmark.isolation.ScenarioContext;
-import com.kavra.search.benchmark.isolation.ScenarioKind;
 import com.kavra.search.benchmark.isolation.ScenarioResult;
 import com.kavra.search.benchmark.load.LoadGenerator;
 import com.kavra.search.benchmark.load.RateSearch;
@@ -63,9 +62,10 @@ final class TrafficRunner {
   void warmUp() {
     Variant variant = options.getVariants(configuration).getFirst();
     Duration stage = options.getWarmUpDuration(system).dividedBy(WARM_UP_SHARES.size());
-    if (!stage.isZero()) {
+    if (!stage.isZero() && !options.startsCold()) {
       double rate =
-          getFirstRate(variant) * (options.scenario == null ? 1 : ScenarioContext.BASE_LOAD_SHARE);
+          getFirstRate(variant)
+              * (options.scenarios.isEmpty() ? 1 : ScenarioContext.BASE_LOAD_SHARE);
       for (double share : WARM_UP_SHARES) {
         runPlan(new TrafficPlan(variant, Purpose.WARM_UP, share * rate, stage), () -> false);
       }
@@ -96,25 +96,27 @@ final class TrafficRunner {
     return scenario.runScenario(this::runUntilStopped);
   }
 
-  /** Runs an isolation scenario, after a search for the peak rate if no rate was given. */
-  ScenarioResult measureIsolation(ScenarioKind kind, ScenarioCluster cluster) {
-    Variant variant = kind.getPeakVariant();
+  /** Runs the scenarios, after a search for the peak rate if no rate was given. */
+  List<ScenarioResult> measureScenarios(ScenarioCluster cluster) {
+    Variant variant = options.getVariants(configuration).getFirst();
     double peakRate = getFirstRate(variant);
     if (options.getRates(configuration).isEmpty()) {
       measureVariants();
       peakRate = highestRates.getOrDefault(variant, 0.0);
       checkState(peakRate > 0, "no rate was sustained, so the scenario has no peak; pass --rate");
     }
-    return kind.runScenario(
+    ScenarioContext context =
         new ScenarioContext(
             cluster,
             this::runPlan,
+            generator.getSettings(),
             generator.getListings(),
             peakRate,
             options.getRunDuration(configuration),
             options.backlogCount,
             options.seed,
-            progress));
+            progress);
+    return options.scenarios.stream().map(kind -> kind.runScenario(context)).toList();
   }
 
   void measureFault(FaultScenario scenario, NodeFault fault) {

@@ -1,5 +1,9 @@
 package com.kavra.search.benchmark.deployment;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -53,6 +57,13 @@ public final class KavraCluster implements LaunchedCluster {
     runClusterCommand("restart", List.of("--node", ClusterDirectory.getNodeName(nodeIndex)));
   }
 
+  /** Deletes the data directory of a node that is not running. */
+  public void deleteNodeData(int nodeIndex) throws IOException {
+    MoreFiles.deleteRecursively(
+        settings.directory().getNodeDirectory(nodeIndex).resolve("data"),
+        RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
   @Override
   public void stopNodes() {
     if (!settings.directory().findNodeProcesses().isEmpty()) {
@@ -61,7 +72,9 @@ public final class KavraCluster implements LaunchedCluster {
   }
 
   private void runClusterCommand(String subcommand, List<String> arguments) {
-    String launcher = System.getProperty(LAUNCHER_PROPERTY);
+    Path home = settings.kavraHome();
+    String launcher =
+        home == null ? System.getProperty(LAUNCHER_PROPERTY) : home.resolve("bin/kavra").toString();
     if (launcher == null) {
       throw new IllegalStateException(
           "system property %s must be the path of bin/kavra; run through that script or pass --url"

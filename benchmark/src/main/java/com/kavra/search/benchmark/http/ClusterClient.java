@@ -36,6 +36,10 @@ public final class ClusterClient {
     return RestClient.create(url.getScheme() + "://" + url.getRawAuthority()).withTimeout(timeout);
   }
 
+  public List<URI> getAllUrls() {
+    return allUrls;
+  }
+
   /** Returns the URLs of the nodes that are not excluded. */
   public List<URI> getUrls() {
     return includedUrls;
@@ -44,6 +48,11 @@ public final class ClusterClient {
   /** Sends no further request to one node, until {@link #includeAllNodes}. */
   public void excludeNode(int nodeIndex) {
     includedUrls = allUrls.stream().filter(url -> !url.equals(allUrls.get(nodeIndex))).toList();
+  }
+
+  /** Sends further requests only to {@code urls}, which must not be empty. */
+  void includeNodes(List<URI> urls) {
+    includedUrls = List.copyOf(urls);
   }
 
   public void includeAllNodes() {

@@ -1,20 +1,18 @@
 package com.kavra.search.benchmark.isolation;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.kavra.search.benchmark.deployment.LaunchedCluster;
+import com.kavra.search.benchmark.deployment.KavraCluster;
 import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.workload.Search;
 import com.kavra.search.client.RestResponse;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -26,7 +24,7 @@ public final class ScenarioCluster {
 
   private final ClusterClient client;
   private final String index;
-  private final @Nullable LaunchedCluster launchedCluster;
+  private final @Nullable KavraCluster launchedCluster;
   private final OptionalInt coreCount;
 
   /**
@@ -38,7 +36,7 @@ public final class ScenarioCluster {
   public ScenarioCluster(
       ClusterClient client,
       String index,
-      @Nullable LaunchedCluster launchedCluster,
+      @Nullable KavraCluster launchedCluster,
       OptionalInt coreCount) {
     this.client = client;
     this.index = index;
@@ -50,22 +48,75 @@ public final class ScenarioCluster {
     return coreCount.isPresent() ? coreCount.getAsInt() : takeSample().getCoreCount();
   }
 
+  ClusterClient getClient() {
+    return client;
+  }
+
+  int getNodeCount() {
+    return client.getAllUrls().size();
+  }
+
+  KavraCluster getLaunchedCluster() {
+    if (launchedCluster == null) {
+      throw new IllegalStateException(
+          "this scenario controls the nodes' processes, and excludes --url");
+    }
+    return launchedCluster;
+  }
+
   /** Returns a sample, or nothing if a node does not answer. */
   Optional<ClusterSample> findSample() {
-    List<JsonNode> nodes = new ArrayList<>();
+    List<JsonNode> nodes =
+        IntStream.range(0, getNodeCount())
+            .boxed()
+            .flatMap(nodeIndex -> findJson(nodeIndex, "/_kavra/stats").stream())
+            .toList();
+    return nodes.size() == getNodeCount()
+        ? Optional.of(new ClusterSample(System.nanoTime(), nodes))
+        : Optional.empty();
+  }
+
+  /** Returns whether the node leads a shard, or nothing if it does not answer. */
+  Optional<Boolean> findLeadership(int nodeIndex) {
+    return findJson(nodeIndex, "/_kavra/stats")
+        .map(
+            node ->
+                node.required("replicas")
+                    .valueStream()
+                    .anyMatch(replica -> replica.required("leader").asBoolean()));
+  }
+
+  /** Returns the index of a node that leads a shard. */
+  int findLeaderIndex() {
+    return IntStream.range(0, getNodeCount())
+        .filter(nodeIndex -> findLeadership(nodeIndex).orElse(false))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no node leads a shard"));
+  }
+
+  /** Returns whether the node reports the cluster's health as {@code status}. */
+  boolean reportsHealth(int nodeIndex, String status) {
+    return findJson(nodeIndex, "/_cluster/health")
+        .filter(health -> health.required("status").asString().equals(status))
+        .isPresent();
+  }
+
+  private Optional<JsonNode> findJson(int nodeIndex, String path) {
     try {
-      for (URI url : client.getUrls()) {
-        RestResponse response =
-            ClusterClient.createNodeClient(url, STATISTICS_TIMEOUT).get("/_kavra/stats");
-        if (!response.isSuccess()) {
-          return Optional.empty();
-        }
-        nodes.add(response.parseJson());
-      }
+      return Optional.of(
+              ClusterClient.createNodeClient(client.getAllUrls().get(nodeIndex), STATISTICS_TIMEOUT)
+                  .get(path))
+          .filter(RestResponse::isSuccess)
+          .map(RestResponse::parseJson);
     } catch (UncheckedIOException _) {
       return Optional.empty();
     }
-    return Optional.of(new ClusterSample(System.nanoTime(), nodes));
+  }
+
+  void killNode(int nodeIndex) {
+    ProcessHandle process = getLaunchedCluster().getProcess(nodeIndex);
+    process.destroyForcibly();
+    process.onExit().join();
   }
 
   ClusterSample takeSample() {
@@ -110,16 +161,8 @@ public final class ScenarioCluster {
     if (launchedCluster == null) {
       progress.accept("Restarting: kill every node now, and then start them again");
     } else {
-      for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
-        ProcessHandle process = launchedCluster.getProcess(nodeIndex);
-        process.destroyForcibly();
-        process.onExit().join();
-      }
-      try {
-        launchedCluster.startNodes();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      IntStream.range(0, nodeCount).forEach(this::killNode);
+      launchedCluster.startNodes();
     }
     waitUntil("every node has restarted", sample -> sample.countRestartsSince(before) == nodeCount);
   }

@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark.isolation;
 
+import com.kavra.search.benchmark.load.LoadSettings;
 import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.TrafficPlan;
 import com.kavra.search.benchmark.load.Variant;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 public record ScenarioContext(
     ScenarioCluster cluster,
     BiFunction<TrafficPlan, BooleanSupplier, RunResult> traffic,
+    LoadSettings settings,
     ListingGenerator listings,
     double peakRate,
     Duration phaseDuration,

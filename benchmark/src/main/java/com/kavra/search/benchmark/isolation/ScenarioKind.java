@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark.isolation;
 
+import com.kavra.search.benchmark.deployment.NodeSlowdown;
 import com.kavra.search.benchmark.load.RequestClass;
 import com.kavra.search.benchmark.load.Variant;
 import java.io.UncheckedIOException;
@@ -8,19 +9,43 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 
-/** The isolation scenarios. docs/internals/scheduling.md describes their phases and limits. */
+/**
+ * The isolation scenarios of docs/internals/scheduling.md, and the stress scenarios of
+ * docs/reference/benchmark.md.
+ */
 public enum ScenarioKind {
   EXPENSIVE_SEARCHES(Variant.MAIN),
   BACKLOG_DRAIN(Variant.MAIN),
   BACKLOG_RESTART(Variant.MAIN),
   OVERLOAD(Variant.MAIN),
   SEARCH_OVERLOAD(Variant.SEARCHES_ALONE),
-  WRITE_OVERLOAD(Variant.UPDATES_ALONE);
+  WRITE_OVERLOAD(Variant.UPDATES_ALONE),
+  RAMP_AFTER_LOAD,
+  ROLLING_RESTART,
+  EMPTY_DISK,
+  CLUSTER_CRASH,
+  STALLED_NODE,
+  CPU_CONTENTION,
+  SLOW_DISK;
 
   private final Variant peakVariant;
+  private final boolean isStress;
 
+  /** Creates an isolation scenario. */
   ScenarioKind(Variant peakVariant) {
     this.peakVariant = peakVariant;
+    this.isStress = false;
+  }
+
+  /** Creates a stress scenario. */
+  ScenarioKind() {
+    this.peakVariant = Variant.MAIN;
+    this.isStress = true;
+  }
+
+  /** Returns whether it uses a {@link StressRunner}, and clients with a short timeout. */
+  public boolean isStress() {
+    return isStress;
   }
 
   /** Returns the traffic whose highest sustained rate is the scenario's peak rate. */
@@ -38,6 +63,9 @@ public enum ScenarioKind {
   /** Runs the scenario. If a step fails, the result has the criteria so far and a missed one. */
   public ScenarioResult runScenario(ScenarioContext context) {
     List<Criterion> criteria = new ArrayList<>();
+    StressRunner runner = new StressRunner(context, criteria);
+    ColdNodeScenario coldNode = new ColdNodeScenario(context, criteria, runner);
+    SlowNodeScenario slowNode = new SlowNodeScenario(context, criteria, runner);
     try {
       switch (this) {
         case EXPENSIVE_SEARCHES -> new ExpensiveSearchScenario(context, criteria).runPhases();
@@ -48,10 +76,17 @@ public enum ScenarioKind {
                 .runPhases();
         case WRITE_OVERLOAD ->
             new OverloadScenario(context, criteria, peakVariant, RequestClass.WRITE).runPhases();
+        case RAMP_AFTER_LOAD -> coldNode.runRampAfterLoad();
+        case ROLLING_RESTART -> coldNode.runRollingRestart(context.cluster().getLaunchedCluster());
+        case EMPTY_DISK -> coldNode.runEmptyDiskRejoin();
+        case CLUSTER_CRASH -> coldNode.runClusterCrash();
+        case STALLED_NODE -> slowNode.runPhase(NodeSlowdown.STALLS);
+        case CPU_CONTENTION -> slowNode.runPhase(NodeSlowdown.CPU_CONTENTION);
+        case SLOW_DISK -> slowNode.runPhase(NodeSlowdown.SLOW_DISK);
       }
     } catch (IllegalStateException | UncheckedIOException | CompletionException e) {
       criteria.add(Criterion.requireAtMost("stopped", String.valueOf(e.getMessage()), 1, 0));
     }
-    return new ScenarioResult(this, List.copyOf(criteria));
+    return new ScenarioResult(this, List.copyOf(criteria), runner.getWindows());
   }
 }

@@ -2,6 +2,7 @@ package com.kavra.search.benchmark.load;
 
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.function.DoubleUnaryOperator;
 
 /** Poisson arrival times that never depend on responses. Confined to one thread. */
 public final class ArrivalProcess {
@@ -15,23 +16,23 @@ public final class ArrivalProcess {
 
   private final double ratePerNano;
   private final boolean hasBursts;
-  private final TrafficPlan.Surge surge;
+  private final DoubleUnaryOperator rateFactorByOffset;
   private final SplittableRandom random;
   private double nextOffsetNanos;
 
   public ArrivalProcess(double ratePerSecond, boolean hasBursts, long seed) {
-    this(ratePerSecond, hasBursts, TrafficPlan.Surge.NONE, Duration.ZERO, seed);
+    this(ratePerSecond, hasBursts, _ -> 1, Duration.ZERO, seed);
   }
 
   ArrivalProcess(
       double ratePerSecond,
       boolean hasBursts,
-      TrafficPlan.Surge surge,
+      DoubleUnaryOperator rateFactorByOffset,
       Duration leadIn,
       long seed) {
     this.ratePerNano = ratePerSecond / 1e9;
     this.hasBursts = hasBursts;
-    this.surge = surge;
+    this.rateFactorByOffset = rateFactorByOffset;
     this.random = new SplittableRandom(seed);
     this.nextOffsetNanos = (double) -leadIn.toNanos();
     advanceArrival();
@@ -43,7 +44,7 @@ public final class ArrivalProcess {
   }
 
   public void advanceArrival() {
-    double factor = surge.getFactorAt(nextOffsetNanos);
+    double factor = rateFactorByOffset.applyAsDouble(nextOffsetNanos);
     if (hasBursts) {
       boolean isInBurst = nextOffsetNanos % BURST_PERIOD_NANOS >= BURST_PERIOD_NANOS - BURST_NANOS;
       factor *= isInBurst ? BURST_FACTOR : QUIET_FACTOR;

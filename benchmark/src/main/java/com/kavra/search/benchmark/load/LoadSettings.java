@@ -22,4 +22,5 @@ public record LoadSettings(
     OptionalInt updateRate,
     double expensiveShare,
     Duration leadIn,
-    Duration window) {}
+    Duration window,
+    Duration requestTimeout) {}

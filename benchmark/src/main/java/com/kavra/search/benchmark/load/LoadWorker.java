@@ -63,9 +63,14 @@ final class LoadWorker {
         plan.getUpdateRate(context.settings()) / WriteSender.getUpdatesPerRequest(context);
     this.searchArrivals =
         new ArrivalProcess(
-            plan.getSearchRate() / workerCount, false, plan.surge(), leadIn, seeds.nextLong());
+            plan.getSearchRate() / workerCount,
+            false,
+            plan::getRateFactorAt,
+            leadIn,
+            seeds.nextLong());
     this.writeArrivals =
-        new ArrivalProcess(writeRate / workerCount, true, plan.surge(), leadIn, seeds.nextLong());
+        new ArrivalProcess(
+            writeRate / workerCount, true, plan::getRateFactorAt, leadIn, seeds.nextLong());
     this.searchSender =
         new SearchSender(
             context,

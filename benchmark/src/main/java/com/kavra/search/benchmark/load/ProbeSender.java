@@ -59,7 +59,8 @@ final class ProbeSender {
     long sentNanos = context.getOffsetNanos();
     nextProbeNanos = sentNanos + intervalNanos;
     Exchange.Request request =
-        context.createSearchRequest(probe.search().toJson(), true, RunContext.REQUEST_TIMEOUT);
+        context.createSearchRequest(
+            probe.search().toJson(), true, context.settings().requestTimeout());
     pool.submitExchange(
         new Exchange() {
           @Override

@@ -22,8 +22,6 @@ record RunContext(
     Executor checkExecutor,
     long startNanos) {
 
-  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-
   private static final Logger LOGGER = LoggerFactory.getLogger(RunContext.class);
 
   /** Returns the time since the run's start. It is negative during the lead-in. */

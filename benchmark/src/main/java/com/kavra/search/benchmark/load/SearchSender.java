@@ -72,7 +72,7 @@ final class SearchSender {
           context.createSearchRequest(
               search.toJson(),
               isChecked,
-              disconnects ? DISCONNECT_DELAY : RunContext.REQUEST_TIMEOUT);
+              disconnects ? DISCONNECT_DELAY : context.settings().requestTimeout());
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.OptionalDouble;
  * One run at {@code rate}, in the unit of its {@link Variant}.
  *
  * @param updateRate replaces the updates a second of the variant and of the {@link LoadSettings}
+ * @param ramp the time in which every rate rises linearly to its full value
  */
 public record TrafficPlan(
     Variant variant,
@@ -14,7 +15,11 @@ public record TrafficPlan(
     double rate,
     Duration duration,
     OptionalDouble updateRate,
-    Surge surge) {
+    Surge surge,
+    Duration ramp) {
+
+  private static final double FIRST_RAMP_FACTOR = 0.02;
+
   /** Why a run is made. */
   public enum Purpose {
     WARM_UP,
@@ -36,16 +41,27 @@ public record TrafficPlan(
 
   /** Creates a plan with a constant rate. */
   public TrafficPlan(Variant variant, Purpose purpose, double rate, Duration duration) {
-    this(variant, purpose, rate, duration, OptionalDouble.empty(), Surge.NONE);
+    this(variant, purpose, rate, duration, OptionalDouble.empty(), Surge.NONE, Duration.ZERO);
   }
 
   public TrafficPlan withUpdateRate(double updatesPerSecond) {
     return new TrafficPlan(
-        variant, purpose, rate, duration, OptionalDouble.of(updatesPerSecond), surge);
+        variant, purpose, rate, duration, OptionalDouble.of(updatesPerSecond), surge, ramp);
   }
 
   public TrafficPlan withSurge(Surge newSurge) {
-    return new TrafficPlan(variant, purpose, rate, duration, updateRate, newSurge);
+    return new TrafficPlan(variant, purpose, rate, duration, updateRate, newSurge, ramp);
+  }
+
+  public TrafficPlan withRamp(Duration newRamp) {
+    return new TrafficPlan(variant, purpose, rate, duration, updateRate, surge, newRamp);
+  }
+
+  /** Returns the factor of every rate at {@code offsetNanos} from the run's start. */
+  double getRateFactorAt(double offsetNanos) {
+    double rampFactor =
+        ramp.isZero() ? 1 : Math.clamp(offsetNanos / ramp.toNanos(), FIRST_RAMP_FACTOR, 1);
+    return rampFactor * surge.getFactorAt(offsetNanos);
   }
 
   double getSearchRate() {

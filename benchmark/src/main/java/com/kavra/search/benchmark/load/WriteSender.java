@@ -84,7 +84,7 @@ final class WriteSender {
         indexPath + pathAndQuery + refreshParameter,
         body,
         true,
-        RunContext.REQUEST_TIMEOUT);
+        context.settings().requestTimeout());
   }
 
   /** Returns whether the outcome is a correct answer, as "not found" after a delete is. */

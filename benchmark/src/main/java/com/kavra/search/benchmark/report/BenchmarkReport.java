@@ -27,7 +27,7 @@ public record BenchmarkReport(
     Map<Variant, Double> highestRates,
     List<FaultResult> faults,
     @Nullable ScalingResult scaling,
-    @Nullable ScenarioResult isolation,
+    List<ScenarioResult> scenarios,
     List<CheckResults.Summary> checks) {
 
   /** What was measured, and how to repeat it. */
@@ -48,7 +48,7 @@ public record BenchmarkReport(
 
   public boolean hasMissedScenarioLimit() {
     return (scaling != null && !scaling.missedLimits().isEmpty())
-        || (isolation != null && !isolation.isPassed());
+        || !scenarios.stream().allMatch(ScenarioResult::isPassed);
   }
 
   boolean isWaived(Check check) {

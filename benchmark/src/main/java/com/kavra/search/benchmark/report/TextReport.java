@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.deployment.ServerUsage;
 import com.kavra.search.benchmark.isolation.ScenarioResult;
+import com.kavra.search.benchmark.isolation.WindowVerdict;
 import com.kavra.search.benchmark.load.RequestClass;
 import com.kavra.search.benchmark.load.RunResult;
 import com.kavra.search.benchmark.load.RunResult.Latency;
@@ -82,9 +83,7 @@ public final class TextReport {
     if (report.scaling() != null) {
       appendScaling(report.scaling(), lines);
     }
-    if (report.isolation() != null) {
-      appendIsolation(report.isolation(), lines);
-    }
+    report.scenarios().forEach(scenario -> appendScenario(scenario, lines));
     appendChecks(report, lines);
     return String.join("\n", lines) + "\n";
   }
@@ -187,11 +186,15 @@ public final class TextReport {
     scaling.missedLimits().forEach(limit -> lines.add("- " + limit));
   }
 
-  private static void appendIsolation(ScenarioResult result, List<String> lines) {
+  private static void appendScenario(ScenarioResult result, List<String> lines) {
     lines.add("\n## Scenario %s\n".formatted(formatName(result.kind())));
     lines.add("| Phase | Measure | Value | Limit | Verdict |");
     lines.add("|---|---|---|---|---|");
     result.criteria().forEach(criterion -> lines.add(criterion.formatRow()));
+    if (!result.windows().isEmpty()) {
+      lines.add("\n" + WindowVerdict.TABLE_HEADER);
+      result.windows().forEach(window -> lines.add(window.formatRow()));
+    }
   }
 
   private static void appendChecks(BenchmarkReport report, List<String> lines) {

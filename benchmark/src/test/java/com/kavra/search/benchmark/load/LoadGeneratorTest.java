@@ -117,7 +117,8 @@ class LoadGeneratorTest {
             OptionalInt.empty(),
             0.02,
             Duration.ZERO,
-            Duration.ofSeconds(1));
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(30));
     ExpectedState state = new ExpectedState(new ListingGenerator(1, 10_000));
     try (FakeServer server = new FakeServer(handler)) {
       ClusterClient client = new ClusterClient(List.of(server.getUrl()));
