@@ -37,7 +37,6 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <lucene.version>10.6.1</lucene.version>
-    <ratis.version>3.3.0</ratis.version>
     <!-- bin/kavra builds elsewhere, so that its unchecked classes never satisfy a checked build. -->
     <output.directory>target</output.directory>
     <excludedGroups>long</excludedGroups>
@@ -164,19 +163,9 @@
         <version>${lucene.version}</version>
       </dependency>
       <dependency>
-        <groupId>org.apache.ratis</groupId>
-        <artifactId>ratis-server</artifactId>
-        <version>${ratis.version}</version>
-      </dependency>
-      <dependency>
         <groupId>com.google.jimfs</groupId>
         <artifactId>jimfs</artifactId>
         <version>1.3.2</version>
-      </dependency>
-      <dependency>
-        <groupId>org.apache.ratis</groupId>
-        <artifactId>ratis-metrics-default</artifactId>
-        <version>${ratis.version}</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

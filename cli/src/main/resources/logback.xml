@@ -11,7 +11,6 @@
     <neverBlock>true</neverBlock>
     <appender-ref ref="stderr"/>
   </appender>
-  <logger name="org.apache.ratis" level="${KAVRA_RATIS_LOG_LEVEL:-ERROR}"/>
   <root level="${KAVRA_LOG_LEVEL:-INFO}">
     <appender-ref ref="event-loop"/>
   </root>

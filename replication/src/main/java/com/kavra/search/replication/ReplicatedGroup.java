@@ -64,9 +64,6 @@ public interface ReplicatedGroup<R> {
    */
   CompletableFuture<List<NodeId>> changeVoters(long changeNumber, List<NodeId> newVoters);
 
-  /** Returns whether {@link #setLearners} has an effect. */
-  boolean supportsLearners();
-
   /**
    * Sets the nodes that receive the log without voting, whenever this replica leads. Each must have
    * opened the group as a joiner. A learner applies every entry and passes read barriers, and no

@@ -19,7 +19,6 @@ final class ProductClasses {
                       .map(module -> "com.kavra.search." + module)
                       .toList())
               .stream()
-              .filter(type -> !type.getPackageName().endsWith(".ratis"))
               // It cannot load without the optional Vector API.
               .filter(type -> !type.getSimpleName().equals("VectorCompaction"))
               .sorted(Comparator.comparing(JavaClass::getName))

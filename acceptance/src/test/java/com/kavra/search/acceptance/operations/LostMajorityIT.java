@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,9 +95,8 @@ final class LostMajorityIT {
   }
 
   @Test
-  void ratisIndexWithoutAMajorityBecomesDeletable(@TempDir Path directory) throws IOException {
-    try (TestCluster cluster =
-        TestCluster.start(directory, 3, Map.of("replication.log", "ratis"))) {
+  void indexWithoutAMajorityBecomesDeletable(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
       RestClient client = cluster.getClient(0);
       client.put("/listings", "{\"settings\":{\"number_of_replicas\":0}}").requireSuccess();
       waitUntilRecovered(cluster);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replays the log of {@link GeneratedWrites} that each release left when it was killed. */
 final class CrashedLogIT {
@@ -27,10 +27,11 @@ final class CrashedLogIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void replayGivesTheOutcomesOfTheEarlierRelease(int formatVersion) throws IOException {
+  @CsvSource({"1,builtin", "2,builtin", "3,builtin", "1,ratis", "2,ratis", "3,ratis"})
+  void replayGivesTheOutcomesOfTheEarlierRelease(int formatVersion, String logType)
+      throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 1, Map.of(), HTTP_PORT)) {
-      getFixture(formatVersion).assertSameAnswers(cluster);
+      getFixture(formatVersion, logType).assertSameAnswers(cluster);
     }
   }
 
@@ -39,11 +40,17 @@ final class CrashedLogIT {
   @Tag("long")
   @EnabledIfSystemProperty(named = VERSION_PROPERTY, matches = ".+")
   void writeFixture() throws Exception {
-    StoredFormatFixture fixture = getFixture(Integer.getInteger(VERSION_PROPERTY));
+    String logType = System.getProperty("kavra.log.type", "builtin");
+    StoredFormatFixture fixture = getFixture(Integer.getInteger(VERSION_PROPERTY), logType);
     assertThat(fixture.directory()).doesNotExist();
     try {
       PreviousRelease.runClusterCommand(
-          "start", directory, "--nodes=1", "--base-port=" + HTTP_PORT, "--heap=256m");
+          "start",
+          directory,
+          "--nodes=1",
+          "--base-port=" + HTTP_PORT,
+          "--heap=256m",
+          "--set=replication.log=" + logType);
       LocalNode node = LocalCluster.find(directory).orElseThrow().getNode(0);
       GeneratedWrites writes = GeneratedWrites.sendWrites(node.getClient(), 1);
       node.kill();
@@ -56,10 +63,11 @@ final class CrashedLogIT {
     }
   }
 
-  private static StoredFormatFixture getFixture(int formatVersion) {
+  private static StoredFormatFixture getFixture(int formatVersion, String logType) {
     return new StoredFormatFixture(
         StoredFormatFixture.ROOT
             .resolveSibling("crashed-logs")
-            .resolve("version-" + formatVersion));
+            .resolve(
+                "version-" + formatVersion + (logType.equals("builtin") ? "" : "-" + logType)));
   }
 }

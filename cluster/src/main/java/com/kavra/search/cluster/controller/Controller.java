@@ -93,7 +93,7 @@ final class Controller {
             localMap,
             group,
             shardClient,
-            new MapCommitter(localMap, group, reports, executor),
+            new MapCommitter(localMap, group, executor),
             new TaskRunner(executor, reconciliation::requestRun),
             reports);
     poller = new NodePoller(context);

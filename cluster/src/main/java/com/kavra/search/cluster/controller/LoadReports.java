@@ -38,7 +38,6 @@ final class LoadReports implements ReplicaStates {
 
   private final Map<NodeId, Map<GroupId, ReplicaReport>> reportsByNode = new HashMap<>();
   private final Map<NodeId, List<GroupId>> unusableReplicasByNode = new HashMap<>();
-  private final Map<NodeId, Integer> maxReplicaCounts = new HashMap<>();
   private final Map<NodeId, Long> spareDiskBytesByNode = new HashMap<>();
 
   /** For each failed joiner, the number of poll intervals since its last attempt. */
@@ -83,7 +82,6 @@ final class LoadReports implements ReplicaStates {
                 ? computeHighestAppliedIndexes()
                 : null);
     unusableReplicasByNode.put(nodeId, nodeReport.unusableReplicas());
-    maxReplicaCounts.put(nodeId, nodeReport.maxReplicaCount());
     spareDiskBytesByNode.put(nodeId, nodeReport.spareDiskBytes());
     memoryReports.putReport(nodeId, nodeReport.columnMemory());
     if (nodeReport.hasFailingDisk()) {
@@ -105,7 +103,6 @@ final class LoadReports implements ReplicaStates {
     catchUpIndexesByNode.remove(nodeId);
     reportsByNode.remove(nodeId);
     unusableReplicasByNode.remove(nodeId);
-    maxReplicaCounts.remove(nodeId);
     spareDiskBytesByNode.remove(nodeId);
     memoryReports.putReport(nodeId, null);
     failedJoiners.keySet().removeIf(joiner -> joiner.nodeId().equals(nodeId));
@@ -209,11 +206,6 @@ final class LoadReports implements ReplicaStates {
   @Override
   public long getSpareDiskBytes(NodeId nodeId) {
     return spareDiskBytesByNode.getOrDefault(nodeId, Long.MAX_VALUE);
-  }
-
-  @Override
-  public int getMaxReplicaCount(NodeId nodeId) {
-    return maxReplicaCounts.getOrDefault(nodeId, Integer.MAX_VALUE);
   }
 
   @Override

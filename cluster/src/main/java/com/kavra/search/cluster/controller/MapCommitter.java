@@ -6,8 +6,6 @@ import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.DefinitionLimits;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.UpdateFragments;
-import com.kavra.search.cluster.planner.ReplicaCapacity;
-import com.kavra.search.cluster.planner.ReplicaStates;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -31,7 +29,6 @@ import tools.jackson.core.JacksonException;
 final class MapCommitter {
   private final LocalClusterMap localMap;
   private final ReplicatedGroup<Boolean> group;
-  private final ReplicaStates states;
   private final CoalescedOperation<Void> flush;
   private final List<Decision> queuedDecisions = new ArrayList<>();
 
@@ -39,14 +36,9 @@ final class MapCommitter {
       Function<ClusterMap, List<? extends MapChange>> planChanges,
       CompletableFuture<ClusterMap> result) {}
 
-  MapCommitter(
-      LocalClusterMap localMap,
-      ReplicatedGroup<Boolean> group,
-      ReplicaStates states,
-      SerialExecutor executor) {
+  MapCommitter(LocalClusterMap localMap, ReplicatedGroup<Boolean> group, SerialExecutor executor) {
     this.localMap = localMap;
     this.group = group;
-    this.states = states;
     flush = new CoalescedOperation<>(executor, this::appendQueuedDecisions);
   }
 
@@ -74,7 +66,6 @@ final class MapCommitter {
         if (!planned.isEmpty()) {
           checkEncoding(planned);
           ClusterMap changed = working.applyChanges(planned);
-          ReplicaCapacity.checkNewShards(working, changed, states);
           DefinitionLimits.PROCESS.checkGrowth(working, changed);
           working = changed;
           changes.addAll(planned);

@@ -151,10 +151,7 @@ final class Rebalancer {
             .flatMap(shard -> context.reports().getShardLoads(shard).stream())
             .mapToLong(GenerationLoad::sizeBytes)
             .sum();
-    return new LayoutContext(
-        clusterBytes,
-        context.settings().maxGroupBytes(),
-        context.metadataGroup().supportsLearners());
+    return new LayoutContext(clusterBytes, context.settings().maxGroupBytes());
   }
 
   private boolean hasPlacementWork(ClusterMap map) {

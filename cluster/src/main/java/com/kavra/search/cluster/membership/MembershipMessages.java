@@ -38,7 +38,7 @@ public final class MembershipMessages {
    *
    * @param mapVersion the node's version after the poll's updates
    * @param unusableReplicas the groups whose replica must be deleted and copied again
-   * @param maxReplicaCount how many open replicas its memory holds
+   * @param maxReplicaCount unlimited; only a controller of release 0.3.0 reads it
    * @param hasFailingDisk whether writes to its data directory fail or hang
    * @param lacksDiskReserve true from when it loses the disk reserve until twice that is free
    * @param spareDiskBytes its free disk space less 1.25 times the reserve; may be negative

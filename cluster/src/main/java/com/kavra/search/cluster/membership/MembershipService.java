@@ -185,7 +185,7 @@ public final class MembershipService {
         localMap.getMap().getVersion(),
         reports,
         reconciler.getUnusableReplicas(),
-        host.getMaxReplicaCount(),
+        /* maxReplicaCount= */ Integer.MAX_VALUE,
         epochMonitor.isDiskFailing(),
         lacksDiskReserve,
         directory.getFreeBytes() - diskReserveBytes * 5 / 4,

@@ -32,9 +32,6 @@ public interface ReplicaHost {
   /** Returns whether a recovery has given up the group, whose replica must stay closed. */
   boolean isAbandoned(GroupId groupId, ClusterMap map);
 
-  /** Returns how many open replicas the memory of this node holds. */
-  int getMaxReplicaCount();
-
   /** Returns the free disk space without which this node cannot join a group. */
   long getDiskReserveBytes();
 

@@ -182,9 +182,7 @@ public final class ClusterNode {
             replicas,
             settings.node().toNodeInfo(directory.getNodeId()),
             settings.seeds());
-    recoveryAdmin =
-        new RecoveryAdmin(
-            environment, mapSource, admin, shardClient, resources.logFactory().canForceVoters());
+    recoveryAdmin = new RecoveryAdmin(environment, mapSource, admin, shardClient);
     recoveryParticipant =
         new RecoveryParticipant(
             environment,

@@ -155,11 +155,6 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   @Override
-  public int getMaxReplicaCount() {
-    return replication.getMaxReplicaCount();
-  }
-
-  @Override
   public long getDiskReserveBytes() {
     return replication.getDiskReserveBytes();
   }

@@ -32,8 +32,7 @@ final class CopyCountPolicy {
     int configuredCount = Math.min(index.getCopyCount(), nodeCount);
     if (shards.isEmpty()
         || context.maxGroupBytes() == 0
-        || index.settings().hasValue(IndexSetting.NUMBER_OF_REPLICAS)
-        || !context.supportsSearchReplicas()) {
+        || index.settings().hasValue(IndexSetting.NUMBER_OF_REPLICAS)) {
       return configuredCount;
     }
     long hostCount =

@@ -6,9 +6,8 @@ package com.kavra.search.cluster.planner;
  * @param clusterBytes the size of one copy of all indices
  * @param maxGroupBytes the size above which a group of nodes with further copies is split, or 0 if
  *     no copy is added unasked
- * @param supportsSearchReplicas false if the log library makes every copy a voter
  */
-public record LayoutContext(long clusterBytes, long maxGroupBytes, boolean supportsSearchReplicas) {
+public record LayoutContext(long clusterBytes, long maxGroupBytes) {
   /** For an index that holds no data yet. The first run of the planner corrects its voters. */
-  static final LayoutContext NEW_INDEX = new LayoutContext(0, 0, true);
+  static final LayoutContext NEW_INDEX = new LayoutContext(0, 0);
 }

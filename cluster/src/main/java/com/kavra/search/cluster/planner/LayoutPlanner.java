@@ -76,10 +76,7 @@ public final class LayoutPlanner {
     copyCount =
         CopyCountPolicy.computeCopyCount(
             index, currentShards, totalBytes, candidates.size(), context);
-    voterCount =
-        context.supportsSearchReplicas()
-            ? Math.min(copyCount, index.getMaxVoterCount())
-            : copyCount;
+    voterCount = Math.min(copyCount, index.getMaxVoterCount());
     int shardCountForSize =
         (int) Math.min(partitionCount, Math.ceilDiv(totalBytes, MAX_SHARD_BYTES));
     minShardCount =

@@ -20,9 +20,6 @@ public interface ReplicaStates {
   /** Returns the disk space that moves can take on the node without stopping its writes. */
   long getSpareDiskBytes(NodeId nodeId);
 
-  /** Returns how many open replicas the memory of the node holds. */
-  int getMaxReplicaCount(NodeId nodeId);
-
   /**
    * Returns whether the node has lacked the disk reserve for so long that its unusable copies are
    * replaced.

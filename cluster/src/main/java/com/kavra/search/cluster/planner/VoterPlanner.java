@@ -1,7 +1,6 @@
 package com.kavra.search.cluster.planner;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Multiset;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
@@ -41,9 +40,6 @@ public final class VoterPlanner {
   /** Returns the changes that start the next voter change of each group that needs one. */
   public static List<MapChange> startVoterChanges(ClusterMap map, ReplicaStates states) {
     List<MapChange> changes = new ArrayList<>();
-    Multiset<NodeId> replicaCounts = ReplicaCapacity.countReplicas(map);
-    Predicate<NodeId> hasCapacity =
-        nodeId -> replicaCounts.count(nodeId) < states.getMaxReplicaCount(nodeId);
     planNextVoters(
             map,
             map.getMetadataGroup(),
@@ -51,7 +47,7 @@ public final class VoterPlanner {
             List.of(),
             MetadataReplica.GROUP_ID,
             states,
-            hasCapacity)
+            _ -> true)
         .ifPresent(membership -> changes.add(new MapChange.PutMetadataGroup(membership)));
     Map<NodeId, Integer> incomingCopyCounts = new HashMap<>();
     map.getShards().stream()
@@ -67,17 +63,13 @@ public final class VoterPlanner {
               groupId,
               states,
               nodeId ->
-                  hasCapacity.test(nodeId)
-                      && incomingCopyCounts.getOrDefault(nodeId, 0)
-                          < (states.hasFailedToJoin(nodeId, groupId)
-                              ? MAX_RETRIED_COPIES_PER_NODE
-                              : MAX_INCOMING_COPIES_PER_NODE))
+                  incomingCopyCounts.getOrDefault(nodeId, 0)
+                      < (states.hasFailedToJoin(nodeId, groupId)
+                          ? MAX_RETRIED_COPIES_PER_NODE
+                          : MAX_INCOMING_COPIES_PER_NODE))
           .ifPresent(
               membership -> {
                 countIncomingCopies(membership, incomingCopyCounts);
-                membership.nextVoters().stream()
-                    .filter(nodeId -> !shard.membership().isHostedBy(nodeId))
-                    .forEach(replicaCounts::add);
                 changes.add(new MapChange.PutShard(shard.withMembership(membership)));
               });
     }

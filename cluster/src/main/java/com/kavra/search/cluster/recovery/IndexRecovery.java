@@ -163,9 +163,7 @@ final class IndexRecovery {
           "shard %s is still copying partition %s to shard %s; run the recovery again",
           move.source(), move.partition(), move.target());
     }
-    if (groups.plan().canForceVoters()) {
-      incompleteOwners = survey.findIncompleteOwners();
-    }
+    incompleteOwners = survey.findIncompleteOwners();
     importCommands = Maps.toMap(survivors.keySet(), survey::planImportCommands);
     return removeDuplicates(survey);
   }

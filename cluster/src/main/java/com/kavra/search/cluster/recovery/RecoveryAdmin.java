@@ -37,16 +37,13 @@ public final class RecoveryAdmin {
   private final MapExchange mapSource;
   private final ClusterAdmin admin;
   private final ShardClient shardClient;
-  private final boolean canForceVoters;
   private final AtomicBoolean isRecovering = new AtomicBoolean();
 
   public RecoveryAdmin(
       NodeEnvironment environment,
       MapExchange mapSource,
       ClusterAdmin admin,
-      ShardClient shardClient,
-      boolean canForceVoters) {
-    this.canForceVoters = canForceVoters;
+      ShardClient shardClient) {
     this.environment = environment;
     this.mapSource = mapSource;
     this.admin = admin;
@@ -55,8 +52,7 @@ public final class RecoveryAdmin {
 
   /** Returns what {@link #recoverGroups} would do now. Changes nothing. */
   public CompletableFuture<RecoveryPlan> planRecovery() {
-    return surveyNodes()
-        .thenApply(surveys -> RecoveryPlan.create(mapSource.getMap(), surveys, canForceVoters));
+    return surveyNodes().thenApply(surveys -> RecoveryPlan.create(mapSource.getMap(), surveys));
   }
 
   /** Carries out the current plan, or fails with a 409 unless that has {@code confirmationCode}. */
@@ -68,7 +64,7 @@ public final class RecoveryAdmin {
         .thenCompose(_ -> surveyNodes())
         .thenComposeAsync(
             surveys -> {
-              RecoveryPlan plan = RecoveryPlan.create(mapSource.getMap(), surveys, canForceVoters);
+              RecoveryPlan plan = RecoveryPlan.create(mapSource.getMap(), surveys);
               if (plan.isEmpty() || !plan.computeConfirmationCode().equals(confirmationCode)) {
                 throw ErrorType.VERSION_CONFLICT.createException(
                     "[%s] is not the confirmation code of the current plan; request the plan again",
@@ -134,8 +130,7 @@ public final class RecoveryAdmin {
                 throw ErrorType.VERSION_CONFLICT.createException(
                     "another node stopped answering; request the plan again");
               }
-              return runPlan(
-                  RecoveryPlan.create(mapSource.getMap(), surveys, canForceVoters), surveys);
+              return runPlan(RecoveryPlan.create(mapSource.getMap(), surveys), surveys);
             },
             environment.executor());
   }

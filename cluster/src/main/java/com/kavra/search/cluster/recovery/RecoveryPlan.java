@@ -9,7 +9,6 @@ import com.google.common.hash.Hashing;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.shard.ShardService;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -29,14 +28,12 @@ import org.jspecify.annotations.Nullable;
  * What a recovery would do.
  *
  * @param expelledNodes every member that does not answer
- * @param canForceVoters false if the log library cannot continue a group from a minority
  */
 public record RecoveryPlan(
     ClusterMap map,
     List<NodeId> expelledNodes,
     List<LostGroup> groups,
-    List<ClosedCopy> closedCopies,
-    boolean canForceVoters) {
+    List<ClosedCopy> closedCopies) {
 
   /**
    * A replica on {@code host} that an interrupted recovery has closed in favour of {@code
@@ -61,24 +58,17 @@ public record RecoveryPlan(
     }
   }
 
-  static RecoveryPlan create(ClusterMap map, Map<NodeId, Survey> surveys, boolean canForceVoters) {
+  static RecoveryPlan create(ClusterMap map, Map<NodeId, Survey> surveys) {
     List<NodeId> silentNodes =
         map.getNodes().stream()
             .map(NodeInfo::id)
             .filter(nodeId -> !surveys.containsKey(nodeId))
             .toList();
-    RecoveryPlan plan =
-        new RecoveryPlan(
-            map,
-            silentNodes,
-            findLostGroups(map, silentNodes, surveys),
-            surveys.values().stream().flatMap(survey -> survey.closedCopies().stream()).toList(),
-            canForceVoters);
-    if (!canForceVoters && plan.findMetadataGroup().isPresent()) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "recovery of the metadata group needs replication.log=builtin");
-    }
-    return plan;
+    return new RecoveryPlan(
+        map,
+        silentNodes,
+        findLostGroups(map, silentNodes, surveys),
+        surveys.values().stream().flatMap(survey -> survey.closedCopies().stream()).toList());
   }
 
   /**

@@ -69,7 +69,7 @@ final class ShardSuspension {
     return groups
         .awaitAll(
             lostGroups.values().stream()
-                .filter(group -> !group.candidates().isEmpty() && groups.plan().canForceVoters())
+                .filter(group -> !group.candidates().isEmpty())
                 .map(this::addPendingShard))
         .thenCompose(_ -> suspendPendingShards())
         .thenApply(_ -> survivors);

@@ -94,11 +94,6 @@ final class PlacementModel implements ReplicaStates {
   }
 
   @Override
-  public int getMaxReplicaCount(NodeId nodeId) {
-    return Integer.MAX_VALUE;
-  }
-
-  @Override
   public boolean hasFailedToJoin(NodeId nodeId, GroupId groupId) {
     return groupsWithFailedJoins.contains(groupId);
   }
@@ -213,7 +208,7 @@ final class PlacementModel implements ReplicaStates {
             map,
             getIndex(),
             _ -> indexBytes / getIndex().slotCount(),
-            new LayoutContext(indexBytes, maxGroupBytes, true));
+            new LayoutContext(indexBytes, maxGroupBytes));
     apply(layout);
     List<MapChange> searchReplicaChanges = SearchReplicaPlanner.planChanges(map, this);
     apply(searchReplicaChanges);

@@ -158,11 +158,6 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
-  public boolean supportsLearners() {
-    return log.supportsLearners();
-  }
-
-  @Override
   public void setLearners(List<NodeId> learners) {
     log.setLearners(learners);
   }

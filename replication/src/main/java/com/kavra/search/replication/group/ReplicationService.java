@@ -89,11 +89,6 @@ public final class ReplicationService {
     registerHandlers();
   }
 
-  /** Returns how many open replicas the memory of this node holds. */
-  public int getMaxReplicaCount() {
-    return logFactory.getMaxLogCount();
-  }
-
   /** Returns the free disk space without which this node cannot join a group. */
   public long getDiskReserveBytes() {
     return logFactory.getDiskReserveBytes();

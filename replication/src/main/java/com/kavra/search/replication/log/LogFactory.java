@@ -33,10 +33,7 @@ public interface LogFactory {
       long minimumIndex,
       LogListener listener);
 
-  /**
-   * Returns the entry before the first stored one, which is committed. Ratis does not store its
-   * term, and gives that of the next entry. Blocks.
-   */
+  /** Returns the entry before the first stored one, which is committed. Blocks. */
   LogPosition readBasePosition(Path directory) throws IOException;
 
   /** Passes the stored entries, committed or not, to {@code consumer} in order. Blocks. */
@@ -62,11 +59,6 @@ public interface LogFactory {
   /** Selects the messages of the logs that are opened later. */
   default void setFeatureVersion(FeatureVersion version) {}
 
-  /** Returns how many open logs the memory of this node holds. */
-  default int getMaxLogCount() {
-    return Integer.MAX_VALUE;
-  }
-
   /** Returns the free disk space without which this node cannot join a group. */
   default long getDiskReserveBytes() {
     return 0;
@@ -75,10 +67,5 @@ public interface LogFactory {
   /** Returns the heap of the entries that the open logs cache. */
   default long getMemoryBytes() {
     return 0;
-  }
-
-  /** Returns whether the logs support {@link ReplicatedLog#forceSoleVoter}. */
-  default boolean canForceVoters() {
-    return true;
   }
 }

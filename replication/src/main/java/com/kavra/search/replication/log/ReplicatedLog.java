@@ -33,9 +33,7 @@ public interface ReplicatedLog {
   List<LogEntry> readCommitted(long firstIndex, int maxBytes);
 
   /** Like {@link #readCommitted}, but includes the entries that are not known to be committed. */
-  default List<LogEntry> readStored(long firstIndex, int maxBytes) {
-    throw new UnsupportedOperationException("only the built-in log reads uncommitted entries");
-  }
+  List<LogEntry> readStored(long firstIndex, int maxBytes);
 
   /** Returns about the size of the result of {@link #readCommitted}. */
   default long measureCommitted(long firstIndex, int maxBytes) {
@@ -119,8 +117,6 @@ public interface ReplicatedLog {
    * @return the index of the last payload
    */
   long forceSoleVoter(LongFunction<List<byte[]>> createPayloads);
-
-  boolean supportsLearners();
 
   /**
    * Sets the nodes that get the committed entries whenever this member leads. May be called on any

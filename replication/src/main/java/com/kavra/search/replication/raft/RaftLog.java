@@ -261,11 +261,6 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean supportsLearners() {
-    return true;
-  }
-
-  @Override
   public void setLearners(List<NodeId> learners) {
     member.runIfActive(() -> member.setLearners(learners));
   }

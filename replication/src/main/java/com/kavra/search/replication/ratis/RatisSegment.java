@@ -1,16 +1,16 @@
 package com.kavra.search.replication.ratis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,12 +19,9 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
 /**
- * One file of a Ratis log, which is checked before Ratis reads it. Ratis refuses a write that a
- * crash has torn, and reports damage like any other I/O error.
+ * One file of a Ratis log.
  *
  * <pre>
  * file:   "RaftLog1", records, preallocated zeros
@@ -37,7 +34,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 record RatisSegment(Path file, long previousIndex, boolean isOpen) {
   private static final Pattern FILE_NAME =
       Pattern.compile("log_(?<open>inprogress_)?(?<index>[0-9]+)(-[0-9]+)?");
-  private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
 
   /** Returns the segments below {@code directory}, oldest first. */
   static List<RatisSegment> listSegments(Path directory) throws IOException {
@@ -57,10 +54,11 @@ record RatisSegment(Path file, long previousIndex, boolean isOpen) {
   }
 
   /**
-   * Drops a torn tail, and returns the index of the last entry. A tail is torn if it follows {@code
-   * acknowledgedIndex}, or, without that, if it is one invalid record and then only zeros.
+   * Returns the index of the last intact entry, or throws {@link CorruptLogException} if more than
+   * a torn tail follows it. A tail is torn if it follows {@code acknowledgedIndex}, or, without
+   * that, if it is one invalid record and then only zeros.
    */
-  long recoverRecords(OptionalLong acknowledgedIndex) throws IOException {
+  long verifyRecords(OptionalLong acknowledgedIndex) throws IOException {
     byte[] content = UnreadableLogException.readFile(file);
     int writtenLength = content.length;
     while (writtenLength > 0 && content[writtenLength - 1] == 0) {
@@ -81,7 +79,6 @@ record RatisSegment(Path file, long previousIndex, boolean isOpen) {
         if (!isOpen || !isTorn) {
           throw new CorruptLogException("entry %d in %s is damaged".formatted(lastIndex + 1, file));
         }
-        truncateFile(offset);
         break;
       }
       offset = (int) recordEnd;
@@ -97,32 +94,26 @@ record RatisSegment(Path file, long previousIndex, boolean isOpen) {
 
   /** Returns the entries up to the first record that is not intact. */
   List<LogEntry> readEntries() throws IOException {
-    return readRecords().stream().map(RatisIds::toEntry).toList();
-  }
-
-  /** Like {@link #readEntries}, in the library's own form. */
-  List<LogEntryProto> readRecords() throws IOException {
     byte[] content = UnreadableLogException.readFile(file);
-    List<LogEntryProto> entries = new ArrayList<>();
+    List<LogEntry> entries = new ArrayList<>();
     for (int offset = HEADER.length;
         offset < content.length && isIntact(content, offset, findRecordEnd(content, offset));
         offset = (int) findRecordEnd(content, offset)) {
-      CodedInputStream input =
-          CodedInputStream.newInstance(content, offset, content.length - offset);
-      entries.add(LogEntryProto.parseFrom(input.readByteBuffer()));
+      BinaryReader reader = new BinaryReader(content, offset, content.length - offset);
+      entries.add(RatisEntryDecoder.decodeEntry(reader.readByteArray()));
     }
     return entries;
   }
 
   /** Returns {@code offset} if no valid length is stored there. */
   private static long findRecordEnd(byte[] content, int offset) {
-    CodedInputStream input = CodedInputStream.newInstance(content, offset, content.length - offset);
+    BinaryReader reader = new BinaryReader(content, offset, content.length - offset);
     try {
-      long bodyLength = input.readRawVarint32();
+      long bodyLength = reader.readVarInt();
       return bodyLength < 0
           ? offset
-          : bodyLength + offset + input.getTotalBytesRead() + Integer.BYTES;
-    } catch (IOException _) {
+          : bodyLength + content.length - reader.getRemainingBytes() + Integer.BYTES;
+    } catch (IndexOutOfBoundsException _) {
       return offset;
     }
   }
@@ -133,11 +124,5 @@ record RatisSegment(Path file, long previousIndex, boolean isOpen) {
         && recordEnd <= content.length
         && ByteBuffer.wrap(content).getInt(checksumOffset)
             == Crc32c.computeChecksum(content, offset, checksumOffset - offset);
-  }
-
-  private void truncateFile(int length) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      channel.truncate(length).force(true);
-    }
   }
 }

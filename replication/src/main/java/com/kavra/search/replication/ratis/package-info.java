@@ -1,4 +1,4 @@
-/** The replicated log on Apache Ratis. No Ratis type appears outside this package. */
+/** Migrates the logs that releases up to 0.3.0 wrote with {@code replication.log=ratis}. */
 @NullMarked
 package com.kavra.search.replication.ratis;
 

@@ -59,11 +59,6 @@ record CapturingLogFactory(LogFactory delegate, Consumer<ReplicatedLog> logConsu
   }
 
   @Override
-  public int getMaxLogCount() {
-    return delegate.getMaxLogCount();
-  }
-
-  @Override
   public long getDiskReserveBytes() {
     return delegate.getDiskReserveBytes();
   }
@@ -71,10 +66,5 @@ record CapturingLogFactory(LogFactory delegate, Consumer<ReplicatedLog> logConsu
   @Override
   public long getMemoryBytes() {
     return delegate.getMemoryBytes();
-  }
-
-  @Override
-  public boolean canForceVoters() {
-    return delegate.canForceVoters();
   }
 }

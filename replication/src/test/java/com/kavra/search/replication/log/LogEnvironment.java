@@ -26,7 +26,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.awaitility.Awaitility;
 
 /** Where the log contract runs: simulated machines, or real threads, sockets and files. */
@@ -88,16 +87,12 @@ public interface LogEnvironment extends AutoCloseable {
   /** Loopback sockets and a real directory. */
   final class Real implements LogEnvironment {
     private final Path directory;
-    private final Function<Transport, LogFactory> logFactoryProvider;
     private final List<InetSocketAddress> addresses;
     private final ExecutorService fileExecutor = Executors.newCachedThreadPool();
     private final ThreadSerialExecutor timerExecutor = new ThreadSerialExecutor("timer");
 
-    /** {@code logFactoryProvider} is null for the Raft log. */
-    public Real(Path directory, Function<Transport, LogFactory> logFactoryProvider) {
+    public Real(Path directory) {
       this.directory = directory;
-      this.logFactoryProvider =
-          logFactoryProvider == null ? this::createRaftLogs : logFactoryProvider;
       // Below the ephemeral range, where a connection could take a port before its host listens.
       addresses =
           ThreadLocalRandom.current()
@@ -132,7 +127,7 @@ public interface LogEnvironment extends AutoCloseable {
       ThreadSerialExecutor groupExecutor = new ThreadSerialExecutor("group-" + number);
       return new Host(
           transport,
-          logFactoryProvider.apply(transport),
+          createRaftLogs(transport),
           timerExecutor,
           groupExecutor,
           fileExecutor,

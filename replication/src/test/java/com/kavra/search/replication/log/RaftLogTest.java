@@ -5,6 +5,6 @@ import java.nio.file.Path;
 final class RaftLogTest extends LogContract {
   @Override
   LogEnvironment createEnvironment(Path directory) {
-    return new LogEnvironment.Real(directory, null);
+    return new LogEnvironment.Real(directory);
   }
 }

@@ -11,7 +11,6 @@ import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
 import com.kavra.search.replication.group.ListStateMachine;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.replication.log.LogEnvironment.Host;
-import com.kavra.search.replication.ratis.RatisLogFactory;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -87,9 +86,7 @@ final class ReplicationCostTest {
   }
 
   private ReplicatedGroup<Integer> startGroups() {
-    environment =
-        new LogEnvironment.Real(
-            directory, Boolean.getBoolean("kavra.ratis") ? RatisLogFactory::new : null);
+    environment = new LogEnvironment.Real(directory);
     ReplicationSettings defaults = ReplicationSettings.DEFAULT;
     ReplicationSettings settings =
         new ReplicationSettings(

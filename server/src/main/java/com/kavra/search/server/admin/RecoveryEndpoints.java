@@ -79,9 +79,6 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
     if (map.isBeingRestored(map.getNewestDefinition(shard.indexId()))) {
       return "If the restore of its index was unfinished, it fails: start it again afterwards. Otherwise the documents that no survivor received are lost.";
     }
-    if (!plan.canForceVoters()) {
-      return "With replication.log=ratis no survivor can continue, so all its documents are lost. If it owns a partition, delete the index afterwards and restore it from a snapshot.";
-    }
     if (group.survivors().isEmpty()
         && !map.getRouting(shard.indexId()).getPartitionsByShard().containsKey(shard.id())) {
       return "No copy is left, but it owns no partition. It is removed, and moves into it are aborted. Writes to a partition that it had just taken over are lost.";

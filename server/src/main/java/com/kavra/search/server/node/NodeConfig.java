@@ -37,7 +37,6 @@ public record NodeConfig(
     SecurityConfig security,
     SchedulerConfig scheduler,
     EngineSettings engine,
-    LogLibrary logLibrary,
     NodeSettings settings) {
   private static final int DEFAULT_HTTP_PORT = 9200;
   private static final int TRANSPORT_PORT_OFFSET = 1000;
@@ -101,7 +100,11 @@ public record NodeConfig(
                         "shard.comparison_interval", ShardSettings.DEFAULT.comparisonInterval())),
             WriteSettings.createForHeap(Runtime.getRuntime().maxMemory()),
             reader.getBoolean("search.force_waves") ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
-    LogLibrary logLibrary = reader.getEnum("replication.log", LogLibrary.DEFAULT);
+    String logType = reader.getString("replication.log", "builtin");
+    checkArgument(
+        logType.equalsIgnoreCase("builtin"),
+        "replication.log must be [builtin], got [%s]. To migrate a cluster from [ratis], stop all its nodes, then remove the key and start them. This cannot be undone.",
+        logType);
     Duration stopDelay = reader.getDuration("http.stop_delay", DEFAULT_STOP_DELAY);
     boolean allowsUnicodeChange = reader.getBoolean("analysis.allow_unicode_change");
     reader.rejectUnreadKeys();
@@ -114,7 +117,6 @@ public record NodeConfig(
         security,
         scheduler,
         engine,
-        logLibrary,
         settings);
   }
 

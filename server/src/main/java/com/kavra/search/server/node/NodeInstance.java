@@ -6,10 +6,15 @@ import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.node.NodeResources;
+import com.kavra.search.cluster.node.SerialExecutorFactory;
 import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.LeafEngineFactory;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.replication.log.LogFactory;
+import com.kavra.search.replication.raft.RaftLogFactory;
+import com.kavra.search.replication.raft.RaftSettings;
+import com.kavra.search.replication.ratis.MigratingLogFactory;
 import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.scheduler.JvmThreads;
 import com.kavra.search.server.admin.ClusterEndpoints;
@@ -34,16 +39,19 @@ import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
 import com.kavra.search.transport.Compatibility;
 import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.NettyTransport;
+import com.kavra.search.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +76,7 @@ final class NodeInstance implements Closeable {
             .security()
             .loadHttpConfig(new InetSocketAddress(config.bindHost(), node.httpPort()), node.host());
     SecureRandom random = new SecureRandom();
-    config.logLibrary().claimDirectory(config.dataDirectory());
+    MigratingLogFactory.markDataDirectory(config.dataDirectory());
     DataDirectory directory =
         DataDirectory.open(config.dataDirectory(), node, config.bootstrap(), random);
     if (directory.getInitialMap().getVersion() == 0
@@ -124,7 +132,7 @@ final class NodeInstance implements Closeable {
             sockets.getTimerExecutor(),
             fileExecutor,
             scheduler,
-            config.logLibrary().createLogFactory(transport, executors, fileExecutor, random),
+            createLogFactory(transport, executors, fileExecutor, random),
             engines,
             new LeafSearcher(cache),
             random);
@@ -198,6 +206,23 @@ final class NodeInstance implements Closeable {
               return null;
             })
         .join();
+  }
+
+  private static LogFactory createLogFactory(
+      Transport transport,
+      SerialExecutorFactory executors,
+      Executor fileExecutor,
+      RandomGenerator random) {
+    RaftSettings settings = RaftSettings.DEFAULT;
+    return new MigratingLogFactory(
+        new RaftLogFactory(
+            transport,
+            executors.createExecutor("raft-timer"),
+            fileExecutor,
+            random.nextLong(),
+            settings),
+        settings.storage(),
+        fileExecutor);
   }
 
   private static ExecutorService createThreadPool(String namePrefix, Closer closer) {

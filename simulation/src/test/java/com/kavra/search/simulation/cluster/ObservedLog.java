@@ -105,11 +105,6 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
-  public boolean supportsLearners() {
-    return log.supportsLearners();
-  }
-
-  @Override
   public void setLearners(List<NodeId> learners) {
     log.setLearners(learners);
   }

@@ -51,11 +51,6 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
   }
 
   @Override
-  public int getMaxLogCount() {
-    return cluster.getMaxLogCount();
-  }
-
-  @Override
   public long getDiskReserveBytes() {
     return factory.getDiskReserveBytes();
   }

@@ -49,7 +49,6 @@ public final class SimulatedCluster {
       Jimfs.newFileSystem(Configuration.unix().toBuilder().setMaxSize(64 << 20).build())
           .getPath("/shared");
   private Object lastStatus = "none";
-  private int maxLogCount = Integer.MAX_VALUE;
 
   private SimulatedCluster(
       long seed, SimulationSettings settings, UnaryOperator<NodeResources> resourceDecorator) {
@@ -109,11 +108,6 @@ public final class SimulatedCluster {
     nodes.add(node);
     node.start(nodes.size() == 1);
     return node;
-  }
-
-  /** Limits the open logs of each node that starts from now on, as Ratis does. */
-  public void setMaxLogCount(int count) {
-    maxLogCount = count;
   }
 
   public void addObserver(ClusterObserver observer) {
@@ -250,10 +244,6 @@ public final class SimulatedCluster {
 
   NodeResources decorateResources(NodeResources resources) {
     return resourceDecorator.apply(resources);
-  }
-
-  int getMaxLogCount() {
-    return maxLogCount;
   }
 
   SimulationSettings getSettings() {

@@ -1,7 +1,6 @@
 package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
 import com.kavra.search.cluster.Health;
@@ -64,18 +63,6 @@ final class CopyCountScenarioTest {
     assertThat(scenario.fetchHealth()).isEqualTo(Health.YELLOW);
     lost.ensureRunning();
     scenario.checkSettledState();
-  }
-
-  @Test
-  void indexWhoseLogsExceedTheMemoryOfANodeIsRefused() {
-    scenario.updateSettings("{\"number_of_replicas\": 4}");
-    cluster.setMaxLogCount(2);
-    cluster.getNodes().forEach(SimulatedNode::restart);
-    cluster.waitUntilSettled();
-
-    assertThatThrownBy(() -> scenario.simulator.waitFor(scenario.getAdmin().autoCreateIndex("new")))
-        .hasMessageContaining("would hold 5 replicas, but its direct memory holds the logs of 2");
-    assertThat(cluster.getNewestMap().getIndices()).hasSize(1);
   }
 
   private void checkLossOfEachPair() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. Every method blocks.
  */
 final class LogFiles implements Closeable {
-  private static final String VOTE_FILE_NAME = "vote";
+  static final String VOTE_FILE_NAME = "vote";
   private static final String DISCARDED_SUFFIX = ".discarded";
   private static final int VOTE_MAGIC = 0x544F564B; // "KVOT"
   private static final int PREALLOCATIONS_PER_SEGMENT = 16;
