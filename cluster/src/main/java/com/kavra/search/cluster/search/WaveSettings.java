@@ -4,12 +4,13 @@ package com.kavra.search.cluster.search;
  * When a search asks a few shards first, to get a threshold for the others. None of the limits
  * changes a result. See journal/fan-out.md.
  *
+ * @param minShardCount with fewer, the first wave has one shard, whose hits give a poor threshold
  * @param minShardDocumentCount a smaller shard costs less than its messages, and its sources are
  *     likely to be in memory
  * @param minShardCost a threshold saves too little on a cheaper search to pay for its round trip
  */
 public record WaveSettings(int minShardCount, long minShardDocumentCount, long minShardCost) {
-  public static final WaveSettings DEFAULT = new WaveSettings(16, 4_000_000, 2_000);
+  public static final WaveSettings DEFAULT = new WaveSettings(9, 4_000_000, 2_000);
 
   /**
    * Lets a small index take the path of a large one. That costs each search a round trip, so it is

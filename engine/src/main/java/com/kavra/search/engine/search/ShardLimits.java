@@ -16,6 +16,9 @@ public final class ShardLimits {
   /** The highest probability that a threshold from a sample of the shards excludes a best hit. */
   private static final double THRESHOLD_FAILURE_PROBABILITY = 0.005;
 
+  /** The highest probability that the documents of a second wave do not fill the page. */
+  private static final double FETCH_PROBABILITY = 0.1;
+
   /** A shard counts this many standard deviations beyond its share of the count limit. */
   private static final double COUNT_MARGIN_DEVIATIONS = 3;
 
@@ -37,6 +40,11 @@ public final class ShardLimits {
    */
   public static int computeThresholdRank(int hitCount, double share) {
     return findImprobableCount(hitCount, share, THRESHOLD_FAILURE_PROBABILITY);
+  }
+
+  /** Like {@link #computeThresholdRank}, for the last hit whose document comes with its reply. */
+  public static int computeFetchRank(int hitCount, double share) {
+    return findImprobableCount(hitCount, share, FETCH_PROBABILITY);
   }
 
   /** Returns up to how many hits a shard counts, for a request's {@code trackTotalHitsUpTo}. */

@@ -21,6 +21,11 @@ enum DeliberateBug {
           "replication.group.LeaderlessBarrier",
           "unsentWaiterCount++;",
           "if (!rounds.isEmpty()) { return rounds.getLast().getFuture(); }")),
+  USE_A_BARRIER_FROM_BEFORE_THE_SEARCH(
+      new Edit(
+          "cluster.search.serving.BarrierTracker",
+          "ReadMessages.isIdInRange(passedId, planningId, requestId)",
+          "planningId != requestId")),
   VOTE_FOR_A_SHORTER_LOG(
       new Edit(
           "replication.raft.RaftMember",

@@ -176,7 +176,7 @@ public final class Workload {
     return searchPage(node, 100);
   }
 
-  private CompletableFuture<?> searchPage(SimulatedNode node, int pageSize) {
+  public CompletableFuture<?> searchPage(SimulatedNode node, int pageSize) {
     ParsedSearch search =
         ParsedSearch.parse(
             """

@@ -1,12 +1,18 @@
 package com.kavra.search.acceptance.faults.inject;
 
+import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -22,6 +28,7 @@ final class LinkProxy implements AutoCloseable {
   private final InetSocketAddress targetAddress;
   private final BooleanSupplier isRequestBlocked;
   private final BooleanSupplier isResponseBlocked;
+  private volatile Duration delay = Duration.ZERO;
 
   LinkProxy(
       InetSocketAddress listenAddress,
@@ -34,6 +41,11 @@ final class LinkProxy implements AutoCloseable {
     this.isResponseBlocked = isResponseBlocked;
     serverSocket.bind(listenAddress);
     Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  /** Raises the delay. Lowering it could reorder bytes. */
+  void setDelay(Duration newDelay) {
+    delay = newDelay;
   }
 
   /** Closes the current connections, and drops the bytes that they hold. */
@@ -75,7 +87,8 @@ final class LinkProxy implements AutoCloseable {
 
   private void forwardBytes(Socket from, Socket to, BooleanSupplier isBlocked) {
     byte[] buffer = new byte[BUFFER_BYTES];
-    try {
+    try (ScheduledExecutorService delayedWriter =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) {
       to.setTcpNoDelay(true);
       InputStream input = from.getInputStream();
       while (true) {
@@ -86,7 +99,14 @@ final class LinkProxy implements AutoCloseable {
         if (length < 0) {
           return;
         }
-        to.getOutputStream().write(buffer, 0, length);
+        if (delay.isZero()) {
+          to.getOutputStream().write(buffer, 0, length);
+        } else {
+          ByteSource bytes = ByteSource.wrap(Arrays.copyOf(buffer, length));
+          var _ =
+              delayedWriter.schedule(
+                  () -> bytes.copyTo(to.getOutputStream()), delay.toNanos(), TimeUnit.NANOSECONDS);
+        }
       }
     } catch (IOException | InterruptedException _) {
       // A node died or the connection was reset. Closing the destination passes that on.

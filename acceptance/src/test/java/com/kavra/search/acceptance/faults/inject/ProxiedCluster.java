@@ -99,6 +99,11 @@ public final class ProxiedCluster implements AutoCloseable {
     return nodes.stream().map(LocalNode::getClient).toList();
   }
 
+  /** Delays all bytes between two nodes by {@code delay}, in each direction. */
+  public void setLinkDelay(Duration delay) {
+    network.setDelay(delay);
+  }
+
   /** Fails if a node has exited by itself. */
   public void assertNoNodeExited() {
     processes.forEach(

@@ -4,6 +4,7 @@ import com.kavra.search.cli.local.LocalNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,10 @@ final class ProxyNetwork implements AutoCloseable {
   /** Returns the lines of the hosts file of {@code source}. */
   List<String> getHostsEntries(LocalNode source) {
     return nodes.stream().map(target -> getProxyHost(source) + " " + target.getName()).toList();
+  }
+
+  void setDelay(Duration delay) {
+    proxies.values().forEach(proxy -> proxy.setDelay(delay));
   }
 
   void block(List<Link> links) {

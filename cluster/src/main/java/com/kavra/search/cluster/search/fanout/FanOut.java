@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.fanout;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.search.protocol.PartitionCoverage;
+import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -11,6 +12,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,10 @@ final class FanOut<Q, R> {
   /** Whether any request has failed, been redirected or been abandoned. */
   private boolean isDisturbed;
 
+  private @Nullable ReadPreparation<Q, R> preparation;
+
+  private boolean hasStarted;
+
   private @Nullable Backoff backoff;
 
   private boolean backoffPending;
@@ -80,8 +87,21 @@ final class FanOut<Q, R> {
     }
   }
 
+  /** Lets the first requests use any barrier that begins from now on. */
+  void prepare(MessageType<PreparedRequest<Q>, ReadResponse<R>> type) {
+    preparation =
+        new ReadPreparation<>(type, dispatcher.getNowNanos(), dispatcher.createRequestId());
+  }
+
+  void startBarriers() {
+    if (preparation != null && !hasStarted) {
+      preparation.startBarriers(dispatcher, claims, operation.affinityKey());
+    }
+  }
+
   CompletableFuture<List<NodeReply<R>>> start() {
     advance();
+    hasStarted = true;
     return result;
   }
 
@@ -167,6 +187,7 @@ final class FanOut<Q, R> {
       hedge |= !claim.getOutstandingRequests().isEmpty();
       claim.getOutstandingRequests().add(request);
       targets.add(claim.getTarget());
+      peer.recordRequest(claim.getTarget().shardId(), request.getRequestId());
       toleratesQueueing |= claim.toleratesQueueing();
     }
     dispatcher.getMetrics().subRequests().increment();
@@ -196,11 +217,18 @@ final class FanOut<Q, R> {
             outgoing.targets(),
             request.getPeer().takePendingReleases(),
             operation.bodyFactory().createBody(outgoing.coversPlan()));
-    scope.send(
-        request,
-        operation.type(),
-        message,
-        (response, failure) -> handleOutcome(request, response, failure));
+    BiConsumer<@Nullable ReadResponse<R>, @Nullable Throwable> handler =
+        (response, failure) -> handleOutcome(request, response, failure);
+    // A later request may follow a redirect, and must see the state that the redirect implies.
+    if (preparation == null || hasStarted) {
+      scope.send(request, operation.type(), message, handler);
+    } else {
+      scope.send(
+          request,
+          preparation.type(),
+          new PreparedRequest<>(preparation.planningId(), message),
+          handler);
+    }
   }
 
   private void handleOutcome(
@@ -267,7 +295,12 @@ final class FanOut<Q, R> {
       routes.removeIf(route -> route.target().partitions().getSize() == 0);
       replies.add(
           new NodeReply<>(
-              request, routes, nowNanos - request.getStartNanos(), response.timing(), body));
+              request,
+              routes,
+              preparation == null ? request.getStartNanos() : preparation.planningNanos(),
+              nowNanos - request.getStartNanos(),
+              response.timing(),
+              body));
     }
     return abandoned;
   }

@@ -8,10 +8,12 @@ import java.util.List;
  *
  * @param request the sub-request that produced it, through which its snapshots are reached
  * @param routes the partitions that it covers
+ * @param freshnessNanos its snapshots have every write that was acknowledged before this time
  */
 public record NodeReply<R>(
     SubRequest request,
     List<ReadPlan.Route> routes,
+    long freshnessNanos,
     long roundTripNanos,
     ReadTiming timing,
     R body) {}

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * What a coordinator has learned about one node that serves its reads, which may be itself. All of
@@ -31,12 +32,14 @@ final class PeerState {
   /** Reads that do not fit expire with their lease. */
   private static final int MAX_PENDING_RELEASE_COUNT = 1024;
 
+  private static final int SHARD_BUCKET_COUNT = 64;
   private static final int UNKNOWN_PERCENT = -1;
 
   private final NodeId nodeId;
   private final AtomicInteger outstandingCount = new AtomicInteger();
   private final AtomicInteger responseCount = new AtomicInteger();
   private final AtomicBoolean recoveryProbePending = new AtomicBoolean();
+  private final AtomicLongArray lastRequestIds = new AtomicLongArray(SHARD_BUCKET_COUNT);
   private volatile boolean suspected;
   private volatile long nextRecoveryProbeNanos;
   private volatile long reportedDelayNanos;
@@ -70,6 +73,16 @@ final class PeerState {
 
   void addOutstandingReads(int delta) {
     outstandingCount.addAndGet(delta);
+  }
+
+  /** Records a message that makes the node start a barrier of {@code shardId}. */
+  void recordRequest(ShardId shardId, long requestId) {
+    lastRequestIds.setRelease(shardId.value() % SHARD_BUCKET_COUNT, requestId);
+  }
+
+  /** Returns the last recorded id of {@code shardId}, or of a shard that shares its bucket. */
+  long getLastRequestId(ShardId shardId) {
+    return lastRequestIds.get(shardId.value() % SHARD_BUCKET_COUNT);
   }
 
   /** Records that the node answered something, and is therefore running. */

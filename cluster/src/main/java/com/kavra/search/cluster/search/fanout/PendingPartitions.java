@@ -28,6 +28,7 @@ final class PendingPartitions {
   private final List<SubRequest> outstandingRequests = new ArrayList<>(1);
   private final List<PeerState> failedPeers = new ArrayList<>(0);
   private List<NodeId> replicas;
+  private @Nullable PeerState preparedPeer;
   private boolean settled;
   private boolean toleratesQueueing;
   private boolean isStragglerHedged;
@@ -78,6 +79,15 @@ final class PendingPartitions {
 
   int getRedirectCount() {
     return redirectCount;
+  }
+
+  /** Returns the node on which a {@link ReadPreparation} has started a barrier. */
+  @Nullable PeerState getPreparedPeer() {
+    return preparedPeer;
+  }
+
+  void setPreparedPeer(PeerState peer) {
+    preparedPeer = peer;
   }
 
   boolean isSettled() {

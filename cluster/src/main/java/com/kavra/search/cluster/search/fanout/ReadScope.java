@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.scheduler.SearchClass;
@@ -20,7 +23,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +42,15 @@ public final class ReadScope implements Executor {
   /** A node keeps the memory of a reply reserved until the read is released. */
   private static final long MAX_DEFERRED_RELEASE_BYTES = 128 << 10;
 
+  /**
+   * By this time a fast network has let a prepared read start, and on a busy connection another
+   * read has started its barrier. Either saves a message.
+   */
+  private static final long BARRIER_START_DELAY_NANOS = Duration.ofMillis(2).toNanos();
+
+  private record BarrierStart(FanOut<?, ?> fanOut, long dueNanos) {}
+
+  private final AtomicReference<@Nullable BarrierStart> barrierStart = new AtomicReference<>();
   private final Executor owner = MoreExecutors.newSequentialExecutor(Runnable::run);
   private final MemoryAccount memoryAccount;
   private final ReadDispatcher dispatcher;
@@ -104,6 +118,33 @@ public final class ReadScope implements Executor {
   public <Q, R> CompletableFuture<List<NodeReply<R>>> readPartitions(
       ReadPlan plan, ReadOperation<Q, R> operation) {
     return new FanOut<>(dispatcher, this, plan, operation).start();
+  }
+
+  /**
+   * Returns the function that starts {@link #readPartitions}. The replicas' barriers run until it
+   * is called, so the result has the writes that were acknowledged before this call.
+   */
+  public <Q, R> Supplier<CompletableFuture<List<NodeReply<R>>>> prepareRead(
+      ReadPlan plan,
+      ReadOperation<Q, R> operation,
+      MessageType<PreparedRequest<Q>, ReadResponse<R>> preparedType) {
+    FanOut<Q, R> fanOut = new FanOut<>(dispatcher, this, plan, operation);
+    if (dispatcher.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+      fanOut.prepare(preparedType);
+      barrierStart.set(
+          new BarrierStart(fanOut, dispatcher.getNowNanos() + BARRIER_START_DELAY_NANOS));
+    }
+    return fanOut::start;
+  }
+
+  /** Called by the watchdog, whose timer serves all reads. */
+  void startDueBarriers(long nowNanos) {
+    BarrierStart start = barrierStart.get();
+    if (start != null
+        && nowNanos - start.dueNanos >= 0
+        && barrierStart.compareAndSet(start, null)) {
+      execute(start.fanOut::startBarriers);
+    }
   }
 
   /**

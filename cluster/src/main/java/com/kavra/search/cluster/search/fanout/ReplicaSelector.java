@@ -33,6 +33,7 @@ final class ReplicaSelector {
    */
   private static final long SPARED_VOTER_PENALTY_NANOS = Duration.ofMillis(3).toNanos();
 
+  private static final long PREPARED_BONUS_NANOS = Duration.ofMillis(8).toNanos();
   private static final long SHARED_NODE_BONUS_NANOS = Duration.ofMillis(16).toNanos();
   private static final long LAGGING_PENALTY_NANOS = Duration.ofMillis(16).toNanos();
   private static final long UNREADY_PENALTY_NANOS = Duration.ofMillis(64).toNanos();
@@ -100,6 +101,7 @@ final class ReplicaSelector {
       if (claim.maySendTo(peer)) {
         long cost = estimateCost(peer, map, nowNanos);
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
+        cost -= peer == claim.getPreparedPeer() ? PREPARED_BONUS_NANOS : 0;
         cost -= hasAffinity && i == 0 ? AFFINITY_BONUS_NANOS : 0;
         cost += prefersRemote && isLocal(peer) ? 2 * LOCAL_BONUS_NANOS : 0;
         cost += index < sparedCount && !isLocal(peer) ? SPARED_VOTER_PENALTY_NANOS : 0;

@@ -29,10 +29,10 @@ public record RetentionCheck(Duration tombstoneRetention) {
     long earliestNanos = 0;
     long latestNanos = 0;
     for (NodeReply<?> reply : replies) {
-      long startNanos =
-          reply.request().getStartNanos() - replies.getFirst().request().getStartNanos();
-      earliestNanos = Math.min(earliestNanos, startNanos);
-      latestNanos = Math.max(latestNanos, startNanos + reply.roundTripNanos());
+      long originNanos = replies.getFirst().freshnessNanos();
+      long arrivalNanos = reply.request().getStartNanos() + reply.roundTripNanos();
+      earliestNanos = Math.min(earliestNanos, reply.freshnessNanos() - originNanos);
+      latestNanos = Math.max(latestNanos, arrivalNanos - originNanos);
     }
     if (Duration.ofNanos(latestNanos - earliestNanos).compareTo(tombstoneRetention) >= 0
         && hasSlotInSeveralSnapshots(replies)) {

@@ -136,7 +136,11 @@ final class Watchdog {
     }
     scopes.removeIf(ReadScope::isClosed);
     scopeCount = scopes.size();
-    scopes.forEach(scope -> stragglerDetector.inspectScope(scope, executor.getMonotonicNanos()));
+    long nowNanos = executor.getMonotonicNanos();
+    for (ReadScope scope : scopes) {
+      scope.startDueBarriers(nowNanos);
+      stragglerDetector.inspectScope(scope, nowNanos);
+    }
     isBetweenTicks = !isBetweenTicks;
     if (!isBetweenTicks) {
       inspectRequests();

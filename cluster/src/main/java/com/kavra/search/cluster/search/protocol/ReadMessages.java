@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.protocol;
 
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
@@ -66,7 +67,33 @@ public final class ReadMessages {
   public static final OneWayMessageType<List<Long>> RELEASE =
       new OneWayMessageType<>("read.release", REQUEST_IDS_CODEC);
 
+  /** Starts the read barrier of a {@link PreparedRequest} that the sender will send later. */
+  public static final OneWayMessageType<StartBarrier> START_BARRIER =
+      new OneWayMessageType<>(
+          "read.start_barrier",
+          Codec.of(
+              (writer, message) ->
+                  writer.writeLong(message.requestId).writeVarInt(message.shardId.value()),
+              reader -> new StartBarrier(reader.readLong(), new ShardId(reader.readVarInt()))));
+
+  public record StartBarrier(long requestId, ShardId shardId) {}
+
   private ReadMessages() {}
+
+  /**
+   * Returns whether a process drew the request id {@code id} from {@code startId} on and before
+   * {@code endId}. Its counter starts at a random value, and may overflow.
+   */
+  public static boolean isIdInRange(long id, long startId, long endId) {
+    return Long.compareUnsigned(id - startId, endId - startId) < 0;
+  }
+
+  /** Returns the type that carries the reads of {@code type} as {@link PreparedRequest}s. */
+  public static <Q, R> MessageType<PreparedRequest<Q>, ReadResponse<R>> createPreparedType(
+      String name, MessageType<ReadRequest<Q>, ReadResponse<R>> type) {
+    return new MessageType<>(
+        name, type.lane(), PreparedRequest.createCodec(type.requestCodec()), type.responseCodec());
+  }
 
   /** Returns the type of a read whose request and result have the given codecs. */
   public static <Q, R> MessageType<ReadRequest<Q>, ReadResponse<R>> createReadType(

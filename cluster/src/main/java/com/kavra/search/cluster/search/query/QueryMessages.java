@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -18,6 +19,10 @@ public final class QueryMessages {
   public static final MessageType<ReadRequest<QueryRequest>, ReadResponse<QueryReply>> QUERY =
       ReadMessages.createReadType(
           "search.query", Lane.INTERACTIVE, QueryRequest.CODEC, QueryReply.CODEC);
+
+  /** The query of a second wave. Needs feature version 4. */
+  public static final MessageType<PreparedRequest<QueryRequest>, ReadResponse<QueryReply>>
+      PREPARED_QUERY = ReadMessages.createPreparedType("search.prepared_query", QUERY);
 
   /** Only the requested parts of the response are valid. */
   public static final MessageType<FollowUp<Extension>, PartialResult> EXTEND =

@@ -22,6 +22,7 @@ import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,7 @@ final class QueryPhase {
   private static final Duration SHORT_LEASE = Duration.ofSeconds(2);
 
   /** One shard in this many is searched first, to find a threshold for the others. */
-  private static final int FIRST_WAVE_STRIDE = 8;
+  private static final int FIRST_WAVE_DIVISOR = 8;
 
   /** Fetching this much in vain costs about as much as one more message and its reply. */
   private static final long MAX_WASTED_BYTES_PER_FETCH = 24 << 10;
@@ -85,7 +86,7 @@ final class QueryPhase {
             ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode, null)
             : fullLimits;
     if (hasLimits && areShardsLarge && isThresholdWorthAWave()) {
-      return searchInTwoWaves(indices.getFirst(), limits);
+      return searchInTwoWaves(indices.getFirst(), limits.withFetchMode(selectFetchMode(hitCount)));
     }
     List<CompletableFuture<List<NodeResult>>> pending = new ArrayList<>(indices.size());
     for (SearchedIndex index : indices) {
@@ -127,27 +128,32 @@ final class QueryPhase {
 
   private CompletableFuture<List<NodeResult>> searchInTwoWaves(
       SearchedIndex index, QueryLimits limits) {
-    List<ReadPlan.Route> firstRoutes = new ArrayList<>();
-    List<ReadPlan.Route> otherRoutes = new ArrayList<>();
-    int offset = Math.floorMod(Arrays.hashCode(context.search().json()), FIRST_WAVE_STRIDE);
-    for (int i = 0; i < index.getShardCount(); i++) {
-      (i % FIRST_WAVE_STRIDE == offset ? firstRoutes : otherRoutes)
-          .add(index.plan().routes().get(i));
-    }
-    return searchPlan(index, index.plan().selectRoutes(firstRoutes), limits, SHORT_LEASE)
-        .thenCompose(
-            firstResults -> {
-              QueryLimits otherLimits = deriveThresholds(firstResults, limits);
-              return searchPlan(
-                      index, index.plan().selectRoutes(otherRoutes), otherLimits, SHORT_LEASE)
-                  .thenApply(
-                      otherResults -> concatenateResults(List.of(firstResults, otherResults)));
-            });
+    List<ReadPlan.Route> routes = new ArrayList<>(index.plan().routes());
+    Collections.rotate(routes, Arrays.hashCode(context.search().json()));
+    int firstCount = Math.ceilDiv(shardCount, FIRST_WAVE_DIVISOR);
+    ReadPlan firstPlan = index.plan().selectRoutes(routes.subList(0, firstCount));
+    ReadPlan secondPlan = index.plan().selectRoutes(routes.subList(firstCount, shardCount));
+    CompletableFuture<List<NodeResult>> firstWave =
+        searchPlan(index, firstPlan, limits, SHORT_LEASE);
+    Supplier<QueryLimits> secondLimits =
+        Suppliers.memoize(() -> deriveThresholds(firstWave.resultNow(), limits));
+    Supplier<CompletableFuture<List<NodeReply<QueryReply>>>> secondWave =
+        context
+            .scope()
+            .prepareRead(
+                secondPlan,
+                createOperation(index, secondPlan, secondLimits, SHORT_LEASE),
+                QueryMessages.PREPARED_QUERY);
+    return firstWave
+        .thenCompose(_ -> secondWave.get())
+        .thenApply(
+            replies ->
+                concatenateResults(List.of(firstWave.resultNow(), createResults(index, replies))));
   }
 
   /**
    * Returns the limits of the second wave. Its threshold is almost certainly behind the end of the
-   * page, and it returns the documents up to the expected end.
+   * page, and the documents that it returns very probably fill the page.
    */
   private QueryLimits deriveThresholds(List<NodeResult> results, QueryLimits limits) {
     long documentCount = 0;
@@ -158,7 +164,7 @@ final class QueryPhase {
     }
     double share = limits.computeShare(documentCount);
     int rank = ShardLimits.computeThresholdRank(hitCount, share);
-    int expectedRank = (int) Math.round(share * hitCount) + 1;
+    int fetchRank = ShardLimits.computeFetchRank(hitCount, share);
     List<RankedHit> hits =
         new ResultMerger(request)
             .merge(Lists.transform(results, result -> result.getPartialResult().result()))
@@ -167,12 +173,20 @@ final class QueryPhase {
         limits.sharedDocumentCount(),
         rank <= hits.size() ? hits.get(rank - 1) : null,
         limits.bucketLimit(),
-        selectFetchMode(hitCount),
-        expectedRank <= hits.size() ? hits.get(expectedRank - 1) : null);
+        limits.fetchMode(),
+        fetchRank <= hits.size() ? hits.get(fetchRank - 1) : null);
   }
 
   private CompletableFuture<List<NodeResult>> searchPlan(
       SearchedIndex index, ReadPlan plan, QueryLimits limits, Duration minLease) {
+    return context
+        .scope()
+        .readPartitions(plan, createOperation(index, plan, () -> limits, minLease))
+        .thenApply(replies -> createResults(index, replies));
+  }
+
+  private ReadOperation<QueryRequest, QueryReply> createOperation(
+      SearchedIndex index, ReadPlan plan, Supplier<QueryLimits> limits, Duration minLease) {
     Duration lease =
         context.searchClass() == SearchClass.SIMPLE && request.aggregations().isEmpty()
             ? minLease
@@ -185,35 +199,33 @@ final class QueryPhase {
     int costClass = index.computeCostClass();
     Supplier<Optional<byte[]>> compactSearch =
         Suppliers.memoize(() -> Optional.ofNullable(CompactSearch.encodeSearch(compiled)));
-    ReadOperation<QueryRequest, QueryReply> operation =
-        new ReadOperation<>(
-            QueryMessages.QUERY,
-            index.computeAffinityKey(),
-            QueryReply::estimateMemoryBytes,
-            coversPlan ->
-                new QueryRequest(
-                    context.search().json(),
-                    context.nowMillis(),
-                    compiled.getFallbackFields(),
-                    index.statistics().values(),
-                    context.searchClass(),
-                    costClass,
-                    coversPlan && isWholeSearch ? limits.withFetchMode(FetchMode.PAGE) : limits,
-                    lease.toMillis(),
-                    compiled,
-                    compactSearch));
-    return context
-        .scope()
-        .readPartitions(plan, operation)
-        .thenApply(
-            replies -> {
-              List<NodeResult> results = new ArrayList<>(replies.size());
-              for (NodeReply<QueryReply> reply : replies) {
-                context.trace().recordReply(reply);
-                results.add(new NodeResult(index, reply));
-              }
-              return results;
-            });
+    return new ReadOperation<>(
+        QueryMessages.QUERY,
+        index.computeAffinityKey(),
+        QueryReply::estimateMemoryBytes,
+        coversPlan ->
+            new QueryRequest(
+                context.search().json(),
+                context.nowMillis(),
+                compiled.getFallbackFields(),
+                index.statistics().values(),
+                context.searchClass(),
+                costClass,
+                coversPlan && isWholeSearch
+                    ? limits.get().withFetchMode(FetchMode.PAGE)
+                    : limits.get(),
+                lease.toMillis(),
+                compiled,
+                compactSearch));
+  }
+
+  private List<NodeResult> createResults(SearchedIndex index, List<NodeReply<QueryReply>> replies) {
+    List<NodeResult> results = new ArrayList<>(replies.size());
+    for (NodeReply<QueryReply> reply : replies) {
+      context.trace().recordReply(reply);
+      results.add(new NodeResult(index, reply));
+    }
+    return results;
   }
 
   private static List<NodeResult> concatenateResults(List<List<NodeResult>> lists) {

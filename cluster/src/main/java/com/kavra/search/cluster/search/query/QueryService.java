@@ -51,7 +51,9 @@ public final class QueryService {
     slowLog = new SlowLog(environment.mapSource());
     replay = new SearchReplay(environment, dispatcher);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
-    server.register(QueryMessages.QUERY, new QueryHandler());
+    QueryHandler handler = new QueryHandler();
+    server.register(QueryMessages.QUERY, handler);
+    server.registerPrepared(QueryMessages.PREPARED_QUERY, handler);
     registerFollowUp(QueryMessages.EXTEND, NodeSearch::extendResult);
     registerFollowUp(QueryMessages.AGGREGATE, NodeSearch::aggregateTerms);
     registerFollowUp(QueryMessages.FETCH, NodeSearch::fetchDocuments);

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.serving;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.kavra.search.cluster.search.protocol.PartitionCoverage;
+import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -52,6 +53,7 @@ public final class ReadServer {
   private final SerialExecutor executor;
   private final Scheduler scheduler;
   private final ReadableReplica.Directory replicas;
+  private final BarrierTracker barrierTracker = new BarrierTracker();
   private final CoverResolver coverResolver = new CoverResolver();
   private final WorkerProgress workerProgress = new WorkerProgress();
   private final Map<ReadKey, ActiveRead> reads = new ConcurrentHashMap<>();
@@ -80,12 +82,23 @@ public final class ReadServer {
     transport.register(
         ReadMessages.SERVING_PERCENT, (_, _) -> CompletableFuture.completedFuture(servingPercent));
     transport.registerOneWay(ReadMessages.RELEASE, this::releaseReads);
+    transport.registerOneWay(ReadMessages.START_BARRIER, this::startBarrier);
   }
 
   /** Serves the reads of {@code type} with {@code handler}. */
   public <Q, R> void register(
       MessageType<ReadRequest<Q>, ReadResponse<R>> type, ReadHandler<Q, R> handler) {
-    transport.register(type, (sender, request) -> handleRead(sender, request, handler));
+    transport.register(
+        type, (sender, request) -> handleRead(sender, request.requestId(), request, handler));
+  }
+
+  /** Like {@link #register}, for reads whose barriers may have passed before they arrive. */
+  public <Q, R> void registerPrepared(
+      MessageType<PreparedRequest<Q>, ReadResponse<R>> type, ReadHandler<Q, R> handler) {
+    transport.register(
+        type,
+        (sender, prepared) ->
+            handleRead(sender, prepared.planningId(), prepared.request(), handler));
   }
 
   /**
@@ -131,7 +144,7 @@ public final class ReadServer {
   }
 
   private <Q, R> CompletableFuture<ReadResponse<R>> handleRead(
-      NodeId sender, ReadRequest<Q> request, ReadHandler<Q, R> handler) {
+      NodeId sender, long planningId, ReadRequest<Q> request, ReadHandler<Q, R> handler) {
     releaseReads(sender, request.releasedIds());
     if (areWorkersStalled()) {
       return failAsStalled();
@@ -160,7 +173,7 @@ public final class ReadServer {
     scheduleSweep();
     List<CompletableFuture<BarrierOutcome>> barriers = new ArrayList<>(request.targets().size());
     for (ShardTarget target : request.targets()) {
-      barriers.add(passBarrier(target));
+      barriers.add(passBarrier(target, sender, planningId, request.requestId()));
     }
     return Futures.collectAll(barriers)
         .thenCompose(outcomes -> runPhase(read, () -> serveRead(read, request, outcomes, handler)))
@@ -172,13 +185,21 @@ public final class ReadServer {
             });
   }
 
-  private CompletableFuture<BarrierOutcome> passBarrier(ShardTarget target) {
+  private void startBarrier(NodeId sender, ReadMessages.StartBarrier message) {
+    ReadableReplica replica = replicas.findReplica(message.shardId());
+    if (replica != null) {
+      barrierTracker.awaitBarrier(replica, sender, message.requestId(), message.requestId());
+    }
+  }
+
+  private CompletableFuture<BarrierOutcome> passBarrier(
+      ShardTarget target, NodeId sender, long planningId, long requestId) {
     ReadableReplica replica = replicas.findReplica(target.shardId());
     if (replica == null) {
       return CompletableFuture.completedFuture(new BarrierOutcome(null, "no replica is open"));
     }
-    return replica
-        .awaitReadBarrier()
+    return barrierTracker
+        .awaitBarrier(replica, sender, planningId, requestId)
         .handle(
             (_, failure) ->
                 failure == null

@@ -27,8 +27,10 @@ import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +73,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   MemoryBudget memoryBudget = MemoryBudget.createUnlimited();
 
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
+  private final Map<FakeShard, ReadableReplica> replicas = new HashMap<>();
   private final ReadCluster cluster;
   private final SerialExecutor executor;
 
@@ -133,6 +136,10 @@ final class ReadNode implements ClusterMapSource, Scheduler {
     if (!shard.location.replicas().contains(id)) {
       return null;
     }
+    return replicas.computeIfAbsent(shard, this::openReplica);
+  }
+
+  private ReadableReplica openReplica(FakeShard shard) {
     return new ReadableReplica() {
       @Override
       public CompletableFuture<Void> awaitReadBarrier() {

@@ -1,0 +1,94 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.kavra.search.cluster.search.WaveSettings;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.check.Checkers;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.workload.Workload;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two-wave searches of 13 shards, with 10 ms on every link. */
+final class WaveScenarioTest {
+  private static final int SHARD_COUNT = 13;
+  private static final int PAGE_SIZE = 20;
+  private static final Duration ROUND_TRIP = Duration.ofMillis(20);
+
+  private final Multiset<String> sentTypeNames = HashMultiset.create();
+  private Simulator simulator;
+  private Workload workload;
+  private SimulatedNode coordinator;
+
+  @ParameterizedTest
+  @CsvSource({"V3, 4", "V4, 3"})
+  void takesThreeRoundTripsOnceFinalized(FeatureVersion version, long expectedCount) {
+    startCluster(version);
+
+    long[] counts = LongStream.generate(this::countRoundTrips).limit(40).sorted().toArray();
+
+    assertThat(counts[counts.length / 2]).isEqualTo(expectedCount);
+    assertThat(counts[counts.length * 3 / 4]).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void busyCoordinatorRarelySendsAMessageForABarrier() {
+    startCluster(FeatureVersion.LATEST);
+
+    for (int i = 0; i < 1500; i++) {
+      workload.searchPage(coordinator, 1 + i % 40);
+      simulator.runFor(Duration.ofNanos(250_000));
+    }
+
+    assertThat(sentTypeNames.count("read.start_barrier"))
+        .isPositive()
+        .isLessThan(sentTypeNames.count("search.prepared_query") / 10);
+  }
+
+  private void startCluster(FeatureVersion version) {
+    SimulatedCluster cluster =
+        SimulatedCluster.start(
+            1,
+            SHARD_COUNT,
+            SimulationSettings.DEFAULT.withWaves(WaveSettings.ALWAYS).withFeatureVersion(version));
+    cluster.createIndex(SHARD_COUNT, SHARD_COUNT);
+    simulator = cluster.getSimulator();
+    workload = new Workload(cluster);
+    Checkers.attach(cluster, workload);
+    coordinator = cluster.getNodes().getLast();
+    for (int i = 0; i < 300; i++) {
+      simulator.waitFor(workload.indexDocument(coordinator, "id-" + i));
+    }
+    cluster.getNetwork().setMinDelay(ROUND_TRIP.dividedBy(2));
+    cluster.getNetwork().setMaxDelay(Duration.ofNanos(100_000));
+    // The hedge delays adapt to the network.
+    for (int i = 0; i < 100; i++) {
+      simulator.waitFor(workload.searchPage(coordinator, PAGE_SIZE));
+    }
+    cluster.getNetwork().addListener(message -> sentTypeNames.add(message.typeName()));
+  }
+
+  /** Changes the first page, and times its search. The checkers verify that it has the writes. */
+  private long countRoundTrips() {
+    simulator
+        .getRandom()
+        .ints(0, 300)
+        .distinct()
+        .limit(60)
+        .mapToObj(number -> workload.indexDocument(coordinator, "id-" + number))
+        .toList()
+        .forEach(simulator::waitFor);
+    long startNanos = simulator.getNowNanos();
+    simulator.waitFor(workload.searchPage(coordinator, PAGE_SIZE));
+    return (simulator.getNowNanos() - startNanos) / ROUND_TRIP.toNanos();
+  }
+}
