@@ -223,7 +223,9 @@ public final class BenchCommand implements Callable<Integer> {
           .compareIndex(
               Seeds.deriveSeed(seed, 0),
               Objects.requireNonNullElse(
-                  trafficOptions.modelPercent, configuration.getModelPercent()));
+                  trafficOptions.modelPercent, configuration.getModelPercent()),
+              target.getSystem() == SearchSystem.KAVRA
+                  && trafficOptions.variants.contains(Variant.STOREFRONT));
     }
     String command =
         "kavra " + String.join(" ", spec.root().commandLine().getParseResult().originalArgs());

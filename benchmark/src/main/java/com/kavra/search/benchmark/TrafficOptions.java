@@ -32,7 +32,7 @@ final class TrafficOptions {
       converter = BenchCommand.VariantConverter.class,
       description = {
         "Traffic mixes to run in turn: main, distinct, popularity, expensive, disguised, disconnecting, title-storm, "
-            + "result-pages, single-document, searches-alone, expensive-alone, updates-alone, price-stock-alone, single-document-alone."
+            + "result-pages, storefront, single-document, searches-alone, expensive-alone, updates-alone, price-stock-alone, single-document-alone."
       })
   List<Variant> variants = new ArrayList<>();
 

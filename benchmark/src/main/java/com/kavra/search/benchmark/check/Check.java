@@ -22,6 +22,8 @@ public enum Check {
   SORTED_PAGE,
   /** Facet buckets hold the model's counts. */
   FACETS,
+  /** A title has exactly its matching words marked. */
+  HIGHLIGHT,
   /** No listing that must outscore a hit is missing or ranked below it. */
   RANKING,
   /** Scores agree with BM25. */

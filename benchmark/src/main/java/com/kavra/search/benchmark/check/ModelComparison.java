@@ -37,6 +37,7 @@ public final class ModelComparison {
   private static final int SIMPLE_SEARCH_COUNT = 120;
   private static final int POPULARITY_SEARCH_COUNT = 20;
   private static final int RESULT_PAGE_COUNT = 40;
+  private static final int STOREFRONT_SEARCH_COUNT = 40;
   private static final int EXPENSIVE_SEARCH_COUNT = 4;
   private static final int TITLE_PROBE_COUNT = 500;
   private static final int LENGTH_SAMPLE_SIZE = 20_000;
@@ -75,8 +76,12 @@ public final class ModelComparison {
         new Field(false, estimateAverage(listing -> listing.description().getLength()));
   }
 
-  /** Runs every comparison, with {@code searchPercent} of the searches, drawn from {@code seed}. */
-  public void compareIndex(long seed, int searchPercent) {
+  /**
+   * Runs every comparison, with {@code searchPercent} of the searches, drawn from {@code seed}.
+   *
+   * @param includesStorefront false for a server that keeps only some expansions of a fuzzy word
+   */
+  public void compareIndex(long seed, int searchPercent, boolean includesStorefront) {
     // Every process draws the searches of the first share.
     SearchGenerator generator =
         new SearchGenerator(new ListingGenerator(state.getListings().getCorpus(), 0), seed);
@@ -89,6 +94,8 @@ public final class ModelComparison {
     addSearches.accept(generator::generateSimpleSearch, SIMPLE_SEARCH_COUNT);
     addSearches.accept(generator::generatePopularitySearch, POPULARITY_SEARCH_COUNT);
     addSearches.accept(generator::generateResultPage, RESULT_PAGE_COUNT);
+    addSearches.accept(
+        generator::generateStorefrontSearch, includesStorefront ? STOREFRONT_SEARCH_COUNT : 0);
     addSearches.accept(generator::generateExpensiveSearch, EXPENSIVE_SEARCH_COUNT);
     addSearches.accept(generator::generateDisguisedExpensiveSearch, 2);
     compareSearches(searches);

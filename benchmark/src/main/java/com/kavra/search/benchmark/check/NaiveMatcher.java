@@ -6,25 +6,54 @@ import com.kavra.search.benchmark.workload.Search;
 import com.kavra.search.benchmark.workload.Text;
 import com.kavra.search.benchmark.workload.TextQuery;
 import com.kavra.search.benchmark.workload.Vocabulary;
+import java.util.List;
 import java.util.function.Predicate;
 
-/** Decides whether a listing matches a search by scanning its words. */
+/** Decides whether a listing matches a search by scanning its words. Not thread-safe. */
 final class NaiveMatcher {
-  private NaiveMatcher() {}
+  private final Search search;
+  private final Predicate<Listing> queryPredicate;
 
-  static boolean matchesSearch(Search search, Listing listing) {
-    for (Filter filter : search.filters()) {
+  NaiveMatcher(Search search) {
+    this.search = search;
+    this.queryPredicate = createPredicate(search.query());
+  }
+
+  /** Returns whether {@code listing} counts in the facets. */
+  boolean matchesQuery(Listing listing) {
+    return matchesFilters(search.filters(), listing) && queryPredicate.test(listing);
+  }
+
+  boolean matchesPostFilters(Listing listing) {
+    return matchesFilters(search.postFilters(), listing);
+  }
+
+  private static boolean matchesFilters(List<Filter> filters, Listing listing) {
+    for (Filter filter : filters) {
       if (!filter.matchesListing(listing)) {
         return false;
       }
     }
-    return switch (search.query()) {
-      case TextQuery.Words query -> matchesWords(query, listing);
+    return true;
+  }
+
+  private static Predicate<Listing> createPredicate(TextQuery query) {
+    return switch (query) {
+      case TextQuery.Words words -> listing -> matchesWords(words, listing);
+      case TextQuery.FuzzyWords words -> {
+        NaiveFuzzyMatcher matcher = new NaiveFuzzyMatcher(words);
+        yield listing ->
+            matcher.matchesText(listing.title()) || matcher.matchesText(listing.description());
+      }
+      case TextQuery.TitleCompletion(Text words, String prefix) ->
+          listing ->
+              containsAllWords(listing.title(), words)
+                  && containsWord(listing.title(), word -> word.startsWith(prefix));
       case TextQuery.DescriptionInfix(String infix) ->
-          containsWord(listing.description(), word -> word.contains(infix));
+          listing -> containsWord(listing.description(), word -> word.contains(infix));
       case TextQuery.DescriptionPrefix(String prefix) ->
-          containsWord(listing.description(), word -> word.startsWith(prefix));
-      case TextQuery.MatchAll _ -> true;
+          listing -> containsWord(listing.description(), word -> word.startsWith(prefix));
+      case TextQuery.MatchAll _ -> _ -> true;
     };
   }
 

@@ -32,6 +32,7 @@ final class NaiveSearch {
       List<Integer> documentFrequencies) {}
 
   private final Search search;
+  private final NaiveMatcher matcher;
   private final CheckedResponse response;
   private final @Nullable NaiveScorer scorer;
   private final int[] documentFrequencies;
@@ -46,6 +47,7 @@ final class NaiveSearch {
   /** {@code scorer} is null unless the search is a keyword query sorted by relevance. */
   NaiveSearch(Search search, CheckedResponse response, @Nullable NaiveScorer scorer) {
     this.search = search;
+    this.matcher = new NaiveMatcher(search);
     this.response = response;
     this.scorer = scorer;
     this.documentFrequencies = scorer == null ? new int[0] : scorer.createDocumentFrequencies();
@@ -56,13 +58,17 @@ final class NaiveSearch {
     if (scorer != null) {
       scorer.addDocumentFrequencies(listing, documentFrequencies);
     }
-    if (!NaiveMatcher.matchesSearch(search, listing)) {
+    if (!matcher.matchesQuery(listing)) {
       return;
     }
-    matchCount++;
+
     if (search.hasFacets()) {
       facets.addListing(listing);
     }
+    if (!matcher.matchesPostFilters(listing)) {
+      return;
+    }
+    matchCount++;
     if (!search.sort().isByScore()) {
       smallestSortKeys.add(search.sort().getAscendingKey(listing));
     }

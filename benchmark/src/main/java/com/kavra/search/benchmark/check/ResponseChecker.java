@@ -5,6 +5,7 @@ import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Search;
 import com.kavra.search.benchmark.workload.Text;
+import com.kavra.search.benchmark.workload.TextQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -67,9 +68,11 @@ public final class ResponseChecker {
         Check.SOURCE,
         Json.MAPPER.readTree(listing.toJson()).equals(source),
         () -> "hit %s has _source %s, expected %s".formatted(id, source, listing.toJson()));
+    checkHighlight(search, listing.title(), hit);
+    NaiveMatcher matcher = new NaiveMatcher(search);
     results.recordCheck(
         Check.HIT_MATCHES,
-        NaiveMatcher.matchesSearch(search, listing),
+        matcher.matchesQuery(listing) && matcher.matchesPostFilters(listing),
         () -> describe(search, "hit %s does not match: %s".formatted(id, source)));
     if (search.sort().isByScore()) {
       return new Hit(listing, hit.required("_score").doubleValue());
@@ -85,6 +88,17 @@ public final class ResponseChecker {
                 "hit %s has sort value %s but %s %s"
                     .formatted(id, sortValue, field, source.get(field))));
     return new Hit(listing, 0);
+  }
+
+  private void checkHighlight(Search search, Text title, JsonNode hit) {
+    if (search.query() instanceof TextQuery.FuzzyWords words) {
+      String expected = new NaiveFuzzyMatcher(words).highlightText(title);
+      String actual = hit.at("/highlight/title/0").asString(title.toString());
+      results.recordCheck(
+          Check.HIGHLIGHT,
+          actual.equals(expected),
+          () -> describe(search, "highlight [%s], expected [%s]".formatted(actual, expected)));
+    }
   }
 
   private void checkPage(Search search, JsonNode total, List<Hit> hits) {

@@ -45,6 +45,7 @@ public sealed class EngineBenchCommand implements Callable<Integer> permits Shar
     DISTINCT,
     POPULARITY,
     PAGES,
+    STOREFRONT,
     EXPENSIVE
   }
 
@@ -132,6 +133,7 @@ public sealed class EngineBenchCommand implements Callable<Integer> permits Shar
       case DISTINCT -> searches.generateDistinctSearch();
       case POPULARITY -> searches.generatePopularitySearch();
       case PAGES -> searches.generateResultPage();
+      case STOREFRONT -> searches.generateStorefrontSearch();
       case EXPENSIVE -> searches.generateExpensiveSearch();
     };
   }

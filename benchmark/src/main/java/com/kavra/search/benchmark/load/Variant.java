@@ -23,6 +23,8 @@ public enum Variant {
   TITLE_STORM,
   /** The main job with facets and later pages. */
   RESULT_PAGES,
+  /** Fuzzy texts with a popularity boost, facets and highlights, category pages and completions. */
+  STOREFRONT,
   /** The main job with one request for each update. */
   SINGLE_DOCUMENT,
   SEARCHES_ALONE,
@@ -74,6 +76,7 @@ public enum Variant {
       case DISTINCT -> generator.generateDistinctSearch();
       case POPULARITY -> generator.generatePopularitySearch();
       case RESULT_PAGES -> generator.generateResultPage();
+      case STOREFRONT -> generator.generateStorefrontSearch();
       default -> generator.generateSimpleSearch();
     };
   }

@@ -61,6 +61,21 @@ public sealed interface Filter {
     }
   }
 
+  /** Matches one index into {@link Listing#CONDITIONS}. */
+  record Condition(int condition) implements Filter {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"term\":{\"condition\":\"")
+          .append(Listing.CONDITIONS.get(condition))
+          .append("\"}}");
+    }
+
+    @Override
+    public boolean matchesListing(Listing listing) {
+      return listing.condition() == condition;
+    }
+  }
+
   /** Matches one listing by its id. */
   record Id(long number) implements Filter {
     @Override

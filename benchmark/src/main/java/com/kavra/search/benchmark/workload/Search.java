@@ -2,7 +2,11 @@ package com.kavra.search.benchmark.workload;
 
 import java.util.List;
 
-/** A search request in a form that a checker can evaluate. {@link #toJson} gives its body. */
+/**
+ * A search request in a form that a checker can evaluate. {@link #toJson} gives its body.
+ *
+ * @param postFilters the selected facet values, which restrict the hits but not the facets
+ */
 public record Search(
     TextQuery query,
     List<Filter> filters,
@@ -10,7 +14,8 @@ public record Search(
     int from,
     int size,
     HitCount hitCount,
-    boolean hasFacets) {
+    boolean hasFacets,
+    List<Filter> postFilters) {
 
   /** The number of buckets in each terms facet. */
   public static final int FACET_SIZE = 10;
@@ -23,6 +28,21 @@ public record Search(
       ,"aggs":{"brand":{"terms":{"field":"brand"}},"category":{"terms":{"field":"category"}},\
       "condition":{"terms":{"field":"condition"}},"price":{"range":{"field":"price","ranges":\
       [{"to":10},{"from":10,"to":50},{"from":50,"to":200},{"from":200}]}}}""";
+
+  private static final String HIGHLIGHT_JSON =
+      ",\"highlight\":{\"fields\":{\"title\":{\"number_of_fragments\":0}}}";
+
+  /** Creates a search without post filters. */
+  public Search(
+      TextQuery query,
+      List<Filter> filters,
+      Sort sort,
+      int from,
+      int size,
+      HitCount hitCount,
+      boolean hasFacets) {
+    this(query, filters, sort, from, size, hitCount, hasFacets, List.of());
+  }
 
   /** The order of the hits. Every field here is one that updates change. */
   public enum Sort {
@@ -68,6 +88,11 @@ public record Search(
     }
   }
 
+  /** Returns whether the matching words of each title are marked. */
+  public boolean hasHighlights() {
+    return query instanceof TextQuery.FuzzyWords;
+  }
+
   public String toJson() {
     StringBuilder json = new StringBuilder(320).append("{\"query\":");
     if (sort == Sort.RELEVANCE_TIMES_POPULARITY) {
@@ -76,6 +101,10 @@ public record Search(
     } else {
       appendFilteredQuery(json);
     }
+    if (!postFilters.isEmpty()) {
+      appendFilters(json.append(",\"post_filter\":{\"bool\":{"), postFilters);
+    }
+    json.append(hasHighlights() ? HIGHLIGHT_JSON : "");
     if (from > 0) {
       json.append(",\"from\":").append(from);
     }
@@ -88,13 +117,18 @@ public record Search(
       query.appendJson(json);
     } else {
       query.appendJson(json.append("{\"bool\":{\"must\":["));
-      json.append("],\"filter\":[");
-      for (Filter filter : filters) {
-        filter.appendJson(json);
-        json.append(',');
-      }
-      json.setCharAt(json.length() - 1, ']');
-      json.append("}}");
+      appendFilters(json.append("],"), filters);
     }
+  }
+
+  /** Ends a {@code bool} query with {@code clauses}. */
+  private static void appendFilters(StringBuilder json, List<Filter> clauses) {
+    json.append("\"filter\":[");
+    for (Filter filter : clauses) {
+      filter.appendJson(json);
+      json.append(',');
+    }
+    json.setCharAt(json.length() - 1, ']');
+    json.append("}}");
   }
 }

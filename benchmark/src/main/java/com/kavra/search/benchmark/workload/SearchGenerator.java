@@ -27,6 +27,8 @@ public final class SearchGenerator {
   private static final Zipf LATER_PAGES = new Zipf(9, 1);
   private static final int[] PAGE_SIZES = {10, 10, 20, 20, 24, 30, 40, 50};
   private static final int RESULT_PAGE_SIZE = 24;
+  private static final int COMPLETION_COUNT = 8;
+  private static final int TYPO_PERCENT = 15;
   private static final int FREQUENT_TERM_COUNT = 30;
 
   private final ListingGenerator listings;
@@ -61,18 +63,52 @@ public final class SearchGenerator {
     return createSimpleSearch(drawMixedIntent(), Sort.RELEVANCE_TIMES_POPULARITY);
   }
 
-  /** Returns a storefront page with four facets; 30% ask for one of the pages 2 to 10. */
+  /** Returns a page with four facets; 30% ask for one of the pages 2 to 10. */
   public Search generateResultPage() {
     Intent intent = drawMixedIntent();
-    int page = random.nextInt(100) < 70 ? 0 : 1 + LATER_PAGES.drawRank(random);
+    int from = drawPageStart();
     return new Search(
         intent.query(),
         drawFilters(intent.identity()),
         drawSort(Sort.RELEVANCE),
-        page * RESULT_PAGE_SIZE,
+        from,
         RESULT_PAGE_SIZE,
         HitCount.DEFAULT,
         true);
+  }
+
+  /**
+   * Returns a storefront's request: 50% are pages for a fuzzy text, 15% category pages and 35%
+   * completions.
+   */
+  public Search generateStorefrontSearch() {
+    Intent intent = drawMixedIntent();
+    int draw = random.nextInt(100);
+    if (draw >= 65) {
+      return new Search(
+          drawCompletion(intent.query().words()),
+          List.of(),
+          Sort.RELEVANCE,
+          0,
+          COMPLETION_COUNT,
+          HitCount.NONE,
+          false);
+    }
+    boolean hasText = draw < 50;
+    List<Filter> filters = drawFilters(intent.identity());
+    Filter category = new Filter.Category(intent.identity().category());
+    if (!hasText && !filters.contains(category)) {
+      filters.add(category);
+    }
+    return new Search(
+        hasText ? drawTypedWords(intent.query().words()) : new TextQuery.MatchAll(),
+        filters,
+        drawSort(hasText ? Sort.RELEVANCE_TIMES_POPULARITY : Sort.POPULARITY_DESCENDING),
+        drawPageStart(),
+        RESULT_PAGE_SIZE,
+        HitCount.DEFAULT,
+        true,
+        drawFacetSelection(intent.identity()));
   }
 
   /** Returns an infix wildcard, a one-letter prefix or a facet scan. Each matches most listings. */
@@ -115,6 +151,43 @@ public final class SearchGenerator {
         PAGE_SIZES[random.nextInt(PAGE_SIZES.length)],
         random.nextBoolean() ? HitCount.DEFAULT : HitCount.NONE,
         false);
+  }
+
+  private int drawPageStart() {
+    return random.nextInt(100) < 70 ? 0 : (1 + LATER_PAGES.drawRank(random)) * RESULT_PAGE_SIZE;
+  }
+
+  /** A typo replaces one letter. */
+  private TextQuery drawTypedWords(Text text) {
+    String[] words = text.streamTermIds().mapToObj(Vocabulary::getWord).toArray(String[]::new);
+    if (random.nextInt(100) < TYPO_PERCENT) {
+      int index = random.nextInt(words.length);
+      char[] letters = words[index].toCharArray();
+      letters[random.nextInt(letters.length)] = (char) random.nextInt('a', 'z' + 1);
+      words[index] = new String(letters);
+    }
+    return new TextQuery.FuzzyWords(List.of(words));
+  }
+
+  /** Cuts {@code text} after the second or a later letter of any word. */
+  private TextQuery drawCompletion(Text text) {
+    int wordCount = random.nextInt(text.getLength());
+    String lastWord = Vocabulary.getWord(text.getTermId(wordCount));
+    return new TextQuery.TitleCompletion(
+        new Text(text.streamTermIds().limit(wordCount).toArray()),
+        lastWord.substring(0, random.nextInt(2, lastWord.length() + 1)));
+  }
+
+  /** Selects a condition on 25% of pages, and a brand on 20%. */
+  private List<Filter> drawFacetSelection(Identity identity) {
+    List<Filter> filters = new ArrayList<>();
+    if (random.nextInt(100) < 25) {
+      filters.add(new Filter.Condition(random.nextInt(Listing.CONDITIONS.size())));
+    }
+    if (random.nextInt(100) < 20) {
+      filters.add(new Filter.Brand(identity.brand()));
+    }
+    return filters;
   }
 
   private Intent drawMixedIntent() {

@@ -1,6 +1,7 @@
 package com.kavra.search.benchmark.workload;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** An immutable sequence of {@link Vocabulary} term ids. {@link #toString} gives the words. */
 public final class Text {
@@ -26,6 +27,10 @@ public final class Text {
 
   public int getTermId(int position) {
     return termIds[position];
+  }
+
+  public IntStream streamTermIds() {
+    return Arrays.stream(termIds);
   }
 
   public int countTerm(int termId) {

@@ -1,5 +1,7 @@
 package com.kavra.search.benchmark.workload;
 
+import java.util.List;
+
 /** The scoring clause of a {@link Search}. */
 public sealed interface TextQuery {
   /** Appends the clause in the query DSL. */
@@ -39,6 +41,33 @@ public sealed interface TextQuery {
     @Override
     public void appendJson(StringBuilder json) {
       words.appendTo(json.append(mode.jsonPrefix)).append(mode.jsonSuffix);
+    }
+  }
+
+  /**
+   * Words as typed, each with typo tolerance. The title or the description needs both of two words,
+   * and three quarters of more.
+   */
+  record FuzzyWords(List<String> words) implements TextQuery {
+    public int getRequiredWordCount() {
+      return words.size() <= 2 ? words.size() : words.size() * 3 / 4;
+    }
+
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append(
+          "{\"multi_match\":{\"fields\":[\"title^" + Words.TITLE_BOOST + "\",\"description\"],");
+      json.append("\"fuzziness\":\"AUTO\",\"minimum_should_match\":\"2<75%\",\"query\":\"");
+      json.append(String.join(" ", words)).append("\"}}");
+    }
+  }
+
+  /** Matches titles with each of {@code words}, and a word that starts with {@code prefix}. */
+  record TitleCompletion(Text words, String prefix) implements TextQuery {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"match_bool_prefix\":{\"title\":{\"operator\":\"and\",\"query\":\"");
+      words.appendTo(json).append(' ').append(prefix).append("\"}}}");
     }
   }
 

@@ -35,7 +35,14 @@ class AnswerChecksTest {
       assertThat(findFailures(createSearch(sort, 0), _ -> {})).isEmpty();
       assertThat(findFailures(createSearch(sort, 20), _ -> {})).isEmpty();
     }
+    assertThat(hasCorrectHighlight("<em>black</em> <em>lamp</em> laptop")).isTrue();
     assertThat(results.getSummaries()).hasSize(Check.values().length - 2);
+  }
+
+  @Test
+  void missingOrExtraHighlightFails() {
+    assertThat(hasCorrectHighlight("<em>black</em> lamp laptop")).isFalse();
+    assertThat(hasCorrectHighlight("<em>black</em> <em>lamp</em> <em>laptop</em>")).isFalse();
   }
 
   @Test
@@ -184,6 +191,33 @@ class AnswerChecksTest {
     Probe.expectListing(stored).checkHits(List.of(), Check.READ_AFTER_WRITE, results);
     Probe.expectDeleted(5).checkHits(hits, Check.READ_AFTER_WRITE, results);
     assertThat(results.getSummaries().getFirst().failureCount()).isEqualTo(3);
+  }
+
+  /** The query has a transposition and an insertion. */
+  private boolean hasCorrectHighlight(String highlight) {
+    ObjectNode response = INDEX.answerSearch(RANKED);
+    ObjectNode hit = getHit(response, 0);
+    hit.withObject("/_source").put("title", "black lamp laptop");
+    hit.withArray("/highlight/title").add(highlight);
+    getHits(response).removeAll().add(hit);
+    long failureCount = countFailures();
+    var _ =
+        new ResponseChecker(LISTINGS, results)
+            .checkResponse(
+                new Search(
+                    new TextQuery.FuzzyWords(List.of("balck", "lamps")),
+                    List.of(),
+                    Search.Sort.RELEVANCE,
+                    0,
+                    1,
+                    Search.HitCount.NONE,
+                    false),
+                Json.MAPPER.writeValueAsBytes(response));
+    return countFailures() == failureCount;
+  }
+
+  private long countFailures() {
+    return results.getSummaries().stream().mapToLong(CheckResults.Summary::failureCount).sum();
   }
 
   private List<Check> findFailures(Search search, Consumer<ObjectNode> corruption) {

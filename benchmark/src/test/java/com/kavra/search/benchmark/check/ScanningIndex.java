@@ -20,7 +20,7 @@ record ScanningIndex(List<Listing> listings) {
     ToDoubleFunction<Listing> score = createScoreFunction((TextQuery.Words) search.query());
     List<Listing> matches =
         listings.stream()
-            .filter(listing -> NaiveMatcher.matchesSearch(search, listing))
+            .filter(new NaiveMatcher(search)::matchesQuery)
             .sorted(
                 Comparator.comparingInt(search.sort()::getAscendingKey)
                     .thenComparingDouble(listing -> -score.applyAsDouble(listing)))
