@@ -19,7 +19,7 @@ import com.kavra.search.engine.search.match.StepCursor;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FeatureStatistics;
 import com.kavra.search.engine.search.plan.StatisticsKey;
-import com.kavra.search.engine.search.postings.CachedFuzzyIndex;
+import com.kavra.search.engine.search.postings.ExpansionCursor;
 import com.kavra.search.engine.search.postings.Postings;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermCursor;
@@ -217,7 +217,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     cursor =
         cursor != null
             ? cursor
-            : CachedFuzzyIndex.openCursor(field, fieldTerms, pattern, levelContext);
+            : ExpansionCursor.openCursor(field, fieldTerms, pattern, levelContext);
     switch (cursor.advance()) {
       case MATCH ->
           startTerm(

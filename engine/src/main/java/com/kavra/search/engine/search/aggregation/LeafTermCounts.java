@@ -25,18 +25,7 @@ final class LeafTermCounts {
   }
 
   void addDocuments(int[] documents, int count, Scratch scratch) {
-    int[] counts = countsById;
-    reader.readValues(
-        documents,
-        AggregationSet.ROOT_PARENTS,
-        count,
-        scratch,
-        (_, _, ids, idCount) -> {
-          totalCount += idCount;
-          for (int i = 0; i < idCount; i++) {
-            counts[(int) ids[i]]++;
-          }
-        });
+    totalCount += reader.countValues(documents, count, countsById, scratch);
   }
 
   int getIdCount() {

@@ -4,6 +4,7 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.Arrays;
@@ -77,27 +78,38 @@ final class RangeAggregator extends BucketAggregator {
   /** Counts the values of distinct documents, without a branch for each. */
   private void countValues(long[] values, int count, Scratch scratch) {
     ensureBucketCount(lowerBounds.length);
-    long[] doubleBits = scratch.borrowLongs();
+    long[] doubles = scratch.borrowLongs();
     FieldMapping field = plan.values().field();
-    for (int i = 0; i < count; i++) {
-      doubleBits[i] = Double.doubleToRawLongBits(field.decodeValue(values[i]));
+    if (field.type() == FieldType.DOUBLE) {
+      System.arraycopy(values, 0, doubles, 0, count);
+    } else {
+      for (int i = 0; i < count; i++) {
+        doubles[i] = FieldMapping.encodeDouble(field.decodeValue(values[i]));
+      }
     }
+    long belowUpperCount = 0;
     for (int range = 0; range < lowerBounds.length; range++) {
       CurrentTask.pollPreemption();
-      long inRangeCount =
-          countBelow(doubleBits, count, upperBounds[range])
-              - countBelow(doubleBits, count, lowerBounds[range]);
-      addDocCount(range, Math.max(0, inRangeCount));
+      boolean isAdjacent = range > 0 && lowerBounds[range] == upperBounds[range - 1];
+      long belowLowerCount =
+          isAdjacent ? belowUpperCount : countBelow(doubles, count, lowerBounds[range]);
+      belowUpperCount = countBelow(doubles, count, upperBounds[range]);
+      addDocCount(range, Math.max(0, belowUpperCount - belowLowerCount));
     }
-    scratch.release(doubleBits);
+    scratch.release(doubles);
   }
 
-  private static long countBelow(long[] doubleBits, int count, double bound) {
+  private static long countBelow(long[] encodedDoubles, int count, double bound) {
+    if (Double.isInfinite(bound)) {
+      return bound < 0 ? 0 : count;
+    }
+    // Only the encoding of -0 is below that of 0.
+    long limit = FieldMapping.encodeDouble(bound == 0 ? -0.0 : bound);
     long belowCount = 0;
     for (int i = 0; i < count; i++) {
-      // Adding 0 turns -0 into 0, so the sign bit is set exactly if the value is below the bound.
-      belowCount +=
-          Double.doubleToRawLongBits(Double.longBitsToDouble(doubleBits[i]) - bound + 0.0) >>> 63;
+      // The sign of half the difference, which cannot overflow.
+      long value = encodedDoubles[i];
+      belowCount += ((value >> 1) - (limit >> 1) - (~value & limit & 1)) >>> 63;
     }
     return belowCount;
   }

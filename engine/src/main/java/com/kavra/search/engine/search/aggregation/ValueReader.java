@@ -127,6 +127,41 @@ abstract sealed class ValueReader {
           termIds instanceof KeywordOrdinals ordinals && ordinals.isMultiValued() ? ordinals : null;
     }
 
+    /** Adds 1 to {@code countsById} for each value of a batch, and returns their number. */
+    int countValues(int[] documents, int count, int[] countsById, Scratch scratch) {
+      if (!isSingleValued()) {
+        int[] total = {0};
+        readValues(
+            documents,
+            AggregationSet.ROOT_PARENTS,
+            count,
+            scratch,
+            (_, _, ids, idCount) -> {
+              total[0] += idCount;
+              for (int i = 0; i < idCount; i++) {
+                countsById[(int) ids[i]]++;
+              }
+            });
+        return total[0];
+      }
+      int[] ids = scratch.borrowInts();
+      termIds.gatherIds(documents, count, ids);
+      int missingId = termCount;
+      for (int i = 0; i < count; i++) {
+        ids[i] = Math.min(ids[i] & Integer.MAX_VALUE, missingId);
+      }
+      for (int i = 0; i < count; i++) {
+        countsById[ids[i]]++;
+      }
+      scratch.release(ids);
+      if (missingTerm != null) {
+        return count;
+      }
+      int skippedCount = countsById[missingId];
+      countsById[missingId] = 0;
+      return count - skippedCount;
+    }
+
     int getIdCount() {
       return termCount + 1;
     }

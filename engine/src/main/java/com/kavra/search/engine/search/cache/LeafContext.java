@@ -134,6 +134,11 @@ public final class LeafContext {
         });
   }
 
+  /** Returns a new context of another leaf of the snapshot, for its optional values only. */
+  public LeafContext openSibling(int siblingIndex) {
+    return session.openLeaf(siblingIndex);
+  }
+
   public EngineSnapshot getSnapshot() {
     return snapshot;
   }

@@ -36,7 +36,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.util.BytesRef;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -320,7 +319,7 @@ public final class Highlighter {
   }
 
   private static BitSet findTokens(List<Token> tokens, TermPattern pattern) {
-    return findTokens(tokens, term -> pattern.matchesTerm(new BytesRef(term)));
+    return findTokens(tokens, (Predicate<String>) pattern::matchesTerm);
   }
 
   private static BitSet findTokens(List<Token> tokens, Predicate<String> isMatch) {

@@ -11,6 +11,9 @@ import com.kavra.search.engine.postings.set.BlockSet;
  *     other block, or 0 if there is none
  */
 record BlockSummary(BlockSet blocks, BlockSet denseBlocks, float sparseBlockSize) {
+  /** A union with more documents in a sparse block is cheaper to evaluate as words. */
+  private static final int MAX_SPARSE_BLOCK_SIZE = 12;
+
   static final BlockSummary EMPTY = new BlockSummary(BlockSet.EMPTY, BlockSet.EMPTY, 0);
   static final BlockSummary ALL_DENSE = new BlockSummary(BlockSet.ALL, BlockSet.ALL, 0);
 
@@ -24,6 +27,9 @@ record BlockSummary(BlockSet blocks, BlockSet denseBlocks, float sparseBlockSize
       blocks = blocks.unite(summary.blocks);
       denseBlocks = denseBlocks.unite(summary.denseBlocks);
       sparseBlockSize += summary.sparseBlockSize;
+    }
+    if (sparseBlockSize >= MAX_SPARSE_BLOCK_SIZE) {
+      return new BlockSummary(blocks, blocks, 0);
     }
     return new BlockSummary(blocks, denseBlocks, sparseBlockSize);
   }

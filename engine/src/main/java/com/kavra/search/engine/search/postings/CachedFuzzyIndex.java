@@ -1,17 +1,19 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.CacheScope;
 import com.kavra.search.engine.postings.AddressableTerms;
-import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link FuzzyTermIndex} of a field in a leaf. The cache needs a constant size, so the entry is
  * replaced when the index has outgrown {@code chargedBytes}.
  */
-public record CachedFuzzyIndex(FuzzyTermIndex index, long chargedBytes) implements LeafValue {
-  private record Key(String field) implements CacheKey<CachedFuzzyIndex> {
+record CachedFuzzyIndex(FuzzyTermIndex index, long chargedBytes) implements LeafValue {
+  /** {@code baseScope} identifies the leaf whose terms the index omits, unless that is its own. */
+  private record Key(String field, CacheScope baseScope) implements CacheKey<CachedFuzzyIndex> {
     @Override
     public long getMemoryBytes() {
       return field.length();
@@ -19,29 +21,23 @@ public record CachedFuzzyIndex(FuzzyTermIndex index, long chargedBytes) implemen
   }
 
   /**
-   * Returns a cursor over the terms of {@code pattern}, in no particular order. It uses no index if
-   * the cache cannot hold one.
-   *
-   * @param terms those of {@code field} in the leaf of {@code context}
+   * Returns the index of {@code terms} in the leaf of {@code context}, or null if the cache cannot
+   * hold one.
    */
-  public static TermCursor openCursor(
-      String field, FieldTerms terms, TermPattern.Fuzzy pattern, LeafContext context) {
-    if (!(terms instanceof AddressableTerms addressable)) {
-      return pattern.openCursor(terms);
-    }
-    Key key = new Key(field);
+  static @Nullable FuzzyTermIndex findOrCreateIndex(
+      String field, AddressableTerms terms, CacheScope baseScope, LeafContext context) {
+    Key key = new Key(field, baseScope);
     CachedFuzzyIndex cached = context.findOptionalValue(key);
     FuzzyTermIndex index = cached == null ? new FuzzyTermIndex() : cached.index;
-    long byteCount =
-        Math.max(index.getMemoryBytes(), FuzzyTermIndex.estimateMemoryBytes(addressable));
+    long byteCount = Math.max(index.getMemoryBytes(), FuzzyTermIndex.estimateMemoryBytes(terms));
     if (cached == null && !context.canCache(key, FuzzyTermIndex.MAX_ESTIMATE_FACTOR * byteCount)) {
-      return pattern.openCursor(terms);
+      return null;
     }
     if (cached == null || byteCount > cached.chargedBytes) {
       long chargedBytes = context.getLeaf().isGrowing() ? 2 * byteCount : byteCount;
       context.putOptionalValue(key, new CachedFuzzyIndex(index, chargedBytes));
     }
-    return index.openCursor(addressable, pattern);
+    return index;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.parallel.StepRunner.Step;
 import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.AddressableTerms.AddressIterator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -9,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -52,17 +54,30 @@ public final class FuzzyTermIndex {
    * @param terms the same vocabulary in every call
    */
   public TermCursor openCursor(AddressableTerms terms, TermPattern.Fuzzy pattern) {
-    return new Cursor(terms.openIterator(), terms.getTermCount(), pattern);
+    return openCursor(terms, pattern, _ -> false);
   }
 
-  private synchronized void addTerms(AddressIterator source, int requiredTermCount) {
+  /**
+   * Like {@link #openCursor(AddressableTerms, TermPattern.Fuzzy)}, without the terms for which
+   * {@code isOmitted} holds in every call.
+   */
+  TermCursor openCursor(
+      AddressableTerms terms, TermPattern.Fuzzy pattern, Predicate<BytesRef> isOmitted) {
+    return new Cursor(terms.openIterator(), terms.getTermCount(), pattern, isOmitted);
+  }
+
+  private synchronized void addTerms(
+      AddressIterator source, int requiredTermCount, Predicate<BytesRef> isOmitted) {
     IntsRefBuilder codePoints = new IntsRefBuilder();
     int count = termCount;
     for (int limit = Math.min(requiredTermCount, count + TERMS_PER_BUILD_STEP);
         count < limit;
         count++) {
-      codePoints.copyUTF8Bytes(source.seekAddress(nextAddress));
-      reserveTile(codePoints.length()).addTerm(codePoints.ints(), nextAddress);
+      BytesRef term = source.seekAddress(nextAddress);
+      if (!isOmitted.test(term)) {
+        codePoints.copyUTF8Bytes(term);
+        reserveTile(codePoints.length()).addTerm(codePoints.ints(), nextAddress);
+      }
       nextAddress = source.getNextAddress();
     }
     termCount = count;
@@ -91,12 +106,18 @@ public final class FuzzyTermIndex {
     private final AddressIterator source;
     private final int requiredTermCount;
     private final TermPattern.Fuzzy pattern;
+    private final Predicate<BytesRef> isOmitted;
     private final TileMatcher matcher;
     private final LongArrayList candidateAddresses = new LongArrayList();
     private @Nullable Iterator<TermTile> remainingTiles;
 
-    Cursor(AddressIterator source, int requiredTermCount, TermPattern.Fuzzy pattern) {
+    Cursor(
+        AddressIterator source,
+        int requiredTermCount,
+        TermPattern.Fuzzy pattern,
+        Predicate<BytesRef> isOmitted) {
       super(source);
+      this.isOmitted = isOmitted;
       this.source = source;
       this.requiredTermCount = requiredTermCount;
       this.pattern = pattern;
@@ -106,7 +127,7 @@ public final class FuzzyTermIndex {
     @Override
     public Step advance() {
       if (termCount < requiredTermCount) {
-        addTerms(source, requiredTermCount);
+        addTerms(source, requiredTermCount, isOmitted);
         return Step.NO_MATCH_YET;
       }
       if (candidateAddresses.isEmpty() && !matchNextTile()) {

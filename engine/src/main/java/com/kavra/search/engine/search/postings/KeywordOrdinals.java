@@ -105,9 +105,7 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
 
   @Override
   public void gatherIds(int[] documents, int count, int[] ids) {
-    for (int i = 0; i < count; i++) {
-      ids[i] = entries.get(documents[i]) - 1;
-    }
+    entries.gatherDecremented(documents, count, ids);
   }
 
   /** Returns the ordinal of {@code term}, or the complement of its insertion point. */

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
 import com.kavra.search.scheduler.CurrentTask;
+import java.util.Arrays;
 
 /**
  * One int for each document, initially 0, in the fewest of 4, 8, 16 or 32 bits that hold every
@@ -34,6 +35,21 @@ final class PackedEntries {
     int index = document >>> (MAX_ENTRY_SHIFT - entryShift);
     // Shifts count modulo 32.
     return index < words.length ? words[index] >>> (document << entryShift) & getMask() : 0;
+  }
+
+  /** Sets {@code values[i]} to the entry of {@code documents[i]}, minus 1. */
+  void gatherDecremented(int[] documents, int count, int[] values) {
+    if (size == 0) {
+      Arrays.fill(values, 0, count, -1);
+      return;
+    }
+    int[] source = words;
+    int shift = entryShift;
+    int indexShift = MAX_ENTRY_SHIFT - shift;
+    int mask = getMask();
+    for (int i = 0; i < count; i++) {
+      values[i] = (source[documents[i] >>> indexShift] >>> (documents[i] << shift) & mask) - 1;
+    }
   }
 
   void set(int document, int value) {

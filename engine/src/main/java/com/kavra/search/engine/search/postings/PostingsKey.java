@@ -93,7 +93,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
           ? _ -> getEmptyValue()
           : new ExpansionLoader(
               pattern,
-              CachedFuzzyIndex.openCursor(field, terms, pattern, context),
+              ExpansionCursor.openCursor(field, terms, pattern, context),
               leaf.getMaxDocument());
     }
 

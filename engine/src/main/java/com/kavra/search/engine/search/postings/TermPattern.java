@@ -21,6 +21,11 @@ public sealed interface TermPattern
   /** Returns whether {@code term} is in the set. */
   boolean matchesTerm(BytesRef term);
 
+  /** Like {@link #matchesTerm(BytesRef)}, for a term that is decoded already. */
+  default boolean matchesTerm(String term) {
+    return matchesTerm(new BytesRef(term));
+  }
+
   /** Returns a new cursor over the terms of {@code terms} that are in the set, in order. */
   TermCursor openCursor(FieldTerms terms);
 
@@ -126,14 +131,18 @@ public sealed interface TermPattern
     @Override
     public boolean matchesTerm(BytesRef term) {
       // A char has at least one byte, and an edit removes at most two chars.
-      if (term.length < text.length() - 2 * maxEdits) {
+      return term.length >= text.length() - 2 * maxEdits && matchesTerm(term.utf8ToString());
+    }
+
+    @Override
+    public boolean matchesTerm(String term) {
+      EditDistance distance = new EditDistance(text, term, transpositions);
+      if (distance.computeLowerBound() > maxEdits) {
         return false;
       }
-      String candidate = term.utf8ToString();
       String prefix = getPrefix();
-      return candidate.startsWith(prefix)
-          && new EditDistance(text, candidate, transpositions)
-              .isWithin(prefix.length(), prefix.length(), maxEdits);
+      return term.startsWith(prefix)
+          && distance.isWithin(prefix.length(), prefix.length(), maxEdits);
     }
 
     @Override

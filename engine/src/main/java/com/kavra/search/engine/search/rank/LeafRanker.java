@@ -79,6 +79,16 @@ public final class LeafRanker {
     this.wholeLeaf = new StepCursor(maxDocument);
   }
 
+  /**
+   * Returns the cost of one document's key. A score probes every set of its query, and their
+   * frequencies.
+   */
+  public float getKeyNanos() {
+    return scorer == null
+        ? KEY_NANOS
+        : Math.max(KEY_NANOS, 2 * scorer.getMatcher().getProbeNanos());
+  }
+
   /** Returns at least the remaining documents that could still be collected. */
   public Candidates getCandidates() {
     if (isComplete) {
@@ -95,7 +105,7 @@ public final class LeafRanker {
 
   /** Returns whether ranking hits that are enumerated anyway is cheaper than a pass of its own. */
   public boolean prefersEnumeratedHits(Matcher hits) {
-    return !isComplete && hits.getDensity() * maxDocument * KEY_NANOS < estimateRankingNanos();
+    return !isComplete && hits.getDensity() * maxDocument * getKeyNanos() < estimateRankingNanos();
   }
 
   /** Records that every hit in the blocks below {@code block} was passed to {@link #rankHits}. */
@@ -156,7 +166,7 @@ public final class LeafRanker {
   }
 
   private float estimateRankingNanos() {
-    return wholeLeaf.estimateNanos(getCandidates().matcher(), KEY_NANOS);
+    return wholeLeaf.estimateNanos(getCandidates().matcher(), getKeyNanos());
   }
 
   private boolean takeTier() {
