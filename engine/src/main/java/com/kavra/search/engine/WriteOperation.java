@@ -59,7 +59,7 @@ public record WriteOperation(
     }
     List<ColumnValue> columnValues = new ArrayList<>(patch.values().size());
     for (FieldValue value : patch.values()) {
-      if (!value.field().type().isNumeric()
+      if (!value.field().type().hasColumn()
           || !value.hasPlainPath()
           || value.field().parentName() != null
           || value.number() == NumericColumn.ABSENT) {

@@ -112,7 +112,7 @@ class BadInputIT {
           PUT /shop | {} | 400 | already exists
           PUT /..%2Fother | {} | 400 | ../other
           PUT /other | {'settings': {'number_of_replicas': -1}} | 400 | number_of_replicas
-          PUT /other | {'mappings': {'properties': {'a': {'type': 'geo_point'}}}} | 400 | geo_point
+          PUT /other | {'mappings': {'properties': {'a': {'type': 'geo_shape'}}}} | 400 | geo_shape
           PUT /other | {'mappings': {'properties': {'a': {'type': 'text', 'analyzer': 'z9'}}}} | 400 | z9
           PUT /shop/_mapping | {'properties': {'b': {'type': 'long'}, 'stock': {'type': 'text'}}} | 400 | stock
           PUT /shop/_settings | {'partitions_per_generation': 8} | 400 | partitions_per_generation

@@ -93,6 +93,7 @@ final class SchemaChangePlanner {
     }
     DefinitionLimits.PROCESS.checkRoomForAnalyzers(
         map, SynonymSizes.measureExpansionBytes(index.schema().analysis()));
+    index.schema().mapping().checkSupported(map.getFeatureVersion());
     IndexAnalyzers.validate(index.schema().mapping(), index.schema().analysis());
     preparations.add(new MapChange.PutIndex(index));
     preparations.addAll(LayoutPlanner.planNewIndex(map, index));
@@ -155,6 +156,7 @@ final class SchemaChangePlanner {
           map.getFeatureVersion().checkSupports(FeatureVersion.V4, "a change of [coerce]");
         }
       }
+      merged.checkSupported(index.schema().featureVersion());
       IndexAnalyzers.validate(merged, index.schema().analysis());
       changeIndex(index, index.settings(), merged, index.aliases());
     }

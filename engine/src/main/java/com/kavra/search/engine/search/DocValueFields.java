@@ -13,6 +13,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.FieldValue;
+import com.kavra.search.model.geo.GeoPoint;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -175,6 +176,7 @@ final class DocValueFields {
             number ->
                 switch (field.type()) {
                   case BOOLEAN -> number != 0;
+                  case GEO_POINT -> GeoPoint.decode(number).toString();
                   case DATE -> target.dateFormat().formatMillis(number, ZoneOffset.UTC);
                   case FLOAT, DOUBLE, SCALED_FLOAT -> field.decodeValue(number);
                   default -> number;

@@ -17,6 +17,7 @@ import com.kavra.search.engine.search.pass.RankingPass;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.rank.ColumnOrder;
+import com.kavra.search.engine.search.rank.DistanceTierSource;
 import com.kavra.search.engine.search.rank.ElementValuePruning;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.Pruning;
@@ -26,6 +27,7 @@ import com.kavra.search.engine.search.rank.TierSource;
 import com.kavra.search.engine.search.rank.ValuePruning;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.sort.CombinedSortColumn;
+import com.kavra.search.engine.search.sort.DistanceSortColumn;
 import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.engine.search.sort.SortPlan;
@@ -194,6 +196,10 @@ final class LeafPlanner {
     if (!sort.needsAllScores()
         && sort.columns().getFirst() instanceof CombinedSortColumn combined) {
       return chooseElementPruning(combined, collector, scorer);
+    }
+    if (!sort.needsAllScores()
+        && sort.columns().getFirst() instanceof DistanceSortColumn distance) {
+      return DistanceTierSource.createPruning(leaf, distance, scorer, filter, collector);
     }
     if (sort.needsAllScores() || !(sort.columns().getFirst() instanceof NumericSortColumn order)) {
       return Pruning.keepAll(scorer);

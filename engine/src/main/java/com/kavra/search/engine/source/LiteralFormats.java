@@ -56,8 +56,9 @@ public final class LiteralFormats {
 
   /** Returns a format that reproduces {@code value}'s token in {@code source}, or NOT_FOUND. */
   public static int findFormat(FieldValue value, byte[] source) {
-    if (value.field().type() == FieldType.DATE) {
-      for (int format : DATE_FORMATS) {
+    FieldType type = value.field().type();
+    if (type == FieldType.DATE || type == FieldType.GEO_POINT) {
+      for (int format : type == FieldType.DATE ? DATE_FORMATS : PointFormats.FORMATS) {
         if (reproduces(format, value, source)) {
           return format;
         }
@@ -74,6 +75,9 @@ public final class LiteralFormats {
 
   /** Returns the JSON token of an encoded value, in ASCII unless a date format says otherwise. */
   static String render(FieldMapping field, long encoded, int format) {
+    if (field.type() == FieldType.GEO_POINT) {
+      return PointFormats.renderPoint(encoded, format);
+    }
     return switch (format) {
       case PLAIN -> renderWithoutDecimals(field, encoded);
       case SHORTEST ->

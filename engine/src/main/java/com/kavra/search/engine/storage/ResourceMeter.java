@@ -38,7 +38,11 @@ final class ResourceMeter {
 
   private static final ImmutableSet<FieldType> LONG_TYPES =
       Sets.immutableEnumSet(
-          FieldType.LONG, FieldType.DOUBLE, FieldType.SCALED_FLOAT, FieldType.DATE);
+          FieldType.LONG,
+          FieldType.DOUBLE,
+          FieldType.SCALED_FLOAT,
+          FieldType.DATE,
+          FieldType.GEO_POINT);
 
   private final EngineContext context;
   private final Supplier<Mapping> mappingSupplier;

@@ -294,6 +294,18 @@ public final class JsonCursor {
     return Arrays.copyOfRange(bytes, start, end);
   }
 
+  /**
+   * Lets {@code reader} consume the current value. Its {@link IllegalArgumentException} becomes a
+   * 400 that names {@code context}.
+   */
+  public <T> T readWithParser(String context, Function<JsonParser, T> reader) {
+    try {
+      return reader.apply(parser);
+    } catch (IllegalArgumentException e) {
+      throw createError("failed to parse [%s]: %s", context, e.getMessage());
+    }
+  }
+
   /** Consumes a value that cannot change the result. */
   public void skipValue() {
     parser.skipChildren();

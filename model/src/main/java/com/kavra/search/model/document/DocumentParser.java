@@ -4,7 +4,9 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.geo.GeoPointParser;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.ObjectMapping;
 import java.util.Arrays;
@@ -193,6 +195,10 @@ public final class DocumentParser {
     if (fields.isEmpty() && !dynamicUpdate.isContentMapped(path)) {
       values.recordOtherMember();
       parser.skipChildren();
+    } else if (token.isStructStart()
+        && !fields.isEmpty()
+        && fields.getFirst().type() == FieldType.GEO_POINT) {
+      parsePoints(path, fields, hasPlainPath);
     } else if (token == JsonToken.START_ARRAY) {
       values.recordOtherMember();
       while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -224,6 +230,35 @@ public final class DocumentParser {
       addScalar(fields, hasPlainPath);
       copyValue(fields, /* isIgnored= */ values.getValueCount() == valueCount);
     }
+  }
+
+  /** Parses an object or an array that is one point, or else an array of points. */
+  private void parsePoints(String path, List<FieldMapping> fields, boolean hasPlainPath) {
+    int offset = getTokenOffset();
+    int depth = parser.streamReadContext().getNestingDepth();
+    boolean isArray = parser.currentToken() == JsonToken.START_ARRAY;
+    if (isArray && !parser.nextToken().isNumeric()) {
+      values.recordOtherMember();
+      for (; parser.currentToken() != JsonToken.END_ARRAY; parser.nextToken()) {
+        parseOrSkipValue(path, parser.currentToken(), /* hasPlainPath= */ false);
+      }
+      return;
+    }
+    String text;
+    try {
+      text = isArray ? GeoPointParser.readArrayElements(parser) : GeoPointParser.readText(parser);
+    } catch (IllegalArgumentException e) {
+      while (parser.streamReadContext().getNestingDepth() >= depth) {
+        parser.nextToken();
+      }
+      values.addMalformedPoint(fields.getFirst(), String.valueOf(e.getMessage()));
+      return;
+    }
+    values.addScalar(
+        fields,
+        new ValueCollector.Literal(
+            text, /* isQuoted= */ true, offset - startOffset, getTokenOffset() + 1 - offset),
+        hasPlainPath);
   }
 
   /** Adds the current scalar to the {@code copy_to} targets of the first of {@code fields}. */

@@ -108,6 +108,15 @@ final class ValueCollector {
     }
   }
 
+  /** Ignores an invalid point, or throws a 400. */
+  void addMalformedPoint(FieldMapping field, String cause) {
+    if (!field.options().ignoresMalformed()) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "failed to parse field [%s] of type [%s]: %s", field.name(), field.type(), cause);
+    }
+    hasOnlyMappedScalars = false;
+  }
+
   /** Ignores an object that stands where {@code fields} expect a scalar, or throws a 400. */
   void addMalformedObject(List<FieldMapping> fields) {
     for (FieldMapping field : fields) {
@@ -187,9 +196,13 @@ final class ValueCollector {
       checkArgument(
           coercesValues(field) || !literal.isQuoted,
           "expected a number without quotes, since [coerce] is false");
+      // A bare number would pass as a geohash. A null_value has no token.
+      checkArgument(
+          field.type() != FieldType.GEO_POINT || literal.isQuoted || literal.length == 0,
+          "expected a point as an object, an array or a string");
       FieldMapping definition =
           field.options().isInferred() ? resolveDefinition(field, text) : field;
-      long number = field.type().isNumeric() ? encodeValue(definition, text) : 0;
+      long number = field.type().hasColumn() ? encodeValue(definition, text) : 0;
       if (values.size() < MAX_VALUE_COUNT || tryAdmitExcessValue(field)) {
         values.add(
             new FieldValue(
@@ -245,7 +258,7 @@ final class ValueCollector {
 
   private static boolean isIgnored(FieldMapping field, String text) {
     return switch (field.type()) {
-      case TEXT, BOOLEAN, DATE -> false;
+      case TEXT, BOOLEAN, DATE, GEO_POINT -> false;
       case KEYWORD -> field.options().isAboveIgnoreLimit(text);
       default -> text.isEmpty();
     };

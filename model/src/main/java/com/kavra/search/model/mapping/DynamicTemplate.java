@@ -76,6 +76,7 @@ public final class DynamicTemplate {
     }
     Mapping member =
         MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType());
+    member.checkSupported(version);
     if (inferred == null) {
       return member;
     }

@@ -30,6 +30,7 @@ enum FieldParameter {
   SIMILARITY(Effect.SEARCHING),
   STORE(Effect.NONE),
   META(Effect.NONE),
+  IGNORE_Z_VALUE(Effect.NONE),
 
   INDEX_OPTIONS(Effect.NONE),
   INDEX_PHRASES(Effect.NONE),
@@ -100,6 +101,7 @@ enum FieldParameter {
               nodes.numberNode(value.asInt()),
               value.asInt() >= 0 && value.asInt() <= MAX_POSITION_GAP,
               "0 to " + MAX_POSITION_GAP);
+      case IGNORE_Z_VALUE -> checkValue(nodes.booleanNode(true), value.asBoolean(), "true");
       case NULL_VALUE -> checkValue(value, value.isValueNode(), "a single value");
       case META, INDEX_PREFIXES -> checkValue(value, value.isObject(), "an object");
 
@@ -132,7 +134,7 @@ enum FieldParameter {
 
   private boolean appliesTo(FieldType type) {
     return switch (this) {
-      case INDEX, COPY_TO, STORE, META -> true;
+      case INDEX, STORE, META -> true;
       case DOC_VALUES, NULL_VALUE -> type != FieldType.TEXT;
       case ANALYZER,
           SEARCH_ANALYZER,
@@ -143,9 +145,11 @@ enum FieldParameter {
           TERM_VECTOR,
           FIELDDATA ->
           type == FieldType.TEXT;
-      case NORMS, SIMILARITY, INDEX_OPTIONS, EAGER_GLOBAL_ORDINALS -> !type.isNumeric();
+      case NORMS, SIMILARITY, INDEX_OPTIONS, EAGER_GLOBAL_ORDINALS -> type.hasTerms();
       case IGNORE_ABOVE, NORMALIZER -> type == FieldType.KEYWORD;
-      case IGNORE_MALFORMED -> type.isNumeric();
+      case IGNORE_MALFORMED -> type.hasColumn();
+      case IGNORE_Z_VALUE -> type == FieldType.GEO_POINT;
+      case COPY_TO -> type != FieldType.GEO_POINT;
       case COERCE -> type.isNumeric() && type != FieldType.BOOLEAN && type != FieldType.DATE;
       case SCALING_FACTOR -> type == FieldType.SCALED_FLOAT;
       case FORMAT -> type == FieldType.DATE;

@@ -14,11 +14,39 @@ public enum FieldType {
   FLOAT,
   SCALED_FLOAT,
   BOOLEAN,
-  DATE;
+  DATE,
+  GEO_POINT;
 
-  /** Returns whether values are encoded as longs: numbers, booleans and dates. */
+  /** How a leaf stores the values of a type. */
+  public enum StorageKind {
+    /** In postings. */
+    TERMS,
+    /** In a column, as longs in the order of the values. */
+    NUMBERS,
+    /** In a column, as longs that have no order. */
+    POINTS
+  }
+
+  public StorageKind getStorageKind() {
+    return switch (this) {
+      case TEXT, KEYWORD -> StorageKind.TERMS;
+      case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, SCALED_FLOAT, BOOLEAN, DATE ->
+          StorageKind.NUMBERS;
+      case GEO_POINT -> StorageKind.POINTS;
+    };
+  }
+
+  public boolean hasTerms() {
+    return getStorageKind() == StorageKind.TERMS;
+  }
+
+  public boolean hasColumn() {
+    return !hasTerms();
+  }
+
+  /** Returns whether values are numbers, booleans or dates. */
   public boolean isNumeric() {
-    return this != TEXT && this != KEYWORD;
+    return getStorageKind() == StorageKind.NUMBERS;
   }
 
   public boolean isIntegral() {

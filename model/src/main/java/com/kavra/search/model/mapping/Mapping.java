@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.kavra.search.model.FeatureVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -99,6 +101,15 @@ public final class Mapping {
         .forEach(builder::addField);
     LongWidening.listChangedFields(base, this).forEach(builder::addField);
     return builder.build();
+  }
+
+  /** Throws a 400 if a node that is limited to {@code version} cannot read this mapping. */
+  public void checkSupported(FeatureVersion version) {
+    for (FieldMapping field : Iterables.concat(fields, options.listSampleFields())) {
+      if (field.type() == FieldType.GEO_POINT) {
+        version.checkSupports(FeatureVersion.V4, "field type [geo_point]");
+      }
+    }
   }
 
   public MappingOptions getOptions() {

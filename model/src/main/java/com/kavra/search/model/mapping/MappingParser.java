@@ -105,7 +105,7 @@ public final class MappingParser {
         key ->
             key.equals("type")
                 || (key.equals("fields")
-                    ? parentName == null
+                    ? parentName == null && type != FieldType.GEO_POINT
                     : FieldParameter.find(key, type) != null));
     ObjectNode parameters = Json.MAPPER.createObjectNode();
     for (String key : definition.propertyNames()) {
@@ -129,7 +129,7 @@ public final class MappingParser {
             type,
             isTypeInferred && parentName == null ? options.asInferred() : options,
             parentName);
-    if (type.isNumeric()) {
+    if (type.hasColumn()) {
       parseParameter(name, parameters, "null_value", value -> field.encodeValue(value.asString()));
     }
     builder.addField(field);

@@ -3,6 +3,8 @@ package com.kavra.search.model.mapping;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
+import com.kavra.search.model.geo.GeoPoint;
+import com.kavra.search.model.geo.GeoPointParser;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
@@ -75,6 +77,11 @@ final class NumericEncoding {
       case FLOAT -> flipNegativeBits(Float.floatToIntBits(parseFiniteFloat(text)));
       case SCALED_FLOAT -> Math.round(parseFiniteDouble(text) * field.getScalingFactor());
       case BOOLEAN -> parseBoolean(text);
+      case GEO_POINT -> {
+        GeoPoint point = GeoPointParser.parsePoint(text);
+        yield (field.options().ignoresMalformed() ? point.normalize() : point.checkRange())
+            .encode();
+      }
       case DATE -> field.getDateFormat().parseMillis(text, /* roundUp= */ false);
       case TEXT, KEYWORD -> throw new IllegalStateException(field.name() + " is not numeric");
     };

@@ -7,6 +7,9 @@ import static com.kavra.search.model.codec.JsonCursor.require;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.geo.DistanceUnits;
+import com.kavra.search.model.geo.GeoPoint;
+import com.kavra.search.model.geo.GeoPointParser;
 import com.kavra.search.model.mapping.DateMath;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -14,14 +17,16 @@ import com.kavra.search.model.mapping.TimeValues;
 import java.time.ZoneOffset;
 import java.util.DoubleSummaryStatistics;
 import java.util.Locale;
-import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Falls from 1 with the distance of a value from {@code origin}: it is 1 up to {@code offset}, and
  * {@code decay} at {@code scale} beyond that.
  *
  * @param origin like the two distances, a number once {@link #resolve} has been called
+ * @param center for a geo_point field, the point whose distance in metres is the value
  */
 public record DecayFunction(
     String field,
@@ -30,7 +35,8 @@ public record DecayFunction(
     Scalar scale,
     Scalar offset,
     double decay,
-    MultiValueMode mode)
+    MultiValueMode mode,
+    @Nullable GeoPoint center)
     implements ValueFunction {
   /** The curve. */
   public enum Shape {
@@ -63,38 +69,47 @@ public record DecayFunction(
     }
     curve = require(curve, name, "a field");
     return new DecayFunction(
-        curve.field, shape, curve.origin, curve.scale, curve.offset, curve.decay, mode);
+        curve.field, shape, curve.origin, curve.scale, curve.offset, curve.decay, mode, null);
   }
 
   /** Returns this function with dates and durations in milliseconds, or throws a 400. */
   public DecayFunction resolve(FieldMapping mapped, long nowMillis) {
-    boolean isDate = mapped.type() == FieldType.DATE;
-    Function<Scalar, Scalar.Decimal> distanceParser =
-        distance ->
-            new Scalar.Decimal(
-                isDate
-                    ? (double) TimeValues.parseDateDistance(field, distance.asText()).toMillis()
-                    : Double.parseDouble(distance.asText()));
+    ToDoubleFunction<String> distanceParser =
+        switch (mapped.type()) {
+          case DATE -> text -> (double) TimeValues.parseDateDistance(field, text).toMillis();
+          case GEO_POINT -> DistanceUnits::parseMeters;
+          default -> Double::parseDouble;
+        };
     try {
-      double center =
-          isDate
-              ? (double)
-                  DateMath.evaluate(
-                      origin.asText(),
-                      mapped.getDateFormat(),
-                      /* roundUp= */ false,
-                      nowMillis,
-                      ZoneOffset.UTC)
-              : Double.parseDouble(origin.asText());
-      Scalar.Decimal length = distanceParser.apply(scale);
-      Scalar.Decimal margin = distanceParser.apply(offset);
+      double originValue =
+          switch (mapped.type()) {
+            case DATE ->
+                (double)
+                    DateMath.evaluate(
+                        origin.asText(),
+                        mapped.getDateFormat(),
+                        /* roundUp= */ false,
+                        nowMillis,
+                        ZoneOffset.UTC);
+            case GEO_POINT -> 0;
+            default -> Double.parseDouble(origin.asText());
+          };
+      double length = distanceParser.applyAsDouble(scale.asText());
+      double margin = distanceParser.applyAsDouble(offset.asText());
       checkArgument(
-          length.value() > 0
-              && margin.value() >= 0
-              && Double.isFinite(center + length.value() + margin.value()),
+          length > 0 && margin >= 0 && Double.isFinite(originValue + length + margin),
           "[scale] must be positive, and [offset] at least 0");
       return new DecayFunction(
-          field, shape, new Scalar.Decimal(center), length, margin, decay, mode);
+          field,
+          shape,
+          new Scalar.Decimal(originValue),
+          new Scalar.Decimal(length),
+          new Scalar.Decimal(margin),
+          decay,
+          mode,
+          mapped.type() == FieldType.GEO_POINT
+              ? GeoPointParser.parsePoint(origin.asText()).checkRange()
+              : null);
     } catch (IllegalArgumentException e) {
       throw ErrorType.INVALID_QUERY.createException(
           "invalid [origin], [scale] or [offset] for field [%s]: %s", field, e.getMessage());
@@ -152,7 +167,11 @@ public record DecayFunction(
     double decay = 0.5;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
-        case "origin" -> origin = Scalar.read(cursor);
+        case "origin" ->
+            origin =
+                cursor.isObject() || cursor.isArray()
+                    ? new Scalar.Text(cursor.readWithParser("origin", GeoPointParser::readText))
+                    : Scalar.read(cursor);
         case "scale" -> scale = Scalar.read(cursor);
         case "offset" -> offset = Scalar.read(cursor);
         case "decay" -> decay = cursor.readDouble();
@@ -163,6 +182,13 @@ public record DecayFunction(
       throw createError("[decay] must be between 0 and 1, got [%s]", decay);
     }
     return new DecayFunction(
-        field, shape, origin, require(scale, field, "scale"), offset, decay, MultiValueMode.MIN);
+        field,
+        shape,
+        origin,
+        require(scale, field, "scale"),
+        offset,
+        decay,
+        MultiValueMode.MIN,
+        null);
   }
 }

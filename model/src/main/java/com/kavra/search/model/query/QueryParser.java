@@ -89,6 +89,8 @@ public final class QueryParser {
           TermQueryParser.readSingleValueQuery(cursor, type);
       case "terms" -> TermQueryParser.readTerms(cursor);
       case "range" -> TermQueryParser.readRange(cursor);
+      case "geo_distance" -> new GeoQueryParser(cursor, type).readDistance();
+      case "geo_bounding_box" -> new GeoQueryParser(cursor, type).readBoundingBox();
       case "exists" -> TermQueryParser.readExists(cursor);
       case "ids" -> TermQueryParser.readIds(cursor);
       case "match_all" -> new SearchQuery.MatchAll(readOnlyBoost(type));

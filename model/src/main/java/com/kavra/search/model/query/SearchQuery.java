@@ -1,5 +1,6 @@
 package com.kavra.search.model.query;
 
+import com.kavra.search.model.geo.GeoRegion;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,10 @@ public sealed interface SearchQuery {
 
   /** Matches documents that have a value in {@code field}, or below it if it is an object. */
   record Exists(String field, float boost) implements SearchQuery {}
+
+  /** Matches the documents with a point in {@code region}, with a constant score. */
+  record InRegion(String field, GeoRegion region, boolean ignoresUnmapped, float boost)
+      implements SearchQuery {}
 
   /** Matches the documents whose {@code _id} is in {@code ids}. */
   record Ids(List<String> ids, float boost) implements SearchQuery {}

@@ -1,6 +1,7 @@
 package com.kavra.search.model.search;
 
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.util.List;
@@ -82,6 +83,7 @@ public sealed interface Aggregation {
    *
    * @param ranges sorted by the numbers of {@code from}, then by those of {@code to}
    * @param keyed whether the response has an object of buckets instead of an array
+   * @param measure if not null, the values are the distances of the field's points
    */
   record Range(
       String name,
@@ -89,6 +91,7 @@ public sealed interface Aggregation {
       List<Interval> ranges,
       boolean keyed,
       @Nullable Scalar missing,
+      @Nullable DistanceMeasure measure,
       List<Aggregation> subAggregations)
       implements Aggregation {}
 

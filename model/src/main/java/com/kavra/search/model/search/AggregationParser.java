@@ -5,6 +5,10 @@ import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
 
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.geo.DistanceMeasure;
+import com.kavra.search.model.geo.DistanceUnits;
+import com.kavra.search.model.geo.GeoPoint;
+import com.kavra.search.model.geo.GeoPointParser;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
@@ -22,6 +26,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 
 /** Parses the aggregations of one search. */
 final class AggregationParser {
@@ -102,6 +107,7 @@ final class AggregationParser {
     return switch (type) {
       case "terms" -> readTerms(name);
       case "range" -> readRange(name);
+      case "geo_distance" -> cursor.readWithParser(type, parser -> readGeoDistance(name, parser));
       case "histogram" -> readHistogram(name);
       case "filter" -> {
         SearchQuery filter = queryParser.readQuery();
@@ -297,6 +303,50 @@ final class AggregationParser {
         default -> readValueOption(options, "range", key);
       }
     }
+    return createRange(name, options, null);
+  }
+
+  private Builder readGeoDistance(String name, JsonParser parser) {
+    Options options = new Options();
+    GeoPoint origin = null;
+    double unitMeters = 1;
+    boolean isPlanar = false;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "field" -> options.field = cursor.readString();
+        case "origin", "center", "point", "por" ->
+            origin = GeoPointParser.parsePoint(GeoPointParser.readText(parser)).checkRange();
+        case "unit" -> unitMeters = DistanceUnits.getUnitMeters(cursor.readString());
+        case "distance_type" -> isPlanar = cursor.readChoice("arc", "plane");
+        case "ranges" -> options.ranges = cursor.readArray(this::readDistanceInterval);
+        case "keyed" -> options.keyed = cursor.readBoolean();
+        default -> throw rejectField("geo_distance", key);
+      }
+    }
+    return createRange(
+        name,
+        options,
+        new DistanceMeasure(
+            List.of(require(origin, "geo_distance", "origin")), unitMeters, isPlanar));
+  }
+
+  /** An open start is 0, and the key shows 0 as open. */
+  private Interval readDistanceInterval() {
+    Interval interval = readInterval();
+    double from = Double.isInfinite(interval.from().number()) ? 0 : interval.from().number();
+    double to = interval.to().number();
+    String defaultKey =
+        (from == 0 ? "*" : Double.toString(from))
+            + "-"
+            + (Double.isInfinite(to) ? "*" : Double.toString(to));
+    return new Interval(
+        Objects.requireNonNullElse(interval.key(), defaultKey),
+        new Aggregation.Bound(from, null),
+        interval.to());
+  }
+
+  private static Builder createRange(
+      String name, Options options, @Nullable DistanceMeasure measure) {
     List<Interval> ranges = Objects.requireNonNullElse(options.ranges, List.of());
     if (ranges.isEmpty() || ranges.size() > MAX_RANGE_COUNT) {
       throw createError(
@@ -308,7 +358,13 @@ final class AggregationParser {
             .thenComparingDouble(range -> range.to().number()));
     return children ->
         new Aggregation.Range(
-            name, options.requireField("range"), ranges, options.keyed, options.missing, children);
+            name,
+            options.requireField(name),
+            ranges,
+            options.keyed,
+            options.missing,
+            measure,
+            children);
   }
 
   private Interval readInterval() {

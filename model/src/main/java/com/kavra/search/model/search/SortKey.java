@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,19 @@ public sealed interface SortKey {
     public static Field of(String field, boolean descending) {
       return new Field(
           field, descending, descending ? Mode.MAX : Mode.MIN, false, null, null, null);
+    }
+  }
+
+  /**
+   * {@code _geo_distance}. A document without a point is infinitely far away.
+   *
+   * @param order how the distances of the field's points are selected and ordered
+   */
+  record Distance(Field order, DistanceMeasure measure, boolean ignoresUnmapped)
+      implements SortKey {
+    @Override
+    public boolean descending() {
+      return order.descending();
     }
   }
 

@@ -1,19 +1,29 @@
 package com.kavra.search.model.search;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
+import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.geo.DistanceMeasure;
+import com.kavra.search.model.geo.DistanceUnits;
+import com.kavra.search.model.geo.GeoPoint;
+import com.kavra.search.model.geo.GeoPointParser;
+import com.kavra.search.model.geo.ValidationMethod;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** Parses the {@code sort} of a search. */
 record SortParser(JsonCursor cursor, QueryParser queryParser) {
   private static final int MAX_KEY_COUNT = 16;
+  private static final int MAX_ORIGIN_COUNT = 64;
   private static final Scalar MISSING_FIRST = new Scalar.Text("_first");
   private static final Scalar MISSING_LAST = new Scalar.Text("_last");
 
@@ -42,7 +52,77 @@ record SortParser(JsonCursor cursor, QueryParser queryParser) {
     return keys;
   }
 
+  private SortKey readDistance(JsonParser parser) {
+    String field = null;
+    List<GeoPoint> origins = List.of();
+    boolean descending = false;
+    SortKey.Mode mode = null;
+    double unitMeters = 1;
+    boolean isPlanar = false;
+    boolean ignoresUnmapped = false;
+    boolean normalizesPoints = false;
+    SortKey.NestedSort nested = null;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "order" -> descending = cursor.readChoice("asc", "desc");
+        case "mode" -> mode = cursor.readEnum(SortKey.Mode.values());
+        case "unit" -> unitMeters = DistanceUnits.getUnitMeters(cursor.readString());
+        case "distance_type" -> isPlanar = cursor.readChoice("arc", "plane");
+        case "ignore_unmapped" -> ignoresUnmapped = cursor.readBoolean();
+        case "validation_method" ->
+            normalizesPoints =
+                cursor.readEnum(ValidationMethod.values()) == ValidationMethod.COERCE;
+        case "nested" -> nested = readNested();
+        default -> {
+          checkArgument(field == null, "expected one field, got [%s] and [%s]", field, key);
+          field = key;
+          origins = readOrigins(parser);
+        }
+      }
+    }
+    checkArgument(mode != SortKey.Mode.SUM, "[mode] must not be sum");
+    checkArgument(
+        !origins.isEmpty() && origins.size() <= MAX_ORIGIN_COUNT,
+        "expected a field with 1 to %s points, got %s",
+        MAX_ORIGIN_COUNT,
+        origins.size());
+    SortKey.Field defaults = SortKey.Field.of(requireNonNull(field), descending);
+    return new SortKey.Distance(
+        new SortKey.Field(
+            defaults.field(),
+            descending,
+            mode == null ? defaults.mode() : mode,
+            /* missingFirst= */ descending,
+            null,
+            null,
+            nested),
+        new DistanceMeasure(
+            origins.stream()
+                .map(normalizesPoints ? GeoPoint::normalize : GeoPoint::checkRange)
+                .toList(),
+            unitMeters,
+            isPlanar),
+        ignoresUnmapped);
+  }
+
+  private static List<GeoPoint> readOrigins(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      return List.of(GeoPointParser.parsePoint(GeoPointParser.readText(parser)));
+    }
+    if (parser.nextToken().isNumeric()) {
+      return List.of(GeoPointParser.parsePoint(GeoPointParser.readArrayElements(parser)));
+    }
+    List<GeoPoint> origins = new ArrayList<>();
+    for (; parser.currentToken() != JsonToken.END_ARRAY; parser.nextToken()) {
+      origins.add(GeoPointParser.parsePoint(GeoPointParser.readText(parser)));
+    }
+    return origins;
+  }
+
   private SortKey readOptions(String field) {
+    if (field.equals("_geo_distance")) {
+      return cursor.readWithParser(field, this::readDistance);
+    }
     checkSupported(field);
     boolean descending = field.equals("_score");
     SortKey.Mode mode = null;

@@ -51,7 +51,7 @@ final class MappingTest {
       delimiter = '|',
       textBlock =
           """
-          {"type": "geo_point"}                      | geo_point
+          {"type": "geo_shape"}                      | geo_shape
           {"type": "text", "index_options": "docs"}  | index_options
           {"type": "long", "null_value": "none"}     | null_value
           {"type": "scaled_float"}                   | scaling_factor

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.aggregation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.sort.SortPlan;
@@ -144,6 +146,12 @@ record AggregationCompiler(
         switch (aggregation) {
           case Aggregation.Terms terms ->
               FieldValues.resolveTerms(field, terms.field(), terms.missing());
+          case Aggregation.Range range when range.measure() != null -> {
+            FieldMapping points =
+                queries.findPointField(range.field(), /* ignoresUnmapped= */ true);
+            yield FieldValues.measureDistances(
+                points == null ? range.field() : points.name(), requireNonNull(range.measure()));
+          }
           case Aggregation.Range range ->
               FieldValues.resolve(field, range.field(), range.missing());
           case Aggregation.Histogram histogram ->

@@ -4,16 +4,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Doubles;
 import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.geo.Distances;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.query.Scalar;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongToDoubleFunction;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
@@ -25,9 +28,14 @@ import tools.jackson.core.io.NumberInput;
  * @param field the field in whose encoding values are read: {@code storedField}, or a double field
  *     if that cannot hold {@code missing}
  * @param missing the value of documents without one; null if they are skipped
+ * @param measure if not null, the values are the distances of the stored points
  */
 public record FieldValues(
-    FieldMapping storedField, FieldMapping field, ValueFormat format, @Nullable Scalar missing) {
+    FieldMapping storedField,
+    FieldMapping field,
+    ValueFormat format,
+    @Nullable Scalar missing,
+    @Nullable DistanceMeasure measure) {
   private static final Set<String> METADATA_FIELDS =
       Set.of(
           "_id",
@@ -39,6 +47,11 @@ public record FieldValues(
           "_ignored",
           "_field_names",
           "_doc_count");
+
+  FieldValues(
+      FieldMapping storedField, FieldMapping field, ValueFormat format, @Nullable Scalar missing) {
+    this(storedField, field, format, missing, null);
+  }
 
   /** Receives values, with the document and the parent bucket of each. */
   interface Consumer {
@@ -91,6 +104,16 @@ public record FieldValues(
     return new FieldValues(substitute, substitute, ValueFormat.UNMAPPED, missing);
   }
 
+  /**
+   * Returns the distances of the points in {@code fieldName} from the only origin of {@code
+   * measure}.
+   */
+  static FieldValues measureDistances(String fieldName, DistanceMeasure measure) {
+    FieldMapping distances =
+        new FieldMapping(0, fieldName, FieldType.DOUBLE, FieldOptions.DEFAULTS, null);
+    return new FieldValues(distances, distances, ValueFormat.forField(distances), null, measure);
+  }
+
   boolean isUnmapped() {
     return format.equals(ValueFormat.UNMAPPED);
   }
@@ -130,14 +153,26 @@ public record FieldValues(
     }
   }
 
+  /**
+   * Returns the function from a stored value to that of a double field, or null if values are read
+   * as stored.
+   */
+  private @Nullable LongToDoubleFunction createConverter() {
+    DistanceMeasure distances = measure;
+    if (distances != null) {
+      return point -> Distances.computeDistance(distances, distances.origins().getFirst(), point);
+    }
+    return field.type() == FieldType.DOUBLE && storedField.type() != FieldType.DOUBLE
+        ? storedField::decodeValue
+        : null;
+  }
+
   /** Returns the reader for a leaf; see {@link LeafContext} for suspension. */
   ValueReader openReader(LeafContext context) {
     if (field.type().isNumeric()) {
       return new ValueReader.OfColumn(
           context.getLeaf().getColumn(field.name()),
-          field.type() == FieldType.DOUBLE && storedField.type() != FieldType.DOUBLE
-              ? storedField
-              : null,
+          createConverter(),
           missing != null,
           missing == null ? 0 : encodeValue(missing));
     }

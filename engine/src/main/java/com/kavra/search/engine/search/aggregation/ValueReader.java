@@ -7,6 +7,7 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.model.mapping.FieldMapping;
+import java.util.function.LongToDoubleFunction;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -63,18 +64,18 @@ abstract sealed class ValueReader {
   static final class OfColumn extends ValueReader {
     private final @Nullable NumericColumn column;
 
-    /** The column's field if its values are converted to those of a double field, else null. */
-    private final @Nullable FieldMapping convertedField;
+    /** Converts the column's values to those of a double field, unless it is null. */
+    private final @Nullable LongToDoubleFunction converter;
 
     private final boolean hasMissingValue;
     private final long missingValue;
 
     OfColumn(
         @Nullable NumericColumn column,
-        @Nullable FieldMapping convertedField,
+        @Nullable LongToDoubleFunction converter,
         boolean hasMissingValue,
         long missingValue) {
-      this.convertedField = convertedField;
+      this.converter = converter;
       this.column = column;
       this.hasMissingValue = hasMissingValue;
       this.missingValue = missingValue;
@@ -82,12 +83,17 @@ abstract sealed class ValueReader {
 
     @Override
     boolean isSingleValued() {
-      return column != null && !column.isMultiValued() && convertedField == null;
+      return column != null && !column.isMultiValued();
     }
 
     @Override
     boolean gatherValues(int[] documents, int count, long[] values, Scratch scratch) {
       requireNonNull(column).gather(documents, count, values);
+      for (int i = 0; converter != null && i < count; i++) {
+        if (values[i] != NumericColumn.ABSENT) {
+          values[i] = FieldMapping.encodeDouble(converter.applyAsDouble(values[i]));
+        }
+      }
       for (int i = 0; hasMissingValue && i < count; i++) {
         values[i] = values[i] == NumericColumn.ABSENT ? missingValue : values[i];
       }
@@ -102,9 +108,7 @@ abstract sealed class ValueReader {
         rows.addRow(
             document,
             parent,
-            convertedField == null
-                ? value
-                : FieldMapping.encodeDouble(convertedField.decodeValue(value)));
+            converter == null ? value : FieldMapping.encodeDouble(converter.applyAsDouble(value)));
       }
       if (valueCount == 0 && hasMissingValue) {
         rows.addRow(document, parent, missingValue);

@@ -78,7 +78,7 @@ public final class Highlighter {
       for (FieldMapping field : FieldPatterns.listFields(schema.mapping(), options.pattern())) {
         List<PostingsKey> fieldKeys =
             options.requireFieldMatch() ? keysByField.getOrDefault(field.name(), List.of()) : keys;
-        if (!field.type().isNumeric()
+        if (field.type().hasTerms()
             && NestedLevels.isBelow(field.name(), level)
             && (!fieldKeys.isEmpty() || options.noMatchSize() > 0)) {
           Set<String> sourcePaths = listSourcePaths(field, schema.mapping(), level);

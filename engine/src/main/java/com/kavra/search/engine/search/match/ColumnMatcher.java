@@ -8,6 +8,7 @@ import com.kavra.search.engine.postings.file.PackedInts;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.model.mapping.EncodedRange;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
@@ -142,6 +143,28 @@ public final class ColumnMatcher extends Matcher {
           }
         }
         scratch.release(values);
+        return keptCount;
+      }
+    };
+  }
+
+  /** Returns the documents that have a point in {@code region}. */
+  static Matcher matchPoints(NumericColumn column, EncodedRegion region) {
+    if (column.isMultiValued()) {
+      return matchAny(column, region::containsPoint);
+    }
+    return new ProbeMatcher(0.1f, PROBE_NANOS) {
+      @Override
+      public int retain(int[] documents, int count, Scratch scratch) {
+        long[] points = scratch.borrowLongs();
+        column.gather(documents, count, points);
+        int keptCount = 0;
+        for (int i = 0; i < count; i++) {
+          if (points[i] != NumericColumn.ABSENT && region.containsPoint(points[i])) {
+            documents[keptCount++] = documents[i];
+          }
+        }
+        scratch.release(points);
         return keptCount;
       }
     };

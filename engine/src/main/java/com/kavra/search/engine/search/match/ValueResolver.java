@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.match;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.ValueIndex;
+import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.model.mapping.EncodedRange;
 
 /**
@@ -39,6 +40,17 @@ public record ValueResolver(int requiredMatchCount) {
   public Matcher matchValues(Leaf leaf, NumericColumn column, long[] sortedValues) {
     return chooseMatcher(
         leaf, column, sortedValues, sortedValues, ColumnMatcher.matchValues(column, sortedValues));
+  }
+
+  /** Returns the documents of {@code leaf} that have a point in {@code region}. */
+  public Matcher matchRegion(Leaf leaf, NumericColumn column, EncodedRegion region) {
+
+    return chooseMatcher(
+        leaf,
+        column,
+        region.getCellMinimums(),
+        region.getCellMaximums(),
+        ColumnMatcher.matchPoints(column, region));
   }
 
   private Matcher chooseMatcher(

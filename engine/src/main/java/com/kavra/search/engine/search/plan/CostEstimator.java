@@ -43,7 +43,7 @@ public final class CostEstimator {
   public double estimateMatchCount(QueryPlan plan) {
     return switch (plan) {
       case QueryPlan.None _ -> 0;
-      case QueryPlan.All _, QueryPlan.HasTerms _ -> documentCount;
+      case QueryPlan.All _, QueryPlan.HasTerms _, QueryPlan.InRegion _ -> documentCount;
       case QueryPlan.InRange inRange ->
           inRange.range().min() == inRange.range().max()
               ? estimateValueMatches(inRange.range().min())

@@ -48,7 +48,7 @@ public final class FieldPatterns {
 
   /** Returns false for a numeric field and {@code _id}, in which only whole values can be found. */
   static boolean hasTerms(FieldMapping field) {
-    return !field.type().isNumeric() && !field.name().equals(ID_FIELD.name());
+    return field.type().hasTerms() && !field.name().equals(ID_FIELD.name());
   }
 
   /** Returns the boost of a field that is named twice, which is finite. */

@@ -8,6 +8,7 @@ import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.engine.search.match.Complement;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
@@ -200,6 +201,10 @@ public final class LeafBinder {
         yield column == null
             ? Matcher.NONE
             : values.matchValues(context.getLeaf(), column, sortedValues);
+      }
+      case QueryPlan.InRegion(String field, EncodedRegion region) -> {
+        NumericColumn column = context.getLeaf().getColumn(field);
+        yield column == null ? Matcher.NONE : values.matchRegion(context.getLeaf(), column, region);
       }
       case QueryPlan.HasTerms(String field) -> {
         FieldLengths lengths = context.getLeaf().getFieldLengths(field);

@@ -1,9 +1,11 @@
 package com.kavra.search.engine.search.plan;
 
+import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
@@ -164,6 +166,7 @@ public final class QueryCompiler {
       case SearchQuery.Terms terms -> boost.scoreConstantly(values.compileTerms(terms));
       case SearchQuery.Range range -> boost.scoreConstantly(values.compileRange(range));
       case SearchQuery.Exists exists -> boost.scoreConstantly(values.compileExists(exists));
+      case SearchQuery.InRegion inRegion -> boost.scoreConstantly(compileRegion(inRegion));
       case SearchQuery.Ids ids -> boost.scoreConstantly(new QueryPlan.InIds(ids.ids()));
       case SearchQuery.Prefix(String field, String prefix, boolean ignoresCase, _) ->
           boost.scoreConstantly(
@@ -178,6 +181,33 @@ public final class QueryCompiler {
           new QueryPlan.Max(compileAll(disMax.queries(), boost), disMax.tieBreaker());
       case SearchQuery.FunctionScore functionScore -> compileFunctionScore(functionScore, boost);
     };
+  }
+
+  /**
+   * Returns the geo_point field {@code name}, or null if it is unmapped and {@code
+   * ignoresUnmapped}. Otherwise throws a 400.
+   */
+  public @Nullable FieldMapping findPointField(String name, boolean ignoresUnmapped) {
+    schema.featureVersion().checkSupports(FeatureVersion.V4, "a search by location");
+    FieldMapping field = mapping.findField(name);
+    if (field == null ? !ignoresUnmapped : field.type() != FieldType.GEO_POINT) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "field [%s] must be a geo_point, but is %s",
+          name, field == null ? "not mapped" : field.type());
+    }
+    if (field != null && !field.isIndexed() && !field.hasDocValues()) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "Cannot search on field [%s] since it is not indexed", name);
+    }
+    return field;
+  }
+
+  private QueryPlan compileRegion(SearchQuery.InRegion query) {
+    clauses.addClauses(1);
+    FieldMapping field = findPointField(query.field(), query.ignoresUnmapped());
+    return field == null
+        ? new QueryPlan.None()
+        : new QueryPlan.InRegion(field.name(), new EncodedRegion(query.region()));
   }
 
   private List<QueryPlan> compileAll(List<SearchQuery> queries, Boost boost) {
@@ -281,7 +311,8 @@ public final class QueryCompiler {
     boolean isSupported =
         field == null
             ? input.computeMissingResult() != null && !(input instanceof DecayFunction)
-            : field.type().isNumeric() && (!isFeature || field.options().isRankFeature());
+            : (field.type().isNumeric() && (!isFeature || field.options().isRankFeature()))
+                || (field.type() == FieldType.GEO_POINT && input instanceof DecayFunction);
     if (!isSupported) {
       throw ErrorType.INVALID_QUERY.createException(
           "the score function needs a %s field, but [%s] is %s",

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.plan;
 
+import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.model.mapping.EncodedRange;
@@ -34,6 +35,9 @@ public sealed interface QueryPlan {
 
   /** Matches the documents that have one of some encoded values, of which there is at least one. */
   record InValues(String field, long[] sortedValues) implements QueryPlan {}
+
+  /** Matches the documents that have a point in a region. */
+  record InRegion(String field, EncodedRegion region) implements QueryPlan {}
 
   /** Matches documents by {@code _id}. */
   record InIds(List<String> ids) implements QueryPlan {}

@@ -62,6 +62,11 @@ final class ValueQueryCompiler {
   }
 
   static void checkSearchable(FieldMapping field) {
+    if (field.type() == FieldType.GEO_POINT) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "field [%s] is a geo_point, which only [geo_distance] and [geo_bounding_box] can search",
+          field.name());
+    }
     if (!isSearchable(field)) {
       throw ErrorType.INVALID_QUERY.createException(
           "Cannot search on field [%s] since it is not indexed", field.name());
@@ -69,7 +74,7 @@ final class ValueQueryCompiler {
   }
 
   static boolean isSearchable(FieldMapping field) {
-    return field.isIndexed() || field.hasDocValues();
+    return (field.isIndexed() || field.hasDocValues()) && field.type() != FieldType.GEO_POINT;
   }
 
   QueryPlan compileTerm(SearchQuery.Term query, Boost boost) {
@@ -165,7 +170,7 @@ final class ValueQueryCompiler {
   }
 
   private QueryPlan matchPresent(FieldMapping field) {
-    if (field.type().isNumeric()) {
+    if (field.type().hasColumn()) {
       return matchRange(field, new EncodedRange(Long.MIN_VALUE, Long.MAX_VALUE));
     }
     // Elements have no lengths of keyword fields.

@@ -19,6 +19,21 @@ public interface Pruning {
     return () -> new Candidates(scorer == null ? Matcher.ALL : scorer.getMatcher(), scorer);
   }
 
+  /** Returns the candidates of this pruning, with {@code source} as the only one of tiers. */
+  default Pruning withTiers(TierSource source) {
+    return new Pruning() {
+      @Override
+      public Candidates selectCandidates() {
+        return Pruning.this.selectCandidates();
+      }
+
+      @Override
+      public List<TierSource> createTierSources() {
+        return List.of(source);
+      }
+    };
+  }
+
   /** Returns the candidates under the current threshold, before any filter. */
   Candidates selectCandidates();
 

@@ -272,7 +272,7 @@ final class AggregationReducer {
     }
     buckets.sort(
         Comparator.comparingDouble(RangeBucket::from).thenComparingDouble(RangeBucket::to));
-    return new RangeResult(range.name(), range.keyed(), buckets);
+    return new RangeResult(range.name(), range.measure() != null, range.keyed(), buckets);
   }
 
   private static String formatBound(ValueFormat format, double bound) {

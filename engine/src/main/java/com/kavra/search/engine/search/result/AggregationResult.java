@@ -66,12 +66,12 @@ public sealed interface AggregationResult {
     }
   }
 
-  /** A {@code range} aggregation. */
-  record RangeResult(String name, boolean keyed, List<RangeBucket> buckets)
+  /** A {@code range} or {@code geo_distance} aggregation. */
+  record RangeResult(String name, boolean hasDistances, boolean keyed, List<RangeBucket> buckets)
       implements AggregationResult {
     @Override
     public String getTypeName() {
-      return "range";
+      return hasDistances ? "geo_distance" : "range";
     }
   }
 

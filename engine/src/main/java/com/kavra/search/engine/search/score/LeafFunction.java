@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.score;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.search.geo.Distances;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -41,7 +42,7 @@ public record LeafFunction(
         && column != null
         && gatheredInput != NumericColumn.ABSENT
         && !column.isMultiValued()) {
-      result = function.computeResult(field.decodeValue(gatheredInput));
+      result = function.computeResult(decodeInput(gatheredInput));
     } else {
       result = computeIrregularResult(function, document);
     }
@@ -62,6 +63,9 @@ public record LeafFunction(
     if (function == null) {
       return definition.weight();
     }
+    if (function instanceof DecayFunction decay && decay.center() != null) {
+      return definition.weight();
+    }
     double maxResult = 0;
     if (column == null || !column.isDense()) {
       Double missingResult = function.computeMissingResult();
@@ -80,6 +84,12 @@ public record LeafFunction(
     return Double.isInfinite(maxResult) ? maxResult : maxResult * definition.weight();
   }
 
+  private double decodeInput(long encoded) {
+    return definition.valueFunction() instanceof DecayFunction decay && decay.center() != null
+        ? Distances.computeMeters(decay.center(), encoded)
+        : requireNonNull(field).decodeValue(encoded);
+  }
+
   /** Returns the result for a document that may have no value, or several. */
   private double computeIrregularResult(ValueFunction function, int document) {
     if (field != null && column != null && column.hasValue(document)) {
@@ -88,8 +98,8 @@ public record LeafFunction(
           ? decay.combineValues(
               IntStream.range(0, valueCount)
                   .mapToLong(index -> requireNonNull(column).getValue(document, index))
-                  .mapToDouble(field::decodeValue))
-          : function.computeResult(field.decodeValue(column.getValue(document, 0)));
+                  .mapToDouble(this::decodeInput))
+          : function.computeResult(decodeInput(column.getValue(document, 0)));
     }
     Double missingResult = function.computeMissingResult();
     if (missingResult == null) {

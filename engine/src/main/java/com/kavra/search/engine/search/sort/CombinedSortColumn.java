@@ -52,6 +52,17 @@ public record CombinedSortColumn(
           "sort [mode] [%s] needs a numeric field, but [%s] is %s",
           key.mode(), field.name(), field.type());
     }
+    // A mean lies between the values that a scaled_float can encode.
+    FieldMapping resultField =
+        field.type() == FieldType.SCALED_FLOAT && !key.mode().isExtreme()
+            ? new FieldMapping(0, field.name(), FieldType.DOUBLE, FieldOptions.DEFAULTS, null)
+            : field;
+    return compile(field, key, FieldSortColumn.create(resultField, key), compiler);
+  }
+
+  /** Combines the values of {@code column}, which have the encoding of {@code field}. */
+  static CombinedSortColumn compile(
+      FieldMapping field, SortKey.Field key, FieldSortColumn column, QueryCompiler compiler) {
     List<LevelFilter> filters = new ArrayList<>();
     int maxElementCount = Integer.MAX_VALUE;
     QueryCompiler inner = compiler;
@@ -63,13 +74,7 @@ public record CombinedSortColumn(
       filters.add(new LevelFilter(nested.path(), inner.compileUnweightedFilter(nested.filter())));
       maxElementCount = nested.maxElementCount();
     }
-    // A mean lies between the values that a scaled_float can encode.
-    FieldMapping resultField =
-        field.type() == FieldType.SCALED_FLOAT && !key.mode().isExtreme()
-            ? new FieldMapping(0, field.name(), FieldType.DOUBLE, FieldOptions.DEFAULTS, null)
-            : field;
-    return new CombinedSortColumn(
-        field, key.mode(), FieldSortColumn.create(resultField, key), filters, maxElementCount);
+    return new CombinedSortColumn(field, key.mode(), column, filters, maxElementCount);
   }
 
   @Override

@@ -115,6 +115,7 @@ public record SortPlan(
     return switch (key) {
       case SortKey.Score score -> new ScoreColumn(score.descending());
       case SortKey.Doc doc -> new TieKeyColumn(doc.descending());
+      case SortKey.Distance distance -> DistanceSortColumn.compile(distance, compiler);
       case SortKey.Field id when id.field().equals("_id") -> new IdColumn(id.descending());
       case SortKey.Field fieldKey -> {
         FieldMapping field = resolveField(fieldKey, compiler.getMapping());
@@ -128,6 +129,11 @@ public record SortPlan(
 
   /** Throws a 400 unless {@code field} can be sorted and aggregated. */
   public static void checkHasDocValues(FieldMapping field) {
+    if (field.type() == FieldType.GEO_POINT) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "field [%s] is a geo_point, which only [_geo_distance] can sort and only [geo_distance] can aggregate",
+          field.name());
+    }
     if (!field.hasDocValues()) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "field [%s] cannot be sorted or aggregated, because %s",

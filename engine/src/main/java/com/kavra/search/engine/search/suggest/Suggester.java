@@ -61,7 +61,7 @@ public final class Suggester {
     options = suggestion.candidates();
     field = mapped.name();
     isText = mapped.type() == FieldType.TEXT;
-    hasIndexedTerms = mapped.isIndexed() && !mapped.type().isNumeric();
+    hasIndexedTerms = mapped.isIndexed() && mapped.type().hasTerms();
     tokens = analyzer.listTokens(List.of(suggestion.text()));
     if (tokens.size() > MAX_TOKEN_COUNT) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(

@@ -195,7 +195,7 @@ public final class DocumentPreparer {
     for (List<FieldValue> values : fields) {
       FieldValue first = values.getFirst();
       FieldMapping field = first.field();
-      if (!field.type().isNumeric()) {
+      if (field.type().hasTerms()) {
         continue;
       }
       if (mapping.getLevels().isInNestedLevel(field)) {
@@ -251,7 +251,7 @@ public final class DocumentPreparer {
   private void analyzeField(
       List<FieldValue> values, FieldTokenSink tokens, List<OverflowField> overflowFields) {
     FieldMapping field = values.getFirst().field();
-    if (field.type().isNumeric()) {
+    if (field.type().hasColumn()) {
       return;
     }
     TextAnalyzer analyzer = analyzersByOrdinal.get(field.ordinal()).orElse(null);

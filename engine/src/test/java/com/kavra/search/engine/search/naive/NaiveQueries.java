@@ -74,6 +74,8 @@ final class NaiveQueries {
             document -> clauses.stream().anyMatch(clause -> clause.matches(document)), boost);
       }
       case SearchQuery.Range range -> compileRange(range, boost);
+      case SearchQuery.InRegion _ ->
+          throw new UnsupportedOperationException("not modelled: " + query);
       case SearchQuery.Exists exists ->
           scoreConstantly(document -> !document.listValues(exists.field()).isEmpty(), boost);
       case SearchQuery.Ids ids ->
