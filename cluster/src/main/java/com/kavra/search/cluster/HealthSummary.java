@@ -3,6 +3,7 @@ package com.kavra.search.cluster;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
@@ -13,12 +14,15 @@ import java.util.List;
  * @param unavailableShards those that hold a partition and have no majority of active voters
  * @param divergentShards those whose replicas differ without a majority; absent before feature
  *     version 4
+ * @param degradedNodes those that are warming up, slow or stopping; absent before feature version 4
  */
 public record HealthSummary(
     Health health,
     List<ShardId> unavailableShards,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<ShardId> divergentShards) {
+        List<ShardId> divergentShards,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<NodeId> degradedNodes) {
   /** Fails with a 503 unless the receiver is the controller and has polled every node. */
   public static final MessageType<Boolean, HealthSummary> REQUEST =
       MessageType.ofRecords("controller.health", Boolean.class, HealthSummary.class);

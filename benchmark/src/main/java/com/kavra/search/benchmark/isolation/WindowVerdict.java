@@ -40,8 +40,10 @@ public record WindowVerdict(
             String.join("; ", events));
   }
 
+  /** A failed operation has no latency, but more than 1% of them put the p99 past any limit. */
   private static boolean isWithinLimit(RunResult.Traffic traffic) {
-    return traffic.successCount() > 0 && traffic.latency().p99() <= RateLimits.MAX_P99_MILLIS;
+    return traffic.successCount() > 99 * traffic.getErrorCount()
+        && traffic.latency().p99() <= RateLimits.MAX_P99_MILLIS;
   }
 
   private static String formatErrors(RunResult.Traffic traffic) {

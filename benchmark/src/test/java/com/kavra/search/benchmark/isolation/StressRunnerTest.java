@@ -30,7 +30,9 @@ class StressRunnerTest {
   }
 
   @Test
-  void missesAWindowWithoutAnswers() {
+  void missesAWindowWithTooFewAnswers() {
+    assertThat(findMissedMeasures(0, FAST, createTraffic(98, 20, 2)))
+        .containsExactly("Missed windows");
     assertThat(findMissedMeasures(0, FAST, createTraffic(0, 0, 0)))
         .containsExactly("Missed windows");
   }

@@ -275,12 +275,18 @@ final class LoadReports implements ReplicaStates {
     return unusableReplicasByNode.values().stream().anyMatch(groups -> !groups.isEmpty());
   }
 
+  /** Returns whether the node is warming up, slow or stopping. */
+  boolean isDegraded(NodeId nodeId) {
+    return reportsByNode.getOrDefault(nodeId, Map.of()).values().stream()
+        .anyMatch(ReplicaReport::degraded);
+  }
+
   /** Returns whether a replica gives no reason for yellow health. */
   boolean isHealthy(NodeId nodeId, GroupId groupId) {
     ReplicaReport report = findReport(nodeId, groupId);
     return report != null
         && isIntact(nodeId, report)
-        && !report.warmingUp()
+        && !report.degraded()
         && hasReached(report, catchUpIndexesByNode.getOrDefault(nodeId, Map.of()))
         && !isCutFromLeader(nodeId, groupId);
   }

@@ -98,7 +98,7 @@ final class Rebalancer {
                 partlyCutShards.contains(shard.id())
                     ? List.of()
                     : context.reports().getActiveVoters(shard),
-            _ -> false)
+            context.reports()::isDegraded)
         .forEach(
             (shardId, target) ->
                 context

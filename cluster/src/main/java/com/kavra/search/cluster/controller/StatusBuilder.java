@@ -11,10 +11,12 @@ import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
@@ -95,7 +97,14 @@ final class StatusBuilder {
     }
     List<ShardId> divergentShards =
         map.getShards().stream().filter(context.reports()::isDivergent).map(ShardInfo::id).toList();
-    return new HealthSummary(health, unavailableShards, divergentShards);
+    List<NodeId> degradedNodes =
+        map.getFeatureVersion().isAtLeast(FeatureVersion.V4)
+            ? map.getNodes().stream()
+                .map(NodeInfo::id)
+                .filter(context.reports()::isDegraded)
+                .toList()
+            : List.of();
+    return new HealthSummary(health, unavailableShards, divergentShards, degradedNodes);
   }
 
   /** Returns the part of the cluster's health that belongs to no shard. */

@@ -72,6 +72,11 @@ public record HealthView(
     }
     unreachableNodes.forEach(
         node -> problems.add("Node [%s] is unreachable".formatted(node.name())));
+    if (summary != null) {
+      map.getSortedNodeNames(summary.degradedNodes())
+          .forEach(
+              name -> problems.add("Node [%s] is warming up, slow or stopping".formatted(name)));
+    }
     for (ShardInfo shard : unavailableShards) {
       problems.add(
           "Shard %s of index [%s] is unavailable; it needs a majority of %s"

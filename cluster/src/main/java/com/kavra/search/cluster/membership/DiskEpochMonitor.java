@@ -29,6 +29,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ final class DiskEpochMonitor {
   private final MapExchange mapExchange;
   private final DurableIndexes durableIndexes;
   private final Listener listener;
+  private final Consumer<Duration> syncTimeListener;
   private final CoalescedOperation<Void> advance;
   private final SortedMap<NodeId, PeerEpoch> peerEpochs = new TreeMap<>();
 
@@ -95,12 +97,14 @@ final class DiskEpochMonitor {
       DataDirectory directory,
       MapExchange mapExchange,
       DurableIndexes durableIndexes,
-      Listener listener) {
+      Listener listener,
+      Consumer<Duration> syncTimeListener) {
     this.environment = environment;
     this.directory = directory;
     this.mapExchange = mapExchange;
     this.durableIndexes = durableIndexes;
     this.listener = listener;
+    this.syncTimeListener = syncTimeListener;
     advance = new CoalescedOperation<>(environment.executor(), this::writeNextEpoch);
     history = directory.getInitialEpochs().history().startBoot(environment.random().nextLong());
     directory.getInitialEpochs().peers().forEach(peer -> peerEpochs.put(peer.nodeId(), peer));
@@ -220,9 +224,12 @@ final class DiskEpochMonitor {
         .collectIndexes()
         .forEach((groupId, index) -> logs.add(new StoredEpochs.LogIndex(groupId, index)));
     StoredEpochs epochs = new StoredEpochs(history, List.copyOf(peerEpochs.values()), logs);
+    long startNanos = environment.executor().getMonotonicNanos();
     return FileTask.submitTask(environment, () -> directory.writeEpochs(epochs))
         .thenRun(
             () -> {
+              syncTimeListener.accept(
+                  Duration.ofNanos(environment.executor().getMonotonicNanos() - startNanos));
               boolean isFirstWrite = durableHistory == null;
               durableHistory = epochs.history();
               if (isFirstWrite) {

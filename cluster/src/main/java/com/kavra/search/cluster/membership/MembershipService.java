@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class MembershipService {
   private boolean lacksDiskReserve;
   private @Nullable CompletableFuture<Void> stopping;
 
+  /** {@code syncTimeListener} gets the time of a small durable write, about once a second. */
   public MembershipService(
       NodeEnvironment environment,
       DataDirectory directory,
@@ -62,7 +64,8 @@ public final class MembershipService {
       MapExchange mapExchange,
       ReplicaHost host,
       NodeInfo localNode,
-      List<InetSocketAddress> seeds) {
+      List<InetSocketAddress> seeds,
+      Consumer<Duration> syncTimeListener) {
     this.environment = environment;
     this.directory = directory;
     this.localMap = localMap;
@@ -82,7 +85,12 @@ public final class MembershipService {
     outboundCheck = new OutboundCheck(environment);
     epochMonitor =
         new DiskEpochMonitor(
-            environment, directory, mapExchange, host.getDurableIndexes(), new EpochListener());
+            environment,
+            directory,
+            mapExchange,
+            host.getDurableIndexes(),
+            new EpochListener(),
+            syncTimeListener);
     reconciler =
         new ReplicaReconciler(environment, directory, localMap, mapExchange, host, epochMonitor);
   }

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.membership;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.model.NodeId;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param divergent whether the shard's replicas differ without a majority; absent before feature
  *     version 4
  * @param stalled whether its disk or writer thread makes no progress
- * @param warmingUp whether its node is warming up
+ * @param degraded whether its node is warming up, slow or stopping
  * @param copyingCheckpoint whether it downloads or installs a peer's checkpoint
  * @param lacksSpaceToJoin whether its disk is too full for a joiner to receive entries
  * @param silentVoters on a leader, the voters that have not reported to it for a few seconds
@@ -34,7 +35,7 @@ public record ReplicaReport(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean divergent,
     boolean stalled,
-    boolean warmingUp,
+    @JsonProperty("warmingUp") boolean degraded,
     boolean copyingCheckpoint,
     boolean lacksSpaceToJoin,
     List<NodeId> silentVoters,

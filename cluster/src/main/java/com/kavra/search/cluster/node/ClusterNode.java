@@ -7,6 +7,8 @@ import com.kavra.search.cluster.comparison.ComparisonAdmin;
 import com.kavra.search.cluster.comparison.ComparisonService;
 import com.kavra.search.cluster.controller.ControllerClient;
 import com.kavra.search.cluster.controller.ControllerService;
+import com.kavra.search.cluster.health.NodeHealth;
+import com.kavra.search.cluster.health.SlowNodeDetector;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.MembershipService;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
@@ -71,7 +73,9 @@ public final class ClusterNode {
   private final ControllerService controllerService;
   private final WriteCoordinator writeCoordinator;
   private final SearchService searchService;
-  private final WarmUpState warmUpState;
+  private final WarmUpSource warmUpSource;
+  private final NodeHealth health;
+  private final SlowNodeDetector slowNodeDetector;
 
   private ClusterNode(NodeResources resources, NodeSettings settings, DataDirectory directory) {
     FencedTransport transport = resources.transport();
@@ -140,7 +144,11 @@ public final class ClusterNode {
             createRandom.get(),
             settings.write(),
             settings.shard().sessionIdleTimeout());
-    warmUpState = new WarmUpState(environment, mapSource, shardService, searchService);
+    warmUpSource = new WarmUpSource(environment, mapSource, shardService, searchService);
+    health =
+        new NodeHealth(
+            environment.executor(), searchService::setServingShare, this::transferLeaderships);
+    slowNodeDetector = new SlowNodeDetector(environment, mapSource, health);
     MoveService.start(
         shardService,
         shardClient,
@@ -151,12 +159,7 @@ public final class ClusterNode {
 
     replicas =
         new LocalReplicas(
-            environment,
-            resources.executors(),
-            replication,
-            metadataReplica,
-            shardService,
-            warmUpState);
+            environment, resources.executors(), replication, metadataReplica, shardService, health);
     SnapshotContext snapshotContext =
         new SnapshotContext(
             environment, mapSource, new RepositoryRoots(settings.repositoryRoots()));
@@ -181,7 +184,8 @@ public final class ClusterNode {
             mapSource,
             replicas,
             settings.node().toNodeInfo(directory.getNodeId()),
-            settings.seeds());
+            settings.seeds(),
+            slowNodeDetector::recordSyncTime);
     recoveryAdmin = new RecoveryAdmin(environment, mapSource, admin, shardClient);
     recoveryParticipant =
         new RecoveryParticipant(
@@ -263,8 +267,16 @@ public final class ClusterNode {
     return searchService;
   }
 
-  public WarmUpState getWarmUpState() {
-    return warmUpState;
+  public WarmUpSource getWarmUpSource() {
+    return warmUpSource;
+  }
+
+  public NodeHealth getHealth() {
+    return health;
+  }
+
+  public SlowNodeDetector getSlowNodeDetector() {
+    return slowNodeDetector;
   }
 
   /** Returns this node's replica of a shard or of the metadata group, or null if none is open. */
@@ -289,10 +301,13 @@ public final class ClusterNode {
    * little, and closes the replicas. The first two steps have time limits. Never fails.
    */
   public CompletableFuture<Void> stop() {
-    return runOptionalStep(
-            LEADERSHIP_TRANSFER_TIMEOUT, () -> replicas.transferLeadership(mapSource.getMap()))
+    return runOptionalStep(LEADERSHIP_TRANSFER_TIMEOUT, this::transferLeaderships)
         .thenCompose(_ -> runOptionalStep(CHECKPOINT_TIMEOUT, replicas::writeCheckpoints))
         .thenComposeAsync(_ -> membership.stop(), environment.executor());
+  }
+
+  private CompletableFuture<Void> transferLeaderships() {
+    return replicas.transferLeadership(mapSource.getMap());
   }
 
   /** Completes when {@code step} has succeeded, has failed, or has run for {@code timeout}. */

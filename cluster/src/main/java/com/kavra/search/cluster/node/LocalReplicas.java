@@ -3,6 +3,7 @@ package com.kavra.search.cluster.node;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.membership.ColumnMemory;
 import com.kavra.search.cluster.membership.ReplicaHost;
 import com.kavra.search.cluster.membership.ReplicaReport;
@@ -49,7 +50,7 @@ final class LocalReplicas implements ReplicaHost {
   private final ReplicationService replication;
   private final MetadataReplica metadataReplica;
   private final ShardService shardService;
-  private final WarmUpState warmUpState;
+  private final NodeHealth health;
   private final Map<ShardId, SerialExecutor> writerExecutors = new HashMap<>();
 
   LocalReplicas(
@@ -58,13 +59,13 @@ final class LocalReplicas implements ReplicaHost {
       ReplicationService replication,
       MetadataReplica metadataReplica,
       ShardService shardService,
-      WarmUpState warmUpState) {
+      NodeHealth health) {
     this.environment = environment;
     this.executors = executors;
     this.replication = replication;
     this.metadataReplica = metadataReplica;
     this.shardService = shardService;
-    this.warmUpState = warmUpState;
+    this.health = health;
   }
 
   @Override
@@ -261,7 +262,7 @@ final class LocalReplicas implements ReplicaHost {
         isSuspended,
         isDivergent,
         group.isStalled(),
-        !groupId.equals(MetadataReplica.GROUP_ID) && !warmUpState.hasFullCapacity(),
+        !health.hasFullCapacity(),
         group.isCopyingCheckpoint(),
         group.lacksSpaceToJoin(),
         silentVoters,

@@ -1,6 +1,7 @@
 package com.kavra.search.server.metrics;
 
 import com.kavra.search.cluster.health.HealthMonitor;
+import com.kavra.search.cluster.health.NodeCondition;
 import com.kavra.search.cluster.node.ClusterNode;
 
 /** Decides whether a load balancer should send requests to this node. Thread-safe. */
@@ -9,14 +10,15 @@ public record Readiness(
 
   /** The first of these that applies. */
   enum State {
-    /** It still serves requests, and is about to close its port. */
     STOPPING,
     JOINING,
     /** It is cut off from some shard, or no shard is available. */
     UNAVAILABLE,
-    WARMING_UP,
+
     /** It holds nothing any more, and is about to be stopped. */
     DRAINED,
+    SLOW,
+    WARMING_UP,
     READY
   }
 
@@ -26,7 +28,8 @@ public record Readiness(
   }
 
   State getState() {
-    if (stopAnnouncement.isStopping()) {
+    NodeCondition condition = node.getHealth().getCondition();
+    if (condition == NodeCondition.STOPPING) {
       return State.STOPPING;
     }
     if (!node.hasJoined()) {
@@ -38,6 +41,11 @@ public record Readiness(
     if (node.getMapSource().getMap().isDrained(node.getEnvironment().getLocalNodeId())) {
       return State.DRAINED;
     }
-    return node.getWarmUpState().isWarm() ? State.READY : State.WARMING_UP;
+    return switch (condition) {
+      case HEALTHY -> State.READY;
+      case COLD -> State.WARMING_UP;
+      case SLOW -> State.SLOW;
+      case STOPPING -> State.STOPPING;
+    };
   }
 }

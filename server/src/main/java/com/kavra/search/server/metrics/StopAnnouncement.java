@@ -1,6 +1,7 @@
 package com.kavra.search.server.metrics;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.kavra.search.cluster.health.NodeHealth;
 import java.time.Duration;
 
 /** Lets load balancers see that a node is stopping before it refuses connections. Thread-safe. */
@@ -8,17 +9,18 @@ public final class StopAnnouncement {
   /** Without a readiness probe for this long, no load balancer follows the node. */
   private static final long MAX_PROBE_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
+  private final NodeHealth health;
   private final Duration delay;
   private volatile long lastProbeNanos = System.nanoTime() - MAX_PROBE_INTERVAL_NANOS;
-  private volatile boolean isStopping;
 
-  public StopAnnouncement(Duration delay) {
+  public StopAnnouncement(NodeHealth health, Duration delay) {
+    this.health = health;
     this.delay = delay;
   }
 
-  /** Fails all later readiness probes, and blocks for the delay if any are expected. */
+  /** Marks the node as stopping, and blocks for the delay if readiness probes are expected. */
   public void announceAndWait() {
-    isStopping = true;
+    health.beginStop();
     if (System.nanoTime() - lastProbeNanos < MAX_PROBE_INTERVAL_NANOS) {
       Uninterruptibles.sleepUninterruptibly(delay);
     }
@@ -26,9 +28,5 @@ public final class StopAnnouncement {
 
   void recordProbe() {
     lastProbeNanos = System.nanoTime();
-  }
-
-  boolean isStopping() {
-    return isStopping;
   }
 }

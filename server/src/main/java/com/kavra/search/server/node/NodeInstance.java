@@ -148,8 +148,15 @@ final class NodeInstance implements Closeable {
         new HeapUsageSampler(clusterNode, engines, executors.createExecutor("heap"))
             .registerHolders(scheduler.getMemoryBudget(), cache));
 
+    closer.register(
+        CpuLossMeter.start(
+            lostShare ->
+                clusterNode
+                    .getEnvironment()
+                    .executor()
+                    .execute(() -> clusterNode.getSlowNodeDetector().recordCpuLoss(lostShare))));
     ResponseCounts responseCounts = new ResponseCounts();
-    stopAnnouncement = new StopAnnouncement(config.stopDelay());
+    stopAnnouncement = new StopAnnouncement(clusterNode.getHealth(), config.stopDelay());
     Router router = createRouter(config, clusterNode, scheduler, cache, responseCounts);
     NodeWarmUp warmUp = closer.register(new NodeWarmUp(clusterNode, router, scheduler));
     warmUp.awaitStartup(stopRequest);

@@ -3,8 +3,9 @@ package com.kavra.search.server.node;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.kavra.search.cluster.health.NodeCondition;
 import com.kavra.search.cluster.node.ClusterNode;
-import com.kavra.search.cluster.node.WarmUpState;
+import com.kavra.search.cluster.node.WarmUpSource;
 import com.kavra.search.cluster.search.query.SearchSample;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.server.http.Router;
@@ -58,7 +59,7 @@ final class NodeWarmUp implements Closeable {
   private static final double MAX_SEARCHES_PER_CORE_SECOND = 350;
 
   private final ClusterNode node;
-  private final WarmUpState state;
+  private final WarmUpSource state;
   private final Router router;
   private final Scheduler scheduler;
   private final ExecutorService executor =
@@ -70,7 +71,7 @@ final class NodeWarmUp implements Closeable {
   /** Starts the warm-up that follows a restart. */
   NodeWarmUp(ClusterNode node, Router router, Scheduler scheduler) {
     this.node = node;
-    this.state = node.getWarmUpState();
+    this.state = node.getWarmUpSource();
     this.router = router;
     this.scheduler = scheduler;
     hasHostedSearchReplica = new AtomicBoolean(state.hostsSearchReplica());
@@ -96,14 +97,14 @@ final class NodeWarmUp implements Closeable {
     if (!hasHostedSearchReplica.get()
         && state.hostsSearchReplica()
         && !hasHostedSearchReplica.getAndSet(true)
-        && state.isWarm()
+        && node.getHealth().getCondition() == NodeCondition.HEALTHY
         && !node.getSearchService().getReplay().hasServedManySearches()) {
       startWarmUp();
     }
   }
 
   private void startWarmUp() {
-    state.beginWarmUp();
+    node.getHealth().beginWarmUp();
     executor.execute(this::runWarmUp);
   }
 
@@ -124,8 +125,8 @@ final class NodeWarmUp implements Closeable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {
-      state.setCompiling(isClusterBusy);
-      state.finishWarmUp(searchDuration.dividedBy(3));
+      node.getHealth().setCompiling(isClusterBusy);
+      node.getHealth().finishWarmUp(searchDuration.dividedBy(3));
       firstCompletion.countDown();
     }
     if (isClusterBusy) {
@@ -145,7 +146,7 @@ final class NodeWarmUp implements Closeable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    state.setCompiling(false);
+    node.getHealth().setCompiling(false);
   }
 
   private void waitForReplicas() throws InterruptedException {

@@ -166,7 +166,8 @@ final class ComparisonScenarioTest {
                     HealthSummary.REQUEST,
                     true,
                     Duration.ofSeconds(1)));
-    assertThat(summary).isEqualTo(new HealthSummary(Health.YELLOW, List.of(), List.of(shardId)));
+    assertThat(summary)
+        .isEqualTo(new HealthSummary(Health.YELLOW, List.of(), List.of(shardId), List.of()));
 
     changeDocument(nodes.get(1), 0);
     assertReplicasConverge();

@@ -9,7 +9,6 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ShardInfo;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,22 +16,17 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/**
- * Keeps other nodes' reads away from a node whose read path is not compiled yet, and then admits
- * them gradually. A node is warm until {@link #beginWarmUp}. Thread-safe.
- */
-public final class WarmUpState {
-  private static final int RAMP_STEP_COUNT = 20;
+/** Supplies the searches and the replicas with which this node warms up. Thread-safe. */
+public final class WarmUpSource {
+
   private static final int MAX_SAMPLED_PEERS = 2;
 
   private final NodeEnvironment environment;
   private final ClusterMapSource mapSource;
   private final ShardService shardService;
   private final SearchService searchService;
-  private volatile boolean isWarm = true;
-  private volatile boolean isCompiling;
 
-  WarmUpState(
+  WarmUpSource(
       NodeEnvironment environment,
       ClusterMapSource mapSource,
       ShardService shardService,
@@ -41,31 +35,6 @@ public final class WarmUpState {
     this.mapSource = mapSource;
     this.shardService = shardService;
     this.searchService = searchService;
-  }
-
-  /** Returns false from the start of a warm-up until the node takes its full share of the reads. */
-  public boolean isWarm() {
-    return isWarm;
-  }
-
-  /** Returns whether the node could also take over the reads of a peer that stops. */
-  public boolean hasFullCapacity() {
-    return isWarm && !isCompiling;
-  }
-
-  public void setCompiling(boolean isStillCompiling) {
-    isCompiling = isStillCompiling;
-  }
-
-  public void beginWarmUp() {
-    isWarm = false;
-    searchService.setServingShare(0);
-  }
-
-  /** Raises the node's share of the reads to all of it within {@code rampDuration}. */
-  public void finishWarmUp(Duration rampDuration) {
-    runRampStep(
-        rampDuration.isZero() ? RAMP_STEP_COUNT : 1, rampDuration.dividedBy(RAMP_STEP_COUNT));
   }
 
   /** Returns recent searches of the busiest of a few nodes that share a shard with this one. */
@@ -121,15 +90,6 @@ public final class WarmUpState {
                   && replica.getGroup().getStatus().isRecovered()
                   && shard.getServingReplicas().contains(environment.getLocalNodeId());
             });
-  }
-
-  private void runRampStep(int step, Duration stepDuration) {
-    searchService.setServingShare((double) step / RAMP_STEP_COUNT);
-    if (step == RAMP_STEP_COUNT) {
-      isWarm = true;
-    } else {
-      environment.executor().schedule(stepDuration, () -> runRampStep(step + 1, stepDuration));
-    }
   }
 
   private Stream<NodeId> selectPeers(Function<ShardInfo, List<NodeId>> getHosts) {

@@ -1,0 +1,93 @@
+package com.kavra.search.cluster.health;
+
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
+import java.util.function.DoubleConsumer;
+
+/**
+ * The {@link NodeCondition} of this node, and its effects. A node that is not healthy fails its
+ * readiness probes, asks for no sub-requests, and makes health yellow. The controller moves shard
+ * leaderships off it, and a slow or stopping node also hands them over itself. Thread-safe. See
+ * journal/node-health.md.
+ */
+public final class NodeHealth {
+
+  private static final int RAMP_STEP_COUNT = 20;
+
+  private final SerialExecutor executor;
+  private final DoubleConsumer setServingShare;
+  private final Runnable transferLeaderships;
+  private volatile boolean isSlow;
+  private volatile boolean isStopping;
+  private volatile boolean isCompiling;
+  private volatile int rampStep = RAMP_STEP_COUNT;
+
+  /**
+   * Creates the state of a healthy node.
+   *
+   * @param setServingShare gets the share of its usual sub-requests that the node should serve
+   * @param transferLeaderships runs on {@code executor}
+   */
+  public NodeHealth(
+      SerialExecutor executor, DoubleConsumer setServingShare, Runnable transferLeaderships) {
+    this.executor = executor;
+    this.setServingShare = setServingShare;
+    this.transferLeaderships = transferLeaderships;
+  }
+
+  public NodeCondition getCondition() {
+    if (isStopping) {
+      return NodeCondition.STOPPING;
+    }
+    if (isSlow) {
+      return NodeCondition.SLOW;
+    }
+    return rampStep < RAMP_STEP_COUNT ? NodeCondition.COLD : NodeCondition.HEALTHY;
+  }
+
+  /** Returns whether the node could also take over the traffic of a peer that stops. */
+  public boolean hasFullCapacity() {
+    return getCondition() == NodeCondition.HEALTHY && !isCompiling;
+  }
+
+  public void setCompiling(boolean isStillCompiling) {
+    isCompiling = isStillCompiling;
+  }
+
+  public void beginWarmUp() {
+    rampStep = 0;
+    updateServingShare();
+  }
+
+  /** Raises the node's share of the sub-requests to all of it within {@code rampDuration}. */
+  public void finishWarmUp(Duration rampDuration) {
+    runRampStep(
+        rampDuration.isZero() ? RAMP_STEP_COUNT : 1, rampDuration.dividedBy(RAMP_STEP_COUNT));
+  }
+
+  public void beginStop() {
+    isStopping = true;
+    updateServingShare();
+    executor.execute(transferLeaderships);
+  }
+
+  void setSlow(boolean isNowSlow) {
+    isSlow = isNowSlow;
+    updateServingShare();
+    if (isNowSlow) {
+      executor.execute(transferLeaderships);
+    }
+  }
+
+  private void runRampStep(int step, Duration stepDuration) {
+    rampStep = step;
+    updateServingShare();
+    if (step < RAMP_STEP_COUNT) {
+      executor.schedule(stepDuration, () -> runRampStep(step + 1, stepDuration));
+    }
+  }
+
+  private synchronized void updateServingShare() {
+    setServingShare.accept(isSlow || isStopping ? 0 : (double) rampStep / RAMP_STEP_COUNT);
+  }
+}

@@ -1,0 +1,183 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.HealthSummary;
+import com.kavra.search.cluster.health.NodeCondition;
+import com.kavra.search.cluster.health.SlowNodeDetector;
+import com.kavra.search.cluster.node.ClusterNode;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a node that is slow or stopping leaves service, and when it returns. */
+final class SlowNodeScenarioTest {
+
+  private static final Duration SLOW_SYNC_TIME = Duration.ofMillis(200);
+  private static final int DETECTION_SECONDS = 5;
+
+  private final Map<SimulatedNode, Double> cpuLosses = new LinkedHashMap<>();
+  private SingleShardScenario scenario;
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void leaderWithASlowDiskLeavesAndReturns(long seed) {
+    scenario = new SingleShardScenario(seed, 3);
+    SimulatedNode leader = scenario.getLeader();
+
+    leader.getProcess().setMinDiskDelay(SLOW_SYNC_TIME);
+    runSeconds(DETECTION_SECONDS);
+
+    assertThat(listSlowNodes()).containsExactly(leader);
+    assertThat(List.of(scenario.getLeader(), scenario.getController())).doesNotContain(leader);
+    assertThat(scenario.fetchHealth()).isEqualTo(Health.YELLOW);
+    scenario.writeDocuments(5);
+    runSeconds(20);
+    assertThat(fetchSummary().degradedNodes()).containsExactly(leader.getId());
+
+    leader.getProcess().setMinDiskDelay(Duration.ZERO);
+    runSeconds(8);
+
+    assertThat(listSlowNodes()).isEmpty();
+    assertThat(scenario.fetchHealth()).isEqualTo(Health.GREEN);
+    scenario.checkSettledState();
+  }
+
+  @Test
+  void onePauseExcludesNoNode() {
+    scenario = new SingleShardScenario(1, 3);
+
+    cpuLosses.put(scenario.getLeader(), 1.0);
+    runSeconds(1);
+    cpuLosses.clear();
+    runSeconds(2);
+
+    assertThat(listSlowNodes()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void slownessOfEveryNodeExcludesNone(long seed) {
+    scenario = new SingleShardScenario(seed, 3);
+    SplittableRandom random = new SplittableRandom(seed);
+    scenario.getVoters().forEach(node -> node.getProcess().setMinDiskDelay(SLOW_SYNC_TIME));
+
+    for (int second = 0; second < 20; second++) {
+      scenario.getVoters().forEach(node -> cpuLosses.put(node, random.nextDouble(0.5, 0.9)));
+      runSeconds(1);
+      assertThat(listSlowNodes()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void onlyOneOfTwoSlowVotersOfFiveLeaves(long seed) {
+    scenario = new SingleShardScenario(seed, 5);
+    scenario.updateSettings("{\"number_of_replicas\": 4}");
+    scenario.cluster.waitUntilSettled();
+
+    scenario.getVoters().subList(0, 2).forEach(node -> cpuLosses.put(node, 0.8));
+    runSeconds(DETECTION_SECONDS);
+
+    for (int second = 0; second < 10; second++) {
+      assertThat(listSlowNodes()).hasSize(1).isSubsetOf(cpuLosses.keySet());
+      runSeconds(1);
+    }
+  }
+
+  @Test
+  void slowNodeReturnsWhenAnotherCrashes() {
+    scenario = new SingleShardScenario(1, 3);
+    List<SimulatedNode> voters = scenario.getVoters();
+    cpuLosses.put(voters.getFirst(), 0.8);
+    runSeconds(DETECTION_SECONDS);
+    assertThat(listSlowNodes()).containsExactly(voters.getFirst());
+
+    voters.getLast().crash();
+    runSeconds(DETECTION_SECONDS + 1);
+
+    assertThat(listSlowNodes()).isEmpty();
+  }
+
+  @Test
+  void repeatedSlownessLengthensTheExclusion() {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode node = scenario.getLeader();
+    List<Integer> slowCountsAfterRecovery = new ArrayList<>();
+
+    for (int round = 0; round < 2; round++) {
+      cpuLosses.put(node, 0.8);
+      runSeconds(DETECTION_SECONDS);
+      cpuLosses.clear();
+      runSeconds(7);
+      slowCountsAfterRecovery.add(listSlowNodes().size());
+    }
+
+    assertThat(slowCountsAfterRecovery).containsExactly(0, 1);
+  }
+
+  @Test
+  void stoppingNodeHandsOverBeforeItCloses() {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode leader = scenario.getLeader();
+
+    leader.getClusterNode().getHealth().beginStop();
+    runSeconds(1);
+
+    assertThat(List.of(scenario.getLeader(), scenario.getController())).doesNotContain(leader);
+  }
+
+  @Test
+  void controllerMovesLeadershipOffAColdNode() {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode leader = scenario.getLeader();
+
+    leader.getClusterNode().getHealth().beginWarmUp();
+    runSeconds(DETECTION_SECONDS);
+
+    assertThat(scenario.getLeader()).isNotEqualTo(leader);
+  }
+
+  private void runSeconds(int seconds) {
+    Duration interval = SlowNodeDetector.CPU_SAMPLE_INTERVAL;
+    for (long count = Duration.ofSeconds(seconds).dividedBy(interval); count > 0; count--) {
+      scenario.cluster.getNodes().stream()
+          .filter(SimulatedNode::isRunning)
+          .forEach(this::recordCpuLoss);
+      scenario.simulator.runFor(interval);
+    }
+  }
+
+  private void recordCpuLoss(SimulatedNode node) {
+    ClusterNode clusterNode = node.getClusterNode();
+    double lostShare = cpuLosses.getOrDefault(node, 0.0);
+    clusterNode
+        .getEnvironment()
+        .executor()
+        .execute(() -> clusterNode.getSlowNodeDetector().recordCpuLoss(lostShare));
+  }
+
+  private List<SimulatedNode> listSlowNodes() {
+    return scenario.cluster.getNodes().stream()
+        .filter(node -> node.getClusterNode().getHealth().getCondition() == NodeCondition.SLOW)
+        .toList();
+  }
+
+  private HealthSummary fetchSummary() {
+    SimulatedNode controller = scenario.getController();
+    return scenario.simulator.waitFor(
+        controller
+            .getClusterNode()
+            .getEnvironment()
+            .transport()
+            .send(controller.getId(), HealthSummary.REQUEST, true, Duration.ofSeconds(1)));
+  }
+}
