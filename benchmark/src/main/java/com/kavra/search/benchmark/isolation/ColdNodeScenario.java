@@ -7,7 +7,6 @@ import com.kavra.search.benchmark.deployment.NodeFault;
 import com.kavra.search.benchmark.http.ReadinessProber;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Sends traffic to processes that have not served any. Confined to one thread. */
 record ColdNodeScenario(ScenarioContext context, List<Criterion> criteria, StressRunner runner) {
@@ -72,7 +71,7 @@ record ColdNodeScenario(ScenarioContext context, List<Criterion> criteria, Stres
 
           Duration deadline = timeline.getOffset().plus(CRASH_RECOVERY_LIMIT);
           timeline.recordEvent("killing every node");
-          IntStream.range(0, cluster.getNodeCount()).forEach(cluster::killNode);
+          cluster.killNodes();
           cluster.getLaunchedCluster().startNodes();
           waitForRecovery(timeline, prober);
           timeline.waitFor(deadline.minus(timeline.getOffset()));

@@ -113,10 +113,11 @@ public final class ScenarioCluster {
     }
   }
 
-  void killNode(int nodeIndex) {
-    ProcessHandle process = getLaunchedCluster().getProcess(nodeIndex);
-    process.destroyForcibly();
-    process.onExit().join();
+  void killNodes() {
+    List<ProcessHandle> processes =
+        IntStream.range(0, getNodeCount()).mapToObj(getLaunchedCluster()::getProcess).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(process -> process.onExit().join());
   }
 
   ClusterSample takeSample() {
@@ -161,7 +162,7 @@ public final class ScenarioCluster {
     if (launchedCluster == null) {
       progress.accept("Restarting: kill every node now, and then start them again");
     } else {
-      IntStream.range(0, nodeCount).forEach(this::killNode);
+      killNodes();
       launchedCluster.startNodes();
     }
     waitUntil("every node has restarted", sample -> sample.countRestartsSince(before) == nodeCount);

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.node;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.health.NodeCondition;
 import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.membership.ColumnMemory;
 import com.kavra.search.cluster.membership.ReplicaHost;
@@ -262,7 +263,9 @@ final class LocalReplicas implements ReplicaHost {
         isSuspended,
         isDivergent,
         group.isStalled(),
-        !health.hasFullCapacity(),
+        groupId.equals(MetadataReplica.GROUP_ID)
+            ? health.getCondition() == NodeCondition.SLOW
+            : !health.hasFullCapacity(),
         group.isCopyingCheckpoint(),
         group.lacksSpaceToJoin(),
         silentVoters,

@@ -8,9 +8,15 @@ import com.kavra.search.cluster.search.query.SearchSample;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.mapping.FieldType;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -80,24 +86,68 @@ public final class WarmUpSource {
                 shard.membership().searchReplicas().hosts().contains(environment.getLocalNodeId()));
   }
 
-  /** Returns whether this node would serve its own searches from each replica that it hosts. */
+  /** Returns whether this node has lost its disk, and its former replicas are being replaced. */
+  public boolean isReplacingFormerMember() {
+    return listIdentities(mapSource.getMap()).size() > 1;
+  }
+
+  public boolean hasFullWriteBuffer() {
+    return shardService.getReplicas().stream()
+        .anyMatch(replica -> replica.getStateMachine().getEngine().isBufferFull());
+  }
+
+  /**
+   * Returns an index with text, of which this node has a replica with at least {@code
+   * minDocumentCount}.
+   */
+  public Optional<IndexMetadata> findLargeIndex(long minDocumentCount) {
+    ClusterMap map = mapSource.getMap();
+    return shardService.getReplicas().stream()
+        .filter(replica -> replica.getReport().documentCount() >= minDocumentCount)
+        .map(replica -> map.findShard(replica.getShardId()))
+        .filter(Objects::nonNull)
+        .map(shard -> map.getIndex(shard.indexId()))
+        .filter(IndexMetadata::open)
+        .filter(
+            index ->
+                index.schema().mapping().getVisibleFields().stream()
+                    .anyMatch(field -> field.type() == FieldType.TEXT))
+        .findFirst();
+  }
+
+  /**
+   * Returns whether this node would serve its own searches from each replica that it is to host.
+   */
   public boolean areReplicasServing() {
-    return streamHostedShards()
-        .allMatch(
-            shard -> {
-              ShardReplica replica = shardService.findReplica(shard.id());
-              return replica != null
-                  && replica.getGroup().getStatus().isRecovered()
-                  && shard.getServingReplicas().contains(environment.getLocalNodeId());
-            });
+    return !isReplacingFormerMember()
+        && streamHostedShards()
+            .allMatch(
+                shard -> {
+                  ShardReplica replica = shardService.findReplica(shard.id());
+                  return replica != null
+                      && replica.getGroup().getStatus().isRecovered()
+                      && shard.getServingReplicas().contains(environment.getLocalNodeId());
+                });
   }
 
   private Stream<NodeId> selectPeers(Function<ShardInfo, List<NodeId>> getHosts) {
-    return streamHostedShards()
+    ClusterMap map = mapSource.getMap();
+    List<NodeId> identities = listIdentities(map);
+    return map.getShards().stream()
+        .filter(shard -> identities.stream().anyMatch(shard.membership()::isHostedBy))
         .flatMap(shard -> getHosts.apply(shard).stream())
-        .filter(node -> !node.equals(environment.getLocalNodeId()))
+        .filter(node -> !identities.contains(node))
         .distinct()
         .limit(MAX_SAMPLED_PEERS);
+  }
+
+  /** Returns the id of this node and of the former members with its name. */
+  private List<NodeId> listIdentities(ClusterMap map) {
+    String name = map.getNodeName(environment.getLocalNodeId());
+    return map.getNodes().stream()
+        .filter(node -> node.name().equals(name))
+        .map(NodeInfo::id)
+        .toList();
   }
 
   private Stream<ShardInfo> streamHostedShards() {

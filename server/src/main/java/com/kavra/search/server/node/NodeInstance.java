@@ -36,6 +36,7 @@ import com.kavra.search.server.rest.cluster.DocumentCounter;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
+import com.kavra.search.server.warmup.NodeWarmUp;
 import com.kavra.search.transport.Compatibility;
 import com.kavra.search.transport.FencedTransport;
 import com.kavra.search.transport.NettyTransport;
@@ -158,7 +159,8 @@ final class NodeInstance implements Closeable {
     ResponseCounts responseCounts = new ResponseCounts();
     stopAnnouncement = new StopAnnouncement(clusterNode.getHealth(), config.stopDelay());
     Router router = createRouter(config, clusterNode, scheduler, cache, responseCounts);
-    NodeWarmUp warmUp = closer.register(new NodeWarmUp(clusterNode, router, scheduler));
+    NodeWarmUp warmUp =
+        closer.register(new NodeWarmUp(clusterNode, router, scheduler, config.dataDirectory()));
     warmUp.awaitStartup(stopRequest);
     httpServer = HttpServer.start(httpConfig, router, scheduler, responseCounts);
     closer.register(httpServer::close);

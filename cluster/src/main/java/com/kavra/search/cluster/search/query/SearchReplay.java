@@ -181,8 +181,11 @@ public final class SearchReplay {
     }
   }
 
-  /** The times are the coordinators', so a wrong clock only changes the length of a warm-up. */
-  private SearchSample createSample(int maxCount) {
+  /**
+   * Returns up to {@code maxCount} recent searches of this node. The times are the coordinators',
+   * so a wrong clock only changes the length of a warm-up.
+   */
+  public SearchSample createSample(int maxCount) {
     ClusterMap map = environment.mapSource().getMap();
     long nowMillis = environment.executor().getEpochMillis();
     int newestPosition = recordedCount - 1;

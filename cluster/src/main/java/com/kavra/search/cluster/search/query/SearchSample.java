@@ -12,5 +12,10 @@ public record SearchSample(List<Search> searches, double searchesPerSecond) {
 
   /** The body of one search, and the name of its index. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  public record Search(String indexName, byte[] json, long schemaEpoch, byte[] encodedRequest) {}
+  public record Search(String indexName, byte[] json, long schemaEpoch, byte[] encodedRequest) {
+    /** Returns a search that can be sent to a coordinator, but not replayed on a replica. */
+    public static Search ofBody(String indexName, byte[] json) {
+      return new Search(indexName, json, /* schemaEpoch= */ 0, new byte[0]);
+    }
+  }
 }

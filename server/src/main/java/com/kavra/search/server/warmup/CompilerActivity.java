@@ -1,4 +1,4 @@
-package com.kavra.search.server.node;
+package com.kavra.search.server.warmup;
 
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;

@@ -1,8 +1,10 @@
-package com.kavra.search.server.node;
+package com.kavra.search.server.warmup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.kavra.search.cluster.search.query.SearchSample;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.server.http.AccessPolicy;
@@ -15,26 +17,39 @@ import com.kavra.search.server.http.Router;
 import com.kavra.search.server.http.connection.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Sends searches through this node's own HTTP code, on a temporary loopback port that accepts only
  * a random key of this object. Thread-safe.
  */
 final class WarmUpClient implements AutoCloseable {
-  private static final int TIMEOUT_MILLIS = 3000;
+  private static final int TIMEOUT_MILLIS = 10_000;
 
   private final String apiKey = UUID.randomUUID().toString();
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("kavra-warm-up-", 0).daemon().factory());
   private final HttpServer server;
+  private final LongAdder sentCount = new LongAdder();
 
   WarmUpClient(Router router, Scheduler scheduler) throws IOException {
     ApiKeys keys =
@@ -46,8 +61,10 @@ final class WarmUpClient implements AutoCloseable {
     server = HttpServer.start(config, router, scheduler, new ResponseCounts());
   }
 
-  /** Blocks until {@code search} is answered, and discards the answer, also if it is an error. */
-  void sendSearch(SearchSample.Search search) throws IOException {
+  /** Blocks until {@code search} is answered, and returns the answer, also if it is an error. */
+  @CanIgnoreReturnValue
+  byte[] sendSearch(SearchSample.Search search) throws IOException {
+    sentCount.increment();
     URI uri =
         URI.create(
             "http://%s:%d/%s/_search"
@@ -66,12 +83,37 @@ final class WarmUpClient implements AutoCloseable {
         connection.getResponseCode() < 400
             ? connection.getInputStream()
             : connection.getErrorStream()) {
-      body.transferTo(OutputStream.nullOutputStream());
+      return body.readAllBytes();
     }
+  }
+
+  /** Sends {@code searches}, and blocks until all are answered. */
+  void sendSearches(
+      List<SearchSample.Search> searches, double searchesPerSecond, int connectionCount)
+      throws ExecutionException, InterruptedException {
+    RateLimiter limiter = RateLimiter.create(searchesPerSecond);
+    Queue<SearchSample.Search> pending = new ConcurrentLinkedQueue<>(searches);
+    Callable<Boolean> sender =
+        () -> {
+          for (SearchSample.Search search; (search = pending.poll()) != null; ) {
+            limiter.acquire();
+            sendSearch(search);
+          }
+          return true;
+        };
+    for (Future<Boolean> result :
+        executor.invokeAll(Collections.nCopies(connectionCount, sender))) {
+      result.get();
+    }
+  }
+
+  long getSentCount() {
+    return sentCount.sum();
   }
 
   @Override
   public void close() {
+    executor.shutdownNow();
     server.close();
   }
 }

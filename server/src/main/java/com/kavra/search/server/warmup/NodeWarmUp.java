@@ -1,0 +1,201 @@
+package com.kavra.search.server.warmup;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.kavra.search.cluster.health.NodeCondition;
+import com.kavra.search.cluster.health.NodeHealth;
+import com.kavra.search.cluster.node.ClusterNode;
+import com.kavra.search.cluster.node.WarmUpSource;
+import com.kavra.search.cluster.search.query.SearchSample;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.server.http.Router;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this process warms up, and from which searches. Thread-safe. See
+ * journal/restart-warm-up.md.
+ *
+ * <ul>
+ *   <li>At its start: the peers' searches or, if they have none, those that it has stored.
+ *   <li>When it gets its first search replica or replaces a lost disk: the peers' searches.
+ *   <li>When it holds a large index that nobody searches, as in a bulk load: synthetic searches. It
+ *       stays in service meanwhile, because its peers are as cold.
+ * </ul>
+ */
+public final class NodeWarmUp implements Closeable {
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
+  private static final Duration MAX_STARTUP_DELAY = Duration.ofSeconds(75);
+  private static final Duration REPLICA_TIMEOUT = Duration.ofMinutes(5);
+
+  /** After a crash of the cluster, one lost shard would keep every node unready for this long. */
+  private static final Duration OUTAGE_REPLICA_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration STORE_INTERVAL = Duration.ofSeconds(20);
+  private static final Duration MAX_COMPILATION_WAIT = Duration.ofSeconds(90);
+  private static final int LARGE_REPLICA_DOCUMENT_COUNT = 250_000;
+
+  private interface WarmUpTask {
+    void runSearches(WarmUpRunner runner)
+        throws IOException, ExecutionException, InterruptedException;
+  }
+
+  private final ClusterNode node;
+  private final WarmUpSource source;
+  private final NodeHealth health;
+  private final Router router;
+  private final Scheduler scheduler;
+  private final StoredSearches storedSearches;
+  private final CountDownLatch startupCompletion = new CountDownLatch(1);
+  private final Semaphore mapChanges = new Semaphore(0);
+  private final Thread thread;
+
+  /** Starts the warm-up that follows a start. */
+  public NodeWarmUp(ClusterNode node, Router router, Scheduler scheduler, Path dataDirectory) {
+    this.node = node;
+    this.source = node.getWarmUpSource();
+    this.health = node.getHealth();
+    this.router = router;
+    this.scheduler = scheduler;
+    storedSearches = new StoredSearches(dataDirectory);
+    node.getMapSource().addListener(_ -> mapChanges.release());
+    health.beginWarmUp();
+    thread = Thread.ofPlatform().name("kavra-warm-up").daemon().start(this::runUntilClosed);
+  }
+
+  /** Blocks until the node should open its HTTP port, or {@code stopRequest} completes. */
+  public void awaitStartup(CompletableFuture<Void> stopRequest) {
+    var _ = stopRequest.thenRun(startupCompletion::countDown);
+    if (!Uninterruptibles.awaitUninterruptibly(startupCompletion, MAX_STARTUP_DELAY)) {
+      LOGGER.info("Opening HTTP after {} s; the warm-up continues", MAX_STARTUP_DELAY.toSeconds());
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void runUntilClosed() {
+    try {
+      boolean hasReceivedCopy = isReceivingCopy();
+      boolean hasRunSyntheticSearches = false;
+      warmUpOutOfService(storedSearches.readSample());
+      Stopwatch sinceStore = Stopwatch.createStarted();
+      while (true) {
+        var _ = mapChanges.tryAcquire(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        mapChanges.drainPermits();
+        if (sinceStore.elapsed().compareTo(STORE_INTERVAL) >= 0) {
+          sinceStore.reset().start();
+          storeRecentSearches();
+        }
+        if (health.getCondition() != NodeCondition.HEALTHY
+            || node.getSearchService().getReplay().hasServedManySearches()) {
+          continue;
+        }
+        if (!hasReceivedCopy && isReceivingCopy()) {
+          hasReceivedCopy = true;
+          warmUpOutOfService(SearchSample.EMPTY);
+        } else if (!hasRunSyntheticSearches) {
+          hasRunSyntheticSearches = tryWarmUpInService();
+        }
+      }
+    } catch (InterruptedException _) {
+      LOGGER.debug("Warm-ups have ended");
+    }
+  }
+
+  private void storeRecentSearches() {
+    SearchSample sample = node.getSearchService().getReplay().createSample(Integer.MAX_VALUE);
+    if (sample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND
+        && node.getMapSource().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+      storedSearches.writeSample(sample);
+    } else {
+      storedSearches.deleteIfExpired();
+    }
+  }
+
+  private boolean isReceivingCopy() {
+    return source.hostsSearchReplica() || source.isReplacingFormerMember();
+  }
+
+  /** Ends at once if the peers are idle and {@code storedSample} is empty. */
+  private void warmUpOutOfService(SearchSample storedSample) throws InterruptedException {
+    health.beginWarmUp();
+    SearchSample peerSample = source.fetchPeerSample(WarmUpRunner.SAMPLE_SIZE).join();
+    boolean isClusterBusy = peerSample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND;
+    Duration rampDuration = Duration.ZERO;
+    if (source.isReplacingFormerMember()) {
+      // Copies can take long, or need a recovery that the operator requests through this node.
+      startupCompletion.countDown();
+    }
+    try {
+      if (!isClusterBusy && !storedSample.searches().isEmpty()) {
+        waitForReplicas(OUTAGE_REPLICA_TIMEOUT);
+        runTask(runner -> runner.runStoredSearches(storedSample));
+      } else if (!peerSample.searches().isEmpty()) {
+        waitForReplicas(REPLICA_TIMEOUT);
+        rampDuration = runTask(runner -> runner.runPeerSearches(isClusterBusy)).dividedBy(3);
+      }
+    } finally {
+      health.setCompiling(isClusterBusy);
+      health.finishWarmUp(rampDuration);
+      startupCompletion.countDown();
+    }
+    if (isClusterBusy) {
+      // Clients reach code that the warm-up cannot, such as the write endpoints.
+      waitUntil(new CompilerActivity()::pollIdleWindow, MAX_COMPILATION_WAIT);
+      health.setCompiling(false);
+    }
+  }
+
+  private boolean tryWarmUpInService() throws InterruptedException {
+    Optional<IndexMetadata> index = source.findLargeIndex(LARGE_REPLICA_DOCUMENT_COUNT);
+    if (index.isPresent()) {
+      runTask(runner -> runner.runSyntheticSearches(index.get()));
+    }
+    return index.isPresent();
+  }
+
+  private void waitForReplicas(Duration timeout) throws InterruptedException {
+    waitUntil(() -> source.areReplicasServing() || node.getIdentityLoss().isDone(), timeout);
+  }
+
+  /** Returns how long {@code task} took. */
+  @CanIgnoreReturnValue
+  private Duration runTask(WarmUpTask task) throws InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try (WarmUpClient client = new WarmUpClient(router, scheduler)) {
+      task.runSearches(new WarmUpRunner(node, client, scheduler.getWorkerCount()));
+      LOGGER.info("Warmed up with {} searches in {}", client.getSentCount(), stopwatch);
+    } catch (IOException | ExecutionException e) {
+      LOGGER.info("The warm-up ended early: {}", e.toString());
+    }
+    return stopwatch.elapsed();
+  }
+
+  private static void waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (!condition.getAsBoolean() && stopwatch.elapsed().compareTo(timeout) < 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package com.kavra.search.server.warmup;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.kavra.search.cluster.node.ClusterNode;
+import com.kavra.search.cluster.node.WarmUpSource;
+import com.kavra.search.cluster.search.query.SearchSample;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.scheduler.SearchClass;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Runs the searches of one warm-up, from one of three sources. Each method blocks. */
+record WarmUpRunner(ClusterNode node, WarmUpClient client, int workerCount) {
+
+  /** From this rate of a node on, its warm-up ends when the compiler is idle, not after a count. */
+  static final int BUSY_SEARCHES_PER_SECOND = 1000;
+
+  static final int SAMPLE_SIZE = 512;
+
+  private static final Duration MAX_DURATION = Duration.ofSeconds(45);
+
+  /** While no peer serves searches, a warm-up may lengthen an outage. */
+  private static final Duration MAX_OUTAGE_DURATION = Duration.ofSeconds(10);
+
+  /** A process serves this rate as soon as its classes are loaded. */
+  private static final int COLD_SEARCHES_PER_SECOND = 200;
+
+  /** The warm-up runs as many searches as a peer serves beyond that rate in this time. */
+  private static final int SECONDS_OF_PEER_LOAD = 15;
+
+  private static final int MAX_CONNECTION_COUNT = 8;
+  private static final int MIN_SEARCH_COUNT = 100;
+  private static final double MIN_SEARCHES_PER_SECOND = 300;
+
+  /** Leaves the compiler, which has a lower priority than searches, about half of the CPU. */
+  private static final double MAX_SEARCHES_PER_CORE_SECOND = 350;
+
+  /** The sub-requests that each node gets if all send synthetic searches. */
+  private static final double SYNTHETIC_SEARCHES_PER_SECOND = 600;
+
+  /** Twice the calls after which the JVM optimizes a method. */
+  private static final int SYNTHETIC_SEARCH_COUNT = 10_000;
+
+  private static final Duration MAX_SYNTHETIC_DURATION = Duration.ofMinutes(4);
+  private static final Duration SYNTHETIC_RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Synthetic searches end when clients have sent this many, so that they delay few. */
+  private static final int MAX_CLIENT_SEARCH_COUNT = 10;
+
+  /**
+   * Runs the peers' current searches. Each sample is new, so that few are answered from a cache.
+   */
+  void runPeerSearches(boolean isClusterBusy) throws ExecutionException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    CompilerActivity compiler = new CompilerActivity();
+    int searchCount = 0;
+    while (mayContinue(stopwatch, MAX_DURATION)) {
+      SearchSample sample =
+          node.getWarmUpSource()
+              .fetchPeerSample(searchCount == 0 ? MIN_SEARCH_COUNT : SAMPLE_SIZE)
+              .get();
+      sendPeerSample(sample);
+      searchCount += sample.searches().size();
+      double excessRate = sample.searchesPerSecond() - COLD_SEARCHES_PER_SECOND;
+      if (isClusterBusy && excessRate > 0
+          ? compiler.pollIdleWindow()
+          : searchCount >= SECONDS_OF_PEER_LOAD * excessRate) {
+        return;
+      }
+    }
+  }
+
+  /** Repeats the searches of {@code sample}. */
+  void runStoredSearches(SearchSample sample) throws ExecutionException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    CompilerActivity compiler = new CompilerActivity();
+    for (List<SearchSample.Search> searches :
+        Iterables.cycle(Lists.partition(sample.searches(), MIN_SEARCH_COUNT))) {
+      if (!mayContinue(stopwatch, MAX_OUTAGE_DURATION) || compiler.pollIdleWindow()) {
+        return;
+      }
+      client.sendSearches(searches, computeRate(sample), MAX_CONNECTION_COUNT);
+    }
+  }
+
+  /**
+   * Searches for the documents of {@code index}, until clients do. Indexing yields to searches that
+   * queue, so these use at most half of the workers, and wait while a write buffer is full.
+   */
+  void runSyntheticSearches(IndexMetadata index)
+      throws IOException, ExecutionException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    SyntheticSearches generator =
+        new SyntheticSearches(index.name(), index.schema().mapping(), new SplittableRandom());
+    double rate =
+        SYNTHETIC_SEARCHES_PER_SECOND
+            / Math.max(1, node.getMapSource().getMap().getShards(index.id()).size());
+    long maxClientSearchCount = countClientSearches() + MAX_CLIENT_SEARCH_COUNT;
+    while (mayContinue(stopwatch, MAX_SYNTHETIC_DURATION)
+        && client.getSentCount() < SYNTHETIC_SEARCH_COUNT
+        && countClientSearches() < maxClientSearchCount
+        && !isNodeBusy()) {
+      List<SearchSample.Search> searches =
+          node.getWarmUpSource().hasFullWriteBuffer()
+              ? List.of()
+              : generator.deriveSearches(
+                  Json.MAPPER.readTree(client.sendSearch(generator.createDocumentRequest())));
+      if (searches.isEmpty()) {
+        Thread.sleep(SYNTHETIC_RETRY_DELAY);
+      }
+      client.sendSearches(searches, rate, Math.clamp(workerCount / 2, 1, MAX_CONNECTION_COUNT));
+    }
+  }
+
+  private boolean isNodeBusy() {
+    return node.getSearchService().getReplay().createSample(SAMPLE_SIZE).searchesPerSecond()
+        >= BUSY_SEARCHES_PER_SECOND;
+  }
+
+  private boolean mayContinue(Stopwatch stopwatch, Duration limit) {
+    return !node.getIdentityLoss().isDone() && stopwatch.elapsed().compareTo(limit) < 0;
+  }
+
+  private long countClientSearches() {
+    return Stream.of(SearchClass.values())
+            .flatMapToLong(
+                searchClass ->
+                    LongStream.of(
+                        node.getSearchService()
+                            .getQueryMetrics(searchClass)
+                            .latency()
+                            .getBucketCounts()))
+            .sum()
+        - client.getSentCount();
+  }
+
+  /**
+   * Search replicas join many at a time, so they share the rate, and run the rest on their own
+   * shards.
+   */
+  private void sendPeerSample(SearchSample sample) throws ExecutionException, InterruptedException {
+    WarmUpSource source = node.getWarmUpSource();
+    int nodeCount = 1 + (source.hostsSearchReplica() ? source.countRemoteSearchReplicas() : 0);
+    Future<Void> localReplay = source.replayLocally(nodeCount == 1 ? SearchSample.EMPTY : sample);
+    List<SearchSample.Search> searches = sample.searches();
+    client.sendSearches(
+        searches.subList(0, Math.ceilDiv(searches.size(), nodeCount)),
+        computeRate(sample) / nodeCount,
+        MAX_CONNECTION_COUNT);
+    localReplay.get();
+  }
+
+  /** Keeps to half of the sampled rate, because a search also visits the shards of other nodes. */
+  private double computeRate(SearchSample sample) {
+    return Math.clamp(
+        sample.searchesPerSecond() / 2,
+        MIN_SEARCHES_PER_SECOND,
+        MAX_SEARCHES_PER_CORE_SECOND * workerCount);
+  }
+}
