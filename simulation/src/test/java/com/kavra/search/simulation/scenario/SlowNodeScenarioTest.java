@@ -7,7 +7,10 @@ import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.health.NodeCondition;
 import com.kavra.search.cluster.health.SlowNodeDetector;
 import com.kavra.search.cluster.node.ClusterNode;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,6 +52,19 @@ final class SlowNodeScenarioTest {
     assertThat(listSlowNodes()).isEmpty();
     assertThat(scenario.fetchHealth()).isEqualTo(Health.GREEN);
     scenario.checkSettledState();
+  }
+
+  @Test
+  void excludesNoNodeBeforeFinalization() {
+    SimulatedCluster cluster =
+        SimulatedCluster.start(
+            1, 3, SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V3));
+    SimulatedNode node = cluster.getNodes().getFirst();
+
+    node.getProcess().setMinDiskDelay(SLOW_SYNC_TIME);
+    cluster.getSimulator().runFor(Duration.ofSeconds(2 * DETECTION_SECONDS));
+
+    assertThat(node.getClusterNode().getHealth().getCondition()).isEqualTo(NodeCondition.HEALTHY);
   }
 
   @Test
