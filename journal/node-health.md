@@ -1,0 +1,36 @@
+# Taking a slow node out of service
+
+## The problem
+
+In release 0.3.0, a leader that was stopped for 80 of every 100 ms failed 17 to 24% of all searches at 60% of the peak. It stayed
+leader, ready and green. A cold node and a stopping node each had their own state, and neither gave up its leaderships early.
+
+## What to measure
+
+Only the last two options were built. The others were rejected by reasoning.
+
+| Signal | Outcome |
+|---|---|
+| Latency or queue delay, compared with the peers' | Rejected. It falls when the node loses its traffic, so the node returns and fails again. A hot shard would look like a slow node, and its load would move on to the next. |
+| Missed polls of the controller | Rejected: a node that runs a fifth of the time answers every poll. |
+| A late timer alone | Sees stalls, but beside a busy process a sleeping thread wakes nearly as soon as under the node's own load. |
+| Run-queue wait alone | The node's own threads cause it in any overload. |
+| Other processes' share of the node's cores alone | Would exclude an idle node beside a backup job. |
+| The stalled time, or the lower of the last two | Chosen for the CPU. It read 79% under the stalls, and 66% beside two busy processes a core. |
+| The time of the disk epoch's write | Chosen for the disk. It is synced every second anyway, also without traffic. |
+
+The CPU limit is 40%, at which a node with 60% load saturates.
+
+## Who decides
+
+The controller polls only every 5 s in a large cluster, so it would compare a fresh report with old ones when all nodes slow down
+together, and it may be the slow node. So a node that passes a limit asks its peers, and decides itself. A healthy cluster sends nothing.
+It compares its lowest recent sample with the peers' highest, so that noise on all nodes takes none out.
+
+Two nodes can leave at once. Each sees the other at its next check, half a second later, and the higher id returns if the limit is passed.
+The condition only steers traffic, so a wrong decision costs capacity and never an answer.
+
+## Testing a slow disk
+
+`strace` can delay `fsync`, but attached to a running process it stops every system call. The benchmark instead loads a Java agent that
+adds a sleep to `FileChannel.force`. That needs no code in the node, and works on older releases.
