@@ -101,14 +101,12 @@ excluded:
       - "search.aggregation/10_histogram: Format test"
       - "search.aggregation/20_terms: Partitioned*"
       - "search.aggregation/20_terms: Unmapped*"
-  - reason: "Other write options: routing, pipelines, `require_alias`, write aliases, `_source` in an update's response"
+  - reason: "Other write options: routing, pipelines, `require_alias`, write aliases"
     cases:
       - "*_routing: *"
       - "*require_alias*"
       - "bulk/10_basic: *no write index*"
-      - "bulk/40_source: *"
       - "bulk/90_pipeline: *"
-      - "update/80_source_filtering: *"
   - reason: The case expects an acknowledged write to be invisible until a refresh
     cases:
       - "*/60_realtime_refresh: *"

@@ -8,6 +8,7 @@ import com.kavra.search.model.codec.ErrorCodec;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.Mapping;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What applying a {@link WriteOperation} did. It omits the index and id, which the sender knows.
@@ -17,13 +18,19 @@ public sealed interface OperationOutcome {
   int FAILURE_TAG = 0;
   int SUCCESS_TAG = 1;
   int MAPPING_REQUIRED_TAG = 2;
+  int SUCCESS_WITH_SOURCE_TAG = 3;
 
   Codec<OperationOutcome> CODEC = Codec.of(OperationOutcome::write, OperationOutcome::read);
 
-  /** The operation's condition held. */
-  record Success(WriteResult result, long version, long sequenceNumber)
+  /** The operation's condition held. See {@link WriteOutcome.Success} for {@code source}. */
+  @SuppressWarnings("ArrayRecordComponent") // Compared only without a source.
+  record Success(WriteResult result, long version, long sequenceNumber, byte @Nullable [] source)
       implements OperationOutcome {
     private static final WriteResult[] RESULTS = WriteResult.values();
+
+    public Success(WriteResult result, long version, long sequenceNumber) {
+      this(result, version, sequenceNumber, null);
+    }
   }
 
   /** The operation changed nothing. */
@@ -42,8 +49,8 @@ public sealed interface OperationOutcome {
   /** Returns the answer for the client that wrote {@code id} to {@code index}. */
   default WriteOutcome toWriteOutcome(String index, String id) {
     return switch (this) {
-      case Success(WriteResult result, long version, long sequenceNumber) ->
-          new WriteOutcome.Success(index, id, result, version, sequenceNumber);
+      case Success(WriteResult result, long version, long sequenceNumber, byte[] source) ->
+          new WriteOutcome.Success(index, id, result, version, sequenceNumber, source);
       case Failure(KavraException error) -> new WriteOutcome.Failure(error);
       case MappingRequired _ -> throw new IllegalStateException("the write must be sent again");
     };
@@ -51,12 +58,16 @@ public sealed interface OperationOutcome {
 
   private static void write(BinaryWriter writer, OperationOutcome outcome) {
     switch (outcome) {
-      case Success(WriteResult result, long version, long sequenceNumber) ->
-          writer
-              .writeByte(SUCCESS_TAG)
-              .writeEnum(result)
-              .writeVarLong(version)
-              .writeVarLong(sequenceNumber);
+      case Success(WriteResult result, long version, long sequenceNumber, byte[] source) -> {
+        writer
+            .writeByte(source == null ? SUCCESS_TAG : SUCCESS_WITH_SOURCE_TAG)
+            .writeEnum(result)
+            .writeVarLong(version)
+            .writeVarLong(sequenceNumber);
+        if (source != null) {
+          writer.writeByteArray(source);
+        }
+      }
       case Failure(KavraException error) ->
           ErrorCodec.INSTANCE.write(writer.writeByte(FAILURE_TAG), error);
       case MappingRequired required ->
@@ -67,8 +78,12 @@ public sealed interface OperationOutcome {
   private static OperationOutcome read(BinaryReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case SUCCESS_TAG ->
-          new Success(reader.readEnum(Success.RESULTS), reader.readVarLong(), reader.readVarLong());
+      case SUCCESS_TAG, SUCCESS_WITH_SOURCE_TAG ->
+          new Success(
+              reader.readEnum(Success.RESULTS),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              tag == SUCCESS_TAG ? null : reader.readByteArray());
       case FAILURE_TAG -> new Failure(ErrorCodec.INSTANCE.read(reader));
       case MAPPING_REQUIRED_TAG -> MappingRequired.RECORD_CODEC.read(reader);
       default -> throw new IllegalArgumentException("unknown operation outcome tag " + tag);

@@ -13,6 +13,8 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
   private static final int UPDATE = 2;
   private static final int DELETE = 3;
   private static final int DEFERRING_UPDATE = 4;
+  private static final int SOURCE_RETURNING_UPDATE = 5;
+  private static final int SCRIPTED_UPDATE = 6;
 
   private static final int NO_CONDITION = 0;
   private static final int IF_SEQ_NO = 1;
@@ -39,10 +41,21 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
     switch (action) {
       case WriteAction.Update update ->
           writer
-              .writeByte(update.defersLaterWrites() ? DEFERRING_UPDATE : UPDATE)
+              .writeByte(
+                  update.defersLaterWrites()
+                      ? DEFERRING_UPDATE
+                      : update.returnsSource() ? SOURCE_RETURNING_UPDATE : UPDATE)
               .writeByteArray(update.patch())
               .writeNullable(update.upsert(), BinaryWriter::writeByteArray)
               .writeBoolean(update.detectNoop());
+      case WriteAction.ScriptedUpdate update ->
+          writer
+              .writeByte(SCRIPTED_UPDATE)
+              .writeByteArray(update.program())
+              .writeByteArray(update.params())
+              .writeNullable(update.upsert(), BinaryWriter::writeByteArray)
+              .writeBoolean(update.isScriptedUpsert())
+              .writeBoolean(update.returnsSource());
       case WriteAction.Index index -> writer.writeByte(INDEX).writeByteArray(index.source());
       case WriteAction.Create create -> writer.writeByte(CREATE).writeByteArray(create.source());
       case WriteAction.Delete _ -> writer.writeByte(DELETE);
@@ -52,12 +65,20 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
   private static WriteAction readAction(BinaryReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case UPDATE, DEFERRING_UPDATE ->
+      case UPDATE, DEFERRING_UPDATE, SOURCE_RETURNING_UPDATE ->
           new WriteAction.Update(
               reader.readByteArray(),
               reader.readNullable(BinaryReader::readByteArray),
               reader.readBoolean(),
-              tag == DEFERRING_UPDATE);
+              tag == DEFERRING_UPDATE,
+              tag == SOURCE_RETURNING_UPDATE);
+      case SCRIPTED_UPDATE ->
+          new WriteAction.ScriptedUpdate(
+              reader.readByteArray(),
+              reader.readByteArray(),
+              reader.readNullable(BinaryReader::readByteArray),
+              reader.readBoolean(),
+              reader.readBoolean());
       case INDEX -> new WriteAction.Index(reader.readByteArray());
       case CREATE -> new WriteAction.Create(reader.readByteArray());
       case DELETE -> new WriteAction.Delete();

@@ -346,6 +346,11 @@ record MappingExtension(
           update.upsert() == null
               ? List.of(update.patch())
               : List.of(update.upsert(), update.patch());
+      // The shard reports the fields of a script's result.
+      case WriteAction.ScriptedUpdate update ->
+          update.upsert() == null || update.isScriptedUpsert()
+              ? List.of()
+              : List.of(update.upsert());
       case WriteAction.Delete _ -> List.of();
     };
   }

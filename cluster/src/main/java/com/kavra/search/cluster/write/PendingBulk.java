@@ -42,6 +42,9 @@ final class PendingBulk {
   /** The number of mapping changes that a request takes before it does work to avoid more. */
   static final int PARTIAL_CHANGE_THRESHOLD = 16;
 
+  /** A request sends no more writes once its outcomes hold this much of their documents. */
+  static final long MAX_RETURNED_SOURCE_BYTES = 16 << 20;
+
   private final List<PendingWrite> writes;
   private final long deadlineNanos;
   private final Duration timeout;
@@ -51,6 +54,7 @@ final class PendingBulk {
   private int firstUnfinishedPosition;
   private int unfinishedCount;
   private int partialChangeCount;
+  private long returnedSourceBytes;
   private long orderingDeadlineNanos;
   private @Nullable CompletableFuture<Void> progress;
   private boolean hasUnknownOutcome;
@@ -106,6 +110,16 @@ final class PendingBulk {
           partialChangeCount);
     }
     partialChangeCount++;
+  }
+
+  void recordOutcome(WriteOutcome outcome) {
+    if (outcome instanceof WriteOutcome.Success success && success.source() != null) {
+      returnedSourceBytes += success.source().length;
+    }
+  }
+
+  boolean isReturnedSourceLimitReached() {
+    return returnedSourceBytes >= MAX_RETURNED_SOURCE_BYTES;
   }
 
   boolean hasManyPartialChanges() {
@@ -207,10 +221,12 @@ final class PendingBulk {
   CompletableFuture<Void> executeNested(List<PendingWrite> nestedWrites) {
     PendingBulk nested = new PendingBulk(nestedWrites, deadlineNanos, timeout, context);
     nested.copyPartialChanges(this);
+    nested.returnedSourceBytes = returnedSourceBytes;
     nested.startNextChunk();
     return nested.result.thenRun(
         () -> {
           copyPartialChanges(nested);
+          returnedSourceBytes = Math.max(returnedSourceBytes, nested.returnedSourceBytes);
           if (nested.hasUnknownOutcome) {
             markOutcomeUnknown();
             throw createOrderError();

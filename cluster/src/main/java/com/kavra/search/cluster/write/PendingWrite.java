@@ -194,11 +194,15 @@ final class PendingWrite {
     return outcome == null
         && refusal == null
         && probeFailure == null
-        && request.action() instanceof WriteAction.Update;
+        && (request.action() instanceof WriteAction.Update
+            || request.action() instanceof WriteAction.ScriptedUpdate);
   }
 
+  /** Returns false for a script, which can add any field whatever its document holds. */
   boolean isUnreadUpdate() {
-    return isUnfinishedUpdate() && !isStoredDocumentRead;
+    return isUnfinishedUpdate()
+        && request.action() instanceof WriteAction.Update
+        && !isStoredDocumentRead;
   }
 
   /** Forgets the route, because the name may now denote another index. */
@@ -219,6 +223,10 @@ final class PendingWrite {
         + switch (request.action()) {
           case WriteAction.Update update ->
               (long) update.patch().length + (update.upsert() == null ? 0 : update.upsert().length);
+          case WriteAction.ScriptedUpdate update ->
+              (long) update.program().length
+                  + update.params().length
+                  + (update.upsert() == null ? 0 : update.upsert().length);
           case WriteAction.Index index -> index.source().length;
           case WriteAction.Create create -> create.source().length;
           case WriteAction.Delete _ -> 0;

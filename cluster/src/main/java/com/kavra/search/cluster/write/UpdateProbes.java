@@ -60,7 +60,11 @@ final class UpdateProbes {
         WriteAction action =
             isProbe
                 ? new WriteAction.Update(
-                    EMPTY_PATCH, null, /* detectNoop= */ true, /* defersLaterWrites= */ !isLast)
+                    EMPTY_PATCH,
+                    null,
+                    /* detectNoop= */ true,
+                    /* defersLaterWrites= */ !isLast,
+                    /* returnsSource= */ false)
                 : request.action();
         PendingWrite substitute =
             new PendingWrite(

@@ -13,6 +13,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.mapping.Mapping;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,8 +76,11 @@ final class WriteRouter implements ShardChannel.Listener {
           write.requireMapping(extended);
           needsFields = true;
         }
-        case ItemResult.Finished(OperationOutcome outcome) ->
-            write.setOutcome(outcome.toWriteOutcome(validated.index().name(), validated.id()));
+        case ItemResult.Finished(OperationOutcome outcome) -> {
+          WriteOutcome result = outcome.toWriteOutcome(validated.index().name(), validated.id());
+          write.setOutcome(result);
+          group.bulk().recordOutcome(result);
+        }
         case ItemResult.Redirected redirect -> recordRedirect(write, shardId, redirect, map);
         case ItemResult.Deferred _ -> refuseNearDeadline(write, group.bulk());
       }
@@ -110,6 +114,13 @@ final class WriteRouter implements ShardChannel.Listener {
     if (group.bulk().isExpired(context.executor().getMonotonicNanos())) {
       group.fail(
           ErrorType.UNAVAILABLE.createException("no shard accepted the write within the timeout"));
+      return;
+    }
+    if (group.bulk().isReturnedSourceLimitReached()) {
+      group.fail(
+          ErrorType.BUSY.createException(
+              "not attempted, because the other items of this request already return over %d bytes of [_source]; send the item again",
+              PendingBulk.MAX_RETURNED_SOURCE_BYTES));
       return;
     }
     ClusterMap map = context.mapSource().getMap();

@@ -82,6 +82,9 @@ final class WriteValidator {
     }
     try {
       IndexMetadata index = findWritableIndex(write, map);
+      checkFeatureVersion(
+          write.request.action(),
+          index == null ? map.getFeatureVersion() : index.schema().featureVersion());
       if (write.requiredMapping != null && !write.requiredMapping.index().equals(index)) {
         write.requiredMapping = null;
       }
@@ -111,6 +114,15 @@ final class WriteValidator {
       throw e.getType()
           .createException(
               "%s; the value is accepted after [POST /_kavra/upgrade/finalize]", e.getMessage());
+    }
+  }
+
+  /** A leader logs a batch without decoding it, so an unknown action would stop old replicas. */
+  private static void checkFeatureVersion(WriteAction action, FeatureVersion version) {
+    if (action instanceof WriteAction.ScriptedUpdate) {
+      version.checkSupports(FeatureVersion.V4, "[script] in an update");
+    } else if (action.returnsSource()) {
+      version.checkSupports(FeatureVersion.V4, "[_source] in an update");
     }
   }
 
@@ -170,11 +182,17 @@ final class WriteValidator {
           ? WriteOperation.createUpdate(id, update, request.condition(), patch)
           : null;
     }
+    if (action instanceof WriteAction.ScriptedUpdate update) {
+      return update.isScriptedUpsert() || isFullyMapped(write, index, update.upsert())
+          ? WriteOperation.createScriptedUpdate(
+              id, update, request.condition(), index.schema().mapping())
+          : null;
+    }
     byte[] source =
         switch (action) {
           case WriteAction.Index replacement -> replacement.source();
           case WriteAction.Create create -> create.source();
-          case WriteAction.Update _, WriteAction.Delete _ -> null;
+          case WriteAction.Update _, WriteAction.ScriptedUpdate _, WriteAction.Delete _ -> null;
         };
     return isFullyMapped(write, index, source)
         ? WriteOperation.create(id, action, request.condition())

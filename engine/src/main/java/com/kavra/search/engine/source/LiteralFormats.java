@@ -74,7 +74,7 @@ public final class LiteralFormats {
   }
 
   /** Returns the JSON token of an encoded value, in ASCII unless a date format says otherwise. */
-  static String render(FieldMapping field, long encoded, int format) {
+  public static String render(FieldMapping field, long encoded, int format) {
     if (field.type() == FieldType.GEO_POINT) {
       return PointFormats.renderPoint(encoded, format);
     }

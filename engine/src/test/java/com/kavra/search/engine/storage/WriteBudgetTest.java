@@ -73,7 +73,11 @@ final class WriteBudgetTest {
         WriteOperation.create(
             "a",
             new WriteAction.Update(
-                new byte[] {'{', '}'}, null, /* detectNoop= */ true, /* defersLaterWrites= */ true),
+                new byte[] {'{', '}'},
+                null,
+                /* detectNoop= */ true,
+                /* defersLaterWrites= */ true,
+                /* returnsSource= */ false),
             WriteCondition.NONE);
     List<WriteOperation> operations =
         List.of(

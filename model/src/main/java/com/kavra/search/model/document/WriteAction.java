@@ -2,10 +2,15 @@ package com.kavra.search.model.document;
 
 import org.jspecify.annotations.Nullable;
 
-/** What a write does to its document. Every byte array is a JSON object in UTF-8. */
+/** What a write does to its document. Every source, patch and upsert is a JSON object in UTF-8. */
 public sealed interface WriteAction {
   /** See {@link Update}. */
   default boolean defersLaterWrites() {
+    return false;
+  }
+
+  /** Returns whether a success carries the document as the write leaves it. */
+  default boolean returnsSource() {
     return false;
   }
 
@@ -23,13 +28,33 @@ public sealed interface WriteAction {
    * @param defersLaterWrites whether a success defers the log entry's later writes to the id
    */
   record Update(
-      byte[] patch, byte @Nullable [] upsert, boolean detectNoop, boolean defersLaterWrites)
+      byte[] patch,
+      byte @Nullable [] upsert,
+      boolean detectNoop,
+      boolean defersLaterWrites,
+      boolean returnsSource)
       implements WriteAction {
-    /** Creates a client's update. */
+    /** Creates a client's update that returns no source. */
     public Update(byte[] patch, byte @Nullable [] upsert, boolean detectNoop) {
-      this(patch, upsert, detectNoop, /* defersLaterWrites= */ false);
+      this(patch, upsert, detectNoop, /* defersLaterWrites= */ false, /* returnsSource= */ false);
     }
   }
+
+  /**
+   * Changes or deletes the document as a script decides. Needs feature version 4.
+   *
+   * @param program from {@code UpdateScript.compileSource}
+   * @param params from {@code ScriptRequest.encodedParams}
+   * @param upsert the document to create if none exists
+   * @param isScriptedUpsert whether the script also runs on {@code upsert}
+   */
+  record ScriptedUpdate(
+      byte[] program,
+      byte[] params,
+      byte @Nullable [] upsert,
+      boolean isScriptedUpsert,
+      boolean returnsSource)
+      implements WriteAction {}
 
   /** Deletes the document. */
   record Delete() implements WriteAction {}

@@ -1,6 +1,7 @@
 package com.kavra.search.model.document;
 
 import com.kavra.search.model.KavraException;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to one {@link WriteRequest}. */
 public sealed interface WriteOutcome {
@@ -9,9 +10,21 @@ public sealed interface WriteOutcome {
    *
    * @param index the concrete index, where the request may have named an alias
    * @param id the given or generated id
+   * @param source the resulting document, if there is one and {@link WriteAction#returnsSource}
    */
-  record Success(String index, String id, WriteResult result, long version, long seqNo)
-      implements WriteOutcome {}
+  @SuppressWarnings("ArrayRecordComponent") // Compared only without a source.
+  record Success(
+      String index,
+      String id,
+      WriteResult result,
+      long version,
+      long seqNo,
+      byte @Nullable [] source)
+      implements WriteOutcome {
+    public Success(String index, String id, WriteResult result, long version, long seqNo) {
+      this(index, id, result, version, seqNo, null);
+    }
+  }
 
   /** The write failed, or its outcome is unknown, as the error's type says. */
   record Failure(KavraException error) implements WriteOutcome {}

@@ -27,6 +27,9 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.script.ScriptJson;
+import com.kavra.search.model.script.UpdateScript;
+import com.kavra.search.model.script.WorkMeter;
 import com.kavra.search.simulation.engine.MemoryEngineFactory.Content;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -130,16 +133,18 @@ public final class MemoryEngine implements ShardEngine {
           case WriteAction.Index index -> index.source();
           case WriteAction.Create create -> create.source();
           case WriteAction.Update update -> isLive ? update.patch() : update.upsert();
+          case WriteAction.ScriptedUpdate update -> executeScript(update, previous);
           case WriteAction.Delete _ -> null;
         };
     if (source == null && operation.action() instanceof WriteAction.Update) {
       return new OperationOutcome.Failure(
           new KavraException(ErrorType.DOCUMENT_MISSING, "missing"));
     }
-    if (isLive
-        && operation.action() instanceof WriteAction.Update update
-        && update.detectNoop()
-        && new String(source, UTF_8).equals("{}")) {
+    if ((source == null && operation.action() instanceof WriteAction.ScriptedUpdate)
+        || (isLive
+            && operation.action() instanceof WriteAction.Update update
+            && update.detectNoop()
+            && new String(source, UTF_8).equals("{}"))) {
       return new OperationOutcome.Success(
           WriteResult.NOOP, previous.version(), previous.sequenceNumber());
     }
@@ -157,6 +162,22 @@ public final class MemoryEngine implements ShardEngine {
             ? (isLive ? WriteResult.DELETED : WriteResult.NOT_FOUND)
             : (isLive ? WriteResult.UPDATED : WriteResult.CREATED);
     return new OperationOutcome.Success(result, state.version(), state.sequenceNumber());
+  }
+
+  /** Returns null for a no-op. The document must exist, and the script must not delete it. */
+  private static byte[] executeScript(WriteAction.ScriptedUpdate update, DocumentState document) {
+    WorkMeter meter = new WorkMeter(document.source().length);
+    UpdateScript.Result result =
+        UpdateScript.decodeProgram(update.program())
+            .execute(
+                ScriptJson.parseObject(document.source()),
+                document.id(),
+                document.version(),
+                update.params(),
+                meter);
+    return result.effect() == UpdateScript.Effect.NOOP
+        ? null
+        : ScriptJson.encodeObject(result.source(), meter);
   }
 
   private PartitionId findHolder(String id, Predicate<PartitionId> isSelected) {

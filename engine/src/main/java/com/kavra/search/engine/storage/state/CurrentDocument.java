@@ -5,9 +5,11 @@ import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.MutableColumn;
 import com.kavra.search.engine.postings.FieldLengths;
+import com.kavra.search.engine.source.LiteralFormats;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
+import org.jspecify.annotations.Nullable;
 
 /** The live document or the tombstone of an id. The next write may make it dead. */
 public record CurrentDocument(OpenLeaf leaf, int document) {
@@ -39,6 +41,18 @@ public record CurrentDocument(OpenLeaf leaf, int document) {
     }
     FieldLengths lengths = leaf.getContent().getFieldLengths(field.ordinal());
     return lengths != null && lengths.get(document) != FieldLengths.MISSING;
+  }
+
+  /**
+   * Returns the JSON text of {@code field} if it was updated in place, without reading the source.
+   */
+  public @Nullable String findUpdatedLiteral(FieldMapping field) {
+    MutableColumn column = leaf.getColumns().getColumn(field.ordinal());
+    int format =
+        column == null ? MutableColumn.UNCHANGED : column.getLiteralFormat(document, LATEST);
+    return column == null || format == MutableColumn.UNCHANGED
+        ? null
+        : LiteralFormats.render(field, column.getFlatValue(document, LATEST), format);
   }
 
   public int getSourceRecordLength() {

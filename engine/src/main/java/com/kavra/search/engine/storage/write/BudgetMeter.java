@@ -18,6 +18,9 @@ public final class BudgetMeter {
   /** This many use up the budget, which bounds the entry's results. */
   private static final int MAX_UNMAPPED_FIELD_COUNT = 10_000;
 
+  /** A returned source also stays in its session's result, and is copied into the reply. */
+  private static final int RETURNED_SOURCE_WEIGHT = 8;
+
   private final WriteBudget budget;
   private final Set<String> deferredIds = new HashSet<>();
   private long usedBytes;
@@ -32,6 +35,10 @@ public final class BudgetMeter {
 
   void addUsedBytes(long byteCount) {
     usedBytes += byteCount;
+  }
+
+  void recordReturnedSource(int sourceBytes) {
+    usedBytes += (long) RETURNED_SOURCE_WEIGHT * sourceBytes;
   }
 
   void deferLaterWrites(String id) {

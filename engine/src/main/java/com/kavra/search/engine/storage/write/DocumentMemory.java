@@ -41,7 +41,8 @@ public final class DocumentMemory {
    * reentrant.
    */
   <T extends @Nullable Object> T callWithMemory(long jsonBytes, Supplier<T> step) {
-    if (isLarge(jsonBytes)) {
+    // A script can turn a large document into a small one within one write.
+    if (isLarge(jsonBytes) || LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
       lockLargeDocument();
       // The parsed size is a loose upper bound, so only the copies are worth a wait.
       try (var _ = HeapReservation.reserveUnconditionally(parsedSize.estimateMaxBytes(jsonBytes));

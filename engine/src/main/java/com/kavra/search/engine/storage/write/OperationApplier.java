@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * no-ops. Everything that can fail happens before the first change. Confined to the writer thread.
  */
 final class OperationApplier {
+  /** A scripted upsert that creates nothing has OpenSearch's values for "none". */
+  private static final OperationOutcome NOOP_WITHOUT_DOCUMENT =
+      new OperationOutcome.Success(WriteResult.NOOP, /* version= */ -1, /* sequenceNumber= */ -2);
+
   private final DocumentStore store;
   private final BudgetMeter meter;
   private final PartitionCounters partition;
@@ -65,18 +69,24 @@ final class OperationApplier {
         store.getMapping(),
         meter.getBudget().isUnlimited() ? FeatureVersion.V1 : meter.getBudget().entryVersion());
     try {
-      return switch (write.operation.action()) {
-        case WriteAction.Update update -> {
-          OperationOutcome outcome = applier.applyUpdate(update);
-          if (update.defersLaterWrites()) {
-            meter.deferLaterWrites(write.operation.id());
-          }
-          yield outcome;
-        }
-        case WriteAction.Index index -> applier.applyIndex(index.source(), write.document);
-        case WriteAction.Create create -> applier.applyCreate(create.source());
-        case WriteAction.Delete _ -> applier.applyDelete(timestampMillis);
-      };
+      OperationOutcome result =
+          switch (write.operation.action()) {
+            case WriteAction.Update update -> {
+              OperationOutcome outcome = applier.applyUpdate(update);
+              if (update.defersLaterWrites()) {
+                meter.deferLaterWrites(write.operation.id());
+              }
+              yield outcome;
+            }
+            case WriteAction.ScriptedUpdate update -> applier.applyScript(update, timestampMillis);
+            case WriteAction.Index index -> applier.applyIndex(index.source(), write.document);
+            case WriteAction.Create create -> applier.applyCreate(create.source());
+            case WriteAction.Delete _ -> applier.applyDelete(timestampMillis);
+          };
+      return write.operation.action().returnsSource()
+              && result instanceof OperationOutcome.Success success
+          ? applier.addSource(success)
+          : result;
     } catch (KavraException e) {
       return new OperationOutcome.Failure(e);
     }
@@ -87,18 +97,30 @@ final class OperationApplier {
    */
   static long computeSourceBytes(
       DocumentStore store, WriteOperation operation, @Nullable CurrentDocument current) {
-    return switch (operation.action()) {
-      case WriteAction.Index index -> index.source().length;
-      case WriteAction.Create create -> create.source().length;
-      case WriteAction.Delete _ -> 0;
-      case WriteAction.Update update -> {
-        if (current == null || !current.isLive()) {
-          yield update.upsert() == null ? 0 : update.upsert().length;
-        }
-        ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
-        yield computeSourceBytes(store, current, update, comparison);
-      }
-    };
+    boolean isLive = current != null && current.isLive();
+    long returnedBytes =
+        current != null && isLive && operation.action().returnsSource()
+            ? current.getSourceRecordLength()
+            : 0;
+    return returnedBytes
+        + switch (operation.action()) {
+          case WriteAction.Index index -> index.source().length;
+          case WriteAction.Create create -> create.source().length;
+          case WriteAction.Delete _ -> 0;
+          case WriteAction.ScriptedUpdate update -> {
+            if (current == null || !isLive) {
+              yield update.upsert() == null ? 0 : update.upsert().length;
+            }
+            yield ScriptResolver.computeSourceBytes(store, operation, current);
+          }
+          case WriteAction.Update update -> {
+            if (current == null || !isLive) {
+              yield update.upsert() == null ? 0 : update.upsert().length;
+            }
+            ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
+            yield computeSourceBytes(store, current, update, comparison);
+          }
+        };
   }
 
   private static long computeSourceBytes(
@@ -146,12 +168,49 @@ final class OperationApplier {
         isLive ? WriteResult.DELETED : WriteResult.NOT_FOUND, version, seqNo);
   }
 
+  private OperationOutcome applyScript(WriteAction.ScriptedUpdate update, long timestampMillis) {
+    ScriptResolver resolver = new ScriptResolver(store, meter, operation, update);
+    WriteOperation result;
+    if (current == null || !isLive) {
+      result = resolver.resolveUpsert(requireUpsert(update.upsert()));
+    } else {
+      // A conflict takes precedence over the script's no-op or error.
+      var _ = computeNextVersion();
+      result = resolver.resolveUpdate(current);
+    }
+    if (result == null) {
+      return current != null && isLive ? createNoop(current) : NOOP_WITHOUT_DOCUMENT;
+    }
+    return apply(
+        store,
+        meter,
+        partition.getPartitionOrdinal(),
+        write.withScriptResult(result),
+        current,
+        timestampMillis);
+  }
+
+  private OperationOutcome addSource(OperationOutcome.Success success) {
+    CurrentDocument document = store.find(write.key, partition.getPartitionOrdinal());
+    if (document == null || !document.isLive()) {
+      return success;
+    }
+    byte[] source = document.readSource(store.getMapping());
+    meter.recordReturnedSource(source.length);
+    return new OperationOutcome.Success(
+        success.result(), success.version(), success.sequenceNumber(), source);
+  }
+
+  private byte[] requireUpsert(byte @Nullable [] upsert) {
+    if (upsert == null) {
+      throw ErrorType.DOCUMENT_MISSING.createException("[%s]: document missing", operation.id());
+    }
+    return upsert;
+  }
+
   private OperationOutcome applyUpdate(WriteAction.Update update) {
     if (current == null || !isLive) {
-      if (update.upsert() == null) {
-        throw ErrorType.DOCUMENT_MISSING.createException("[%s]: document missing", operation.id());
-      }
-      return applyIndex(update.upsert(), null);
+      return applyIndex(requireUpsert(update.upsert()), null);
     }
     long version = computeNextVersion();
     ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
@@ -320,8 +379,7 @@ final class OperationApplier {
         return requireAppendedFields();
       }
       ParsedDocument parsed = parseSource(json, budget);
-      if (isLive
-          && operation.action() instanceof WriteAction.Update
+      if ((write.isScriptResult || (isLive && operation.action() instanceof WriteAction.Update))
           && parsed.dynamicUpdate() != null
           && budget.entryVersion().isAtLeast(FeatureVersion.V3)) {
         return requireMapping(
@@ -350,6 +408,9 @@ final class OperationApplier {
 
   /** Release 0.1.0 had no limit on the values of a document, and may have acknowledged this one. */
   private ParsedDocument parseSource(byte[] json, WriteBudget budget) {
+    if (write.isScriptResult) {
+      return ScriptResolver.parseResult(store.getMapping(), json, budget.entryVersion());
+    }
     try {
       return DocumentParser.parseLogged(store.getMapping(), json, budget.entryVersion());
     } catch (KavraException e) {

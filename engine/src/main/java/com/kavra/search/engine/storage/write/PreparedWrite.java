@@ -28,9 +28,24 @@ final class PreparedWrite {
   /** Whether the write was validated under the previous epoch of the schema. */
   boolean hasPreviousEpoch;
 
+  /** Whether the source comes from a script, so that no coordinator has mapped its fields. */
+  boolean isScriptResult;
+
   PreparedWrite(WriteOperation operation) {
+    this(operation, DocumentKey.of(operation.id()));
+  }
+
+  private PreparedWrite(WriteOperation operation, DocumentKey key) {
     this.operation = operation;
-    this.key = DocumentKey.of(operation.id());
+    this.key = key;
+  }
+
+  /** Returns an unprepared write of {@code replacement} to the same id. */
+  PreparedWrite withScriptResult(WriteOperation replacement) {
+    PreparedWrite write = new PreparedWrite(replacement, key);
+    write.hasPreviousEpoch = hasPreviousEpoch;
+    write.isScriptResult = true;
+    return write;
   }
 
   /** Discards {@link #document}, since the writer must parse the source under both mappings. */

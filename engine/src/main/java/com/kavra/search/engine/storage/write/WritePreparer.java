@@ -173,7 +173,7 @@ public record WritePreparer(
             case WriteAction.Update update -> patchSource(write, update.patch());
             case WriteAction.Index index -> index.source();
             case WriteAction.Create create -> create.source();
-            case WriteAction.Delete _ -> null;
+            case WriteAction.Delete _, WriteAction.ScriptedUpdate _ -> null;
           };
       if (json == null || documentPreparer.getMemory().isLarge(json.length)) {
         return null;

@@ -2,6 +2,7 @@ package com.kavra.search.server.rest.document;
 
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.SourceFilter;
 import org.jspecify.annotations.Nullable;
 
 /** One action of a bulk request. */
@@ -13,7 +14,8 @@ sealed interface BulkItem {
   @Nullable String id();
 
   /** An action for the write coordinator. */
-  record Valid(WriteKind kind, WriteRequest request) implements BulkItem {
+  record Valid(WriteKind kind, WriteRequest request, SourceFilter sourceFilter)
+      implements BulkItem {
     @Override
     public String index() {
       return request.index();

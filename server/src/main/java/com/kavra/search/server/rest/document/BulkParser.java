@@ -5,6 +5,8 @@ import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.server.rest.common.LineReader;
 import com.kavra.search.server.rest.common.Parameters;
@@ -26,9 +28,15 @@ final class BulkParser {
   private final byte[] body;
   private final LineReader lines;
   private final String defaultIndex;
+  private final SourceFilter defaultSourceFilter;
   private final MemoryAccount memoryAccount;
 
-  private BulkParser(byte[] body, @Nullable String defaultIndex, MemoryAccount memoryAccount) {
+  private BulkParser(
+      byte[] body,
+      @Nullable String defaultIndex,
+      SourceFilter defaultSourceFilter,
+      MemoryAccount memoryAccount) {
+    this.defaultSourceFilter = defaultSourceFilter;
     this.memoryAccount = memoryAccount;
     this.body = body;
     this.lines = new LineReader(body, "bulk");
@@ -40,8 +48,11 @@ final class BulkParser {
    * too large is refused before any write.
    */
   static List<BulkItem> parse(
-      byte[] body, @Nullable String defaultIndex, MemoryAccount memoryAccount) {
-    return new BulkParser(body, defaultIndex, memoryAccount).readItems();
+      byte[] body,
+      @Nullable String defaultIndex,
+      SourceFilter defaultSourceFilter,
+      MemoryAccount memoryAccount) {
+    return new BulkParser(body, defaultIndex, defaultSourceFilter, memoryAccount).readItems();
   }
 
   private List<BulkItem> readItems() {
@@ -74,8 +85,8 @@ final class BulkParser {
           write.kind.getActionName(), lines.getLineNumber());
     }
     try {
-      return new BulkItem.Valid(
-          write.kind, write.build(body, lines.getOffset(), lines.getLength()));
+      WriteRequest request = write.build(body, lines.getOffset(), lines.getLength());
+      return new BulkItem.Valid(write.kind, request, write.sourceFilter);
     } catch (KavraException e) {
       return new BulkItem.Invalid(write.kind, write.index, write.id, e.toCompactForm());
     }
@@ -85,6 +96,7 @@ final class BulkParser {
     WriteBuilder compact =
         new CompactLineScanner(body, lines.getOffset(), lines.getLength()).scanAction(defaultIndex);
     if (compact != null) {
+      compact.sourceFilter = defaultSourceFilter;
       return compact;
     }
     try {
@@ -111,6 +123,7 @@ final class BulkParser {
                   "expected one of [create, delete, index, update] but found [%s]", actionName);
         };
     WriteBuilder write = new WriteBuilder(kind, defaultIndex);
+    write.sourceFilter = defaultSourceFilter;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (!cursor.isNull()) {
         readMetadata(cursor, key, write);
@@ -141,7 +154,8 @@ final class BulkParser {
       // An update is one log entry, so it has no conflict to retry.
       case "retry_on_conflict" -> cursor.readInt(0, Integer.MAX_VALUE);
       case Parameters.ROUTING -> cursor.readUncheckedString();
-      case "require_alias", "_source" -> cursor.readConstant("false");
+      case "_source" -> write.sourceFilter = SourceFilter.read(cursor);
+      case "require_alias" -> cursor.readConstant("false");
       default -> throw JsonCursor.rejectField(write.kind.getActionName(), key);
     }
   }

@@ -8,6 +8,9 @@ import com.kavra.search.model.codec.RequestStrings;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.SourceFilter;
+import com.kavra.search.model.script.ScriptRequest;
+import com.kavra.search.model.script.UpdateScript;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,9 @@ final class WriteBuilder {
   @Nullable Long ifPrimaryTerm;
   @Nullable Long version;
   @Nullable String versionType;
+
+  /** Selects what an update returns of its document. */
+  SourceFilter sourceFilter = SourceFilter.NONE;
 
   WriteBuilder(WriteKind kind, String index) {
     this.kind = kind;
@@ -59,13 +65,15 @@ final class WriteBuilder {
   private WriteAction parseUpdate(byte[] bytes, int offset, int length) {
     byte[] patch = new CompactLineScanner(bytes, offset, length).scanPatch();
     return patch != null
-        ? new WriteAction.Update(patch, null, /* detectNoop= */ true)
+        ? createUpdate(patch, null, /* detectNoop= */ true)
         : JsonCursor.parse(bytes, offset, length, this::readUpdate);
   }
 
   private WriteAction readUpdate(JsonCursor cursor) {
     byte[] patch = null;
     byte[] upsert = null;
+    ScriptRequest script = null;
+    boolean isScriptedUpsert = false;
     boolean docAsUpsert = false;
     boolean detectNoop = true;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
@@ -76,14 +84,33 @@ final class WriteBuilder {
         case "detect_noop" -> detectNoop = cursor.readBoolean();
         case "if_seq_no" -> ifSeqNo = cursor.readLong();
         case "if_primary_term" -> ifPrimaryTerm = cursor.readLong();
-        case "_source", "scripted_upsert" -> cursor.readConstant("false");
+        case "script" -> script = ScriptRequest.read(cursor);
+        case "scripted_upsert" -> isScriptedUpsert = cursor.readBoolean();
+        case "_source" -> sourceFilter = SourceFilter.read(cursor);
         default -> throw JsonCursor.rejectField("update", key);
       }
     }
-    if (patch == null) {
-      throw VALIDATION.createException("[update] requires [doc]");
+    if (script != null) {
+      if (patch != null || docAsUpsert) {
+        throw VALIDATION.createException(
+            "[script] cannot be combined with [doc] or [doc_as_upsert]");
+      }
+      return new WriteAction.ScriptedUpdate(
+          UpdateScript.compileSource(script.source()),
+          script.encodedParams(),
+          upsert,
+          isScriptedUpsert,
+          sourceFilter.fetch());
     }
-    return new WriteAction.Update(patch, docAsUpsert ? patch : upsert, detectNoop);
+    if (patch == null) {
+      throw VALIDATION.createException("[update] requires [doc] or [script]");
+    }
+    return createUpdate(patch, docAsUpsert ? patch : upsert, detectNoop);
+  }
+
+  private WriteAction createUpdate(byte[] patch, byte @Nullable [] upsert, boolean detectNoop) {
+    return new WriteAction.Update(
+        patch, upsert, detectNoop, /* defersLaterWrites= */ false, sourceFilter.fetch());
   }
 
   private WriteCondition buildCondition() {

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -94,13 +95,17 @@ public final class WriteEndpoints {
     router.register(
         createSingleRoute("POST", "/{index}/_update/{id}")
             .withParameters("retry_on_conflict")
+            .withParameters(Parameters.SOURCE_FILTER)
             .withBody(),
         request -> writeDocument(request, WriteKind.UPDATE));
     router.register(
         createSingleRoute("DELETE", "/{index}/_doc/{id}"),
         request -> writeDocument(request, WriteKind.DELETE));
     router.register(
-        createRoute("PUT POST", "/_bulk", "/{index}/_bulk").withBody(), this::writeBulk);
+        createRoute("PUT POST", "/_bulk", "/{index}/_bulk")
+            .withParameters(Parameters.SOURCE_FILTER)
+            .withBody(),
+        this::writeBulk);
   }
 
   private static Route createRoute(String methods, String... paths) {
@@ -127,10 +132,13 @@ public final class WriteEndpoints {
     builder.ifPrimaryTerm = request.findLong("if_primary_term");
     builder.version = request.findLong("version");
     builder.versionType = request.findParameter("version_type");
+    builder.sourceFilter = readSourceFilter(request);
     byte[] body = kind == WriteKind.DELETE ? request.getBody() : request.getRequiredBody();
     return startWrites(request, List.of(builder.build(body, 0, body.length)), options.timeout())
         .thenApply(
-            outcomes -> WriteResponses.renderSingle(outcomes.getFirst(), options.forcedRefresh()));
+            outcomes ->
+                WriteResponses.renderSingle(
+                    outcomes.getFirst(), builder.sourceFilter, options.forcedRefresh()));
   }
 
   private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
@@ -141,6 +149,7 @@ public final class WriteEndpoints {
         BulkParser.parse(
             request.getRequiredBody(),
             request.findPathVariable("index"),
+            readSourceFilter(request),
             request.getMemoryAccount());
     List<WriteRequest> writes = new ArrayList<>(items.size());
     for (BulkItem item : items) {
@@ -157,6 +166,11 @@ public final class WriteEndpoints {
                     addInvalidItems(items, outcomes),
                     Responses.computeTookMillis(startNanos),
                     options.forcedRefresh()));
+  }
+
+  private static SourceFilter readSourceFilter(RestRequest request) {
+    SourceFilter filter = request.hasParameters() ? Parameters.findSourceFilter(request) : null;
+    return filter == null ? SourceFilter.NONE : filter;
   }
 
   private CompletableFuture<List<WriteOutcome>> startWrites(

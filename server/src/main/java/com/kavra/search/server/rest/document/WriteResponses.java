@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.server.http.ErrorJson;
 import com.kavra.search.server.http.RawJson;
 import com.kavra.search.server.http.RestResponse;
@@ -31,13 +32,16 @@ final class WriteResponses {
 
   private WriteResponses() {}
 
-  static RestResponse renderSingle(WriteOutcome outcome, boolean forcedRefresh) {
+  static RestResponse renderSingle(
+      WriteOutcome outcome, SourceFilter sourceFilter, boolean forcedRefresh) {
     return switch (outcome) {
       case WriteOutcome.Failure failure -> RestResponse.ofError(failure.error());
       case WriteOutcome.Success success ->
           RestResponse.ofJson(
               getStatus(success.result()),
-              json -> writeSuccess(json, "{", success, forcedRefresh, "}"));
+              json ->
+                  writeSuccess(
+                      json, "{", success, forcedRefresh, renderGet(success, sourceFilter) + "}"));
     };
   }
 
@@ -69,13 +73,17 @@ final class WriteResponses {
   private static void writeItem(
       JsonGenerator json, BulkItem item, WriteOutcome outcome, boolean forcedRefresh) {
     switch (outcome) {
-      case WriteOutcome.Success success ->
-          writeSuccess(
-              json,
-              ITEM_PREFIXES.get(item.kind().ordinal()),
-              success,
-              forcedRefresh,
-              ITEM_SUFFIXES.get(success.result().ordinal()));
+      case WriteOutcome.Success success -> {
+        String suffix = ITEM_SUFFIXES.get(success.result().ordinal());
+        writeSuccess(
+            json,
+            ITEM_PREFIXES.get(item.kind().ordinal()),
+            success,
+            forcedRefresh,
+            success.source() != null && item instanceof BulkItem.Valid valid
+                ? renderGet(success, valid.sourceFilter()) + suffix
+                : suffix);
+      }
       case WriteOutcome.Failure failure -> {
         json.writeStartObject()
             .writeObjectPropertyStart(item.kind().getActionName())
@@ -113,6 +121,19 @@ final class WriteResponses {
             + WriteCondition.PRIMARY_TERM
             + suffix;
     RawJson.writeValue(json, text.getBytes(UTF_8));
+  }
+
+  /** Returns the {@code get} member after a comma, or nothing if {@code success} has no source. */
+  private static String renderGet(WriteOutcome.Success success, SourceFilter sourceFilter) {
+    return success.source() == null
+        ? ""
+        : ",\"get\":{\"_seq_no\":"
+            + success.seqNo()
+            + ",\"_primary_term\":"
+            + WriteCondition.PRIMARY_TERM
+            + ",\"found\":true,\"_source\":"
+            + new String(sourceFilter.apply(success.source(), () -> {}), UTF_8)
+            + "}";
   }
 
   /** Returns {@code text} as the content of a JSON string. */

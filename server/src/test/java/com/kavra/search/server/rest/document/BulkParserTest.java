@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,7 +29,10 @@ class BulkParserTest {
 
     List<BulkItem> items =
         BulkParser.parse(
-            body.getBytes(UTF_8), "shop", MemoryBudget.createUnlimited().openAccount());
+            body.getBytes(UTF_8),
+            "shop",
+            SourceFilter.NONE,
+            MemoryBudget.createUnlimited().openAccount());
 
     assertThat(items).extracting(BulkItem::id).containsExactly(null, "7");
     var action = (WriteAction.Index) ((BulkItem.Valid) items.getFirst()).request().action();
@@ -67,7 +71,11 @@ class BulkParserTest {
     BulkItem item;
     try {
       item =
-          BulkParser.parse(body.getBytes(UTF_8), null, MemoryBudget.createUnlimited().openAccount())
+          BulkParser.parse(
+                  body.getBytes(UTF_8),
+                  null,
+                  SourceFilter.NONE,
+                  MemoryBudget.createUnlimited().openAccount())
               .getFirst();
     } catch (KavraException e) {
       return "the request fails";

@@ -1,0 +1,166 @@
+package com.kavra.search.acceptance.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** JSON arguments use single quotes, and backticks for the quotes within a script. */
+final class ScriptedUpdateIT {
+  private static ApiTarget target;
+  private static RestClient client;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    target = ApiTarget.open(directory, 1);
+    client = target.client();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    target.close();
+  }
+
+  @Test
+  void scriptDecrementsUntilTheStockIsInsufficientAndThenDeletes() {
+    postJson("/stock/_doc/1", "{'title':'lamp','stock':3}").requireSuccess();
+    String body =
+        "{'script':{'source':'if (ctx._source.stock >= params.count) { ctx._source.stock -= params.count } else { ctx.op = `none` }','params':{'count':2}}}";
+
+    JsonNode first = postJson("/stock/_update/1?_source=stock", body).requireSuccess();
+    JsonNode second = postJson("/stock/_update/1?_source=true", body).requireSuccess();
+
+    assertThat(first.get("result").asString()).isEqualTo("updated");
+    assertJson(
+        first.get("get"), "{'_seq_no':1,'_primary_term':1,'found':true,'_source':{'stock':1}}");
+    assertThat(second.get("result").asString()).isEqualTo("noop");
+    assertJson(second.at("/get/_source"), "{'title':'lamp','stock':1}");
+    assertThat(postJson("/stock/_update/1?if_seq_no=0&if_primary_term=1", body).status())
+        .isEqualTo(409);
+    assertJson(
+        postJson("/stock/_update/1", "{'script':'ctx.op = `delete`'}")
+            .requireSuccess()
+            .get("result"),
+        "'deleted'");
+    assertThat(postJson("/stock/_update/1", body).status()).isEqualTo(404);
+  }
+
+  @Test
+  void bulkAppliesScriptsInOrderAndFailsOnlyTheInvalidItems() {
+    JsonNode response =
+        postJson(
+                "/counters/_bulk?_source=true",
+                """
+                {'update':{'_id':'1'}}
+                {'script':'ctx._source.count++','upsert':{'count':10}}
+                {'update':{'_id':'2'}}
+                {'script':'ctx._source.count++; ctx._source.tags = [ctx.op]','upsert':{'count':10},'scripted_upsert':true}
+                {'update':{'_id':'2'}}
+                {'script':'ctx._source.count *= 2'}
+                {'update':{'_id':'2'}}
+                {'script':'ctx._source.count = `many`'}
+                {'update':{'_id':'2'}}
+                {'script':'ctx._source.count++; ctx._source.missing.size()'}
+                {'update':{'_id':'2'}}
+                {'script':'ctx._source.count +'}
+                {'update':{'_id':'2','_source':{'excludes':'tags'}}}
+                {'doc':{'color':'red'}}
+                {'update':{'_id':'3','_source':false}}
+                {'script':'ctx.op = `none`','upsert':{},'scripted_upsert':true}
+                """)
+            .requireSuccess();
+
+    assertThat(response.findValues("status"))
+        .map(JsonNode::asInt)
+        .containsExactly(201, 201, 200, 400, 400, 400, 200, 200);
+    assertJson(
+        response.findValues("_source"),
+        "[{'count':10}, {'count':11,'tags':['create']}, {'count':22,'tags':['create']}, {'count':22,'color':'red'}]");
+    assertThat(client.get("/counters/_doc/3").status()).isEqualTo(404);
+    assertThat(countMatches("counters", "{'match':{'tags':'create'}}")).isOne();
+  }
+
+  @Test
+  void scriptThatWidensAnInferredFieldAppliesOnce() {
+    postJson("/prices/_doc/1", "{'price':20,'changes':0}").requireSuccess();
+    String body =
+        "{'script':{'source':'ctx._source.price = ctx._source.price - params.cut; ctx._source.changes++','params':{'cut':%s}}}";
+
+    Stream.of("1", "0.5", "0.25")
+        .forEach(cut -> postJson("/prices/_update/1", body.formatted(cut)).requireSuccess());
+
+    assertJson(client.get("/prices/_source/1").requireSuccess(), "{'price':18.25,'changes':3}");
+    assertThat(countMatches("prices", "{'range':{'price':{'gt':18.2,'lt':18.3}}}")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ctx._source._id = 1",
+        "ctx._source[``] = 1",
+        "ctx._source[`a..b`] = 1",
+        "ctx._source.count = [`a`: 1]",
+        "ctx._source[`😀`.substring(0, 1)] = 1",
+        "ctx._source[`😀`.substring(1)] = 1",
+        "ctx._source.mixed = [1, [`a`: 1]]"
+      })
+  void resultThatTheMappingRefusesChangesNothing(String statement) {
+    postJson("/refused/_doc/1", "{'count':1}").requireSuccess();
+
+    RestResponse response =
+        postJson("/refused/_update/1", "{'script':'ctx._source.count++; " + statement + "'}");
+
+    assertThat(response.status()).as(response.body()).isEqualTo(400);
+    assertJson(client.get("/refused/_source/1").requireSuccess(), "{'count':1}");
+  }
+
+  @Test
+  void bulkRefusesTheItemsAfterItsLimitOfReturnedSources() {
+    client
+        .put(
+            "/large",
+            "{\"mappings\":{\"dynamic\":false,\"properties\":{\"count\":{\"type\":\"long\"}}}}")
+        .requireSuccess();
+    postJson("/large/_doc/1", "{'count':0,'content':'" + "x".repeat(1 << 20) + "'}")
+        .requireSuccess();
+
+    List<String> statuses =
+        postJson(
+                "/large/_bulk?_source=count",
+                "{'update':{'_id':'1'}}\n{'script':'ctx._source.count++'}\n".repeat(1000))
+            .requireSuccess()
+            .findValuesAsString("status");
+
+    assertThat(statuses).containsOnly("200", "429").isSorted();
+    assertThat(client.get("/large/_source/1").requireSuccess().get("count").asInt())
+        .isEqualTo(Collections.frequency(statuses, "200"));
+  }
+
+  private static int countMatches(String index, String query) {
+    postJson("/" + index + "/_refresh", "").requireSuccess();
+    return postJson("/" + index + "/_count", "{'query':" + query + "}")
+        .requireSuccess()
+        .get("count")
+        .asInt();
+  }
+
+  private static RestResponse postJson(String path, String json) {
+    return client.post(path, json.replace('\'', '"').replace('`', '\''));
+  }
+
+  private static void assertJson(Object actual, String expected) {
+    assertThat(actual).hasToString(expected.replace('\'', '"'));
+  }
+}

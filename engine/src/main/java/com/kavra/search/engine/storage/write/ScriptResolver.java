@@ -1,0 +1,191 @@
+package com.kavra.search.engine.storage.write;
+
+import com.kavra.search.engine.ColumnValue;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.source.SourceDifference;
+import com.kavra.search.engine.source.SourceLiterals;
+import com.kavra.search.engine.storage.state.CurrentDocument;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.ParsedDocument;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.script.ScriptJson;
+import com.kavra.search.model.script.UpdateScript;
+import com.kavra.search.model.script.WorkMeter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one scripted update, and returns the ordinary write that has its effect, or null for a
+ * no-op. It changes nothing itself, so a write that is deferred or needs new fields can simply run
+ * again. See journal/update-scripts.md. Confined to the writer thread.
+ */
+final class ScriptResolver {
+  private final DocumentStore store;
+  private final BudgetMeter meter;
+  private final WriteOperation operation;
+  private final WriteAction.ScriptedUpdate update;
+  private final UpdateScript script;
+
+  ScriptResolver(
+      DocumentStore store,
+      BudgetMeter meter,
+      WriteOperation operation,
+      WriteAction.ScriptedUpdate update) {
+    this.store = store;
+    this.meter = meter;
+    this.operation = operation;
+    this.update = update;
+    this.script = UpdateScript.decodeProgram(update.program());
+  }
+
+  /**
+   * Returns what reading {@code current} counts against the budget. That is at least 1, so that an
+   * entry defers even scripts on columns, and it does not depend on whether the columns have
+   * formats.
+   */
+  static long computeSourceBytes(
+      DocumentStore store, WriteOperation operation, CurrentDocument current) {
+    int recordLength = current.getSourceRecordLength();
+    return recordLength <= BudgetMeter.MAX_SMALL_SOURCE_BYTES
+            && accessesOnlyColumns(store, operation, current)
+        ? 1
+        : recordLength;
+  }
+
+  /**
+   * No coordinator has parsed {@code json}, so any failure must end only its write, not the shard.
+   */
+  static ParsedDocument parseResult(Mapping mapping, byte[] json, FeatureVersion version) {
+    try {
+      return DocumentParser.parseLogged(mapping, json, version);
+    } catch (RuntimeException e) {
+      throw KavraException.from(e);
+    }
+  }
+
+  @Nullable WriteOperation resolveUpsert(byte[] upsert) {
+    return update.isScriptedUpsert()
+        ? resolveOnSource(upsert.length, () -> upsert, null)
+        : createOperation(new WriteAction.Index(upsert));
+  }
+
+  @Nullable WriteOperation resolveUpdate(CurrentDocument current) {
+    List<String> literals =
+        accessesOnlyColumns(store, operation, current) ? listColumnLiterals(current) : null;
+    if (literals != null) {
+      meter.addUsedBytes(computeSourceBytes(store, operation, current));
+      WriteAction action =
+          executeScript(script.createPartialSource(literals), current.getVersion(), 0);
+      if (!(action instanceof WriteAction.Index(byte[] patch))) {
+        return createOperation(action);
+      }
+      WriteOperation columnUpdate = findColumnUpdate(patch);
+      if (columnUpdate != null) {
+        return columnUpdate;
+      }
+    }
+    return resolveOnSource(
+        current.getSourceRecordLength(),
+        () -> current.readSource(store.getMapping()),
+        current.getVersion());
+  }
+
+  private static boolean accessesOnlyColumns(
+      DocumentStore store, WriteOperation operation, CurrentDocument current) {
+    return store.compareColumns(current, operation.columnValues())
+        != DocumentStore.ColumnComparison.NOT_UPDATABLE;
+  }
+
+  /**
+   * Returns the JSON text of the values that the script can access. A column reproduces its literal
+   * only after an update in place; before that, 5 may stand for {@code "5"}, {@code 5.0} or {@code
+   * 5.7}.
+   */
+  private @Nullable List<String> listColumnLiterals(CurrentDocument current) {
+    List<String> literals = new ArrayList<>(operation.columnValues().size());
+    for (ColumnValue column : operation.columnValues()) {
+      String literal =
+          current.findUpdatedLiteral(store.getMapping().getFields().get(column.fieldOrdinal()));
+      if (literal == null) {
+        return readSourceLiterals(current);
+      }
+      literals.add(literal);
+    }
+    return literals;
+  }
+
+  private @Nullable List<String> readSourceLiterals(CurrentDocument current) {
+    return store
+        .getPreparer()
+        .getMemory()
+        .<@Nullable List<String>>callWithMemory(
+            current.getSourceRecordLength(),
+            () ->
+                SourceLiterals.listLiterals(
+                    current.readSource(store.getMapping()), script.getSourcePaths()));
+  }
+
+  private @Nullable WriteOperation resolveOnSource(
+      int sourceBytes, Supplier<byte[]> sourceReader, @Nullable Long version) {
+    meter.addUsedBytes(sourceBytes);
+    return store
+        .getPreparer()
+        .getMemory()
+        .<@Nullable WriteOperation>callWithMemory(
+            (long) sourceBytes + update.params().length,
+            () -> {
+              byte[] source = sourceReader.get();
+              WriteAction action =
+                  executeScript(ScriptJson.parseObject(source), version, source.length);
+              byte[] patch =
+                  version != null && action instanceof WriteAction.Index(byte[] result)
+                      ? SourceDifference.findValuePatch(source, result)
+                      : null;
+              WriteOperation columnUpdate = patch == null ? null : findColumnUpdate(patch);
+              return columnUpdate != null ? columnUpdate : createOperation(action);
+            });
+  }
+
+  private @Nullable WriteAction executeScript(
+      Map<String, @Nullable Object> source, @Nullable Long version, long sourceBytes) {
+    WorkMeter work = new WorkMeter(sourceBytes + update.params().length);
+    try {
+      UpdateScript.Result result =
+          script.execute(source, operation.id(), version, update.params(), work);
+      return switch (result.effect()) {
+        case WRITE -> new WriteAction.Index(ScriptJson.encodeObject(result.source(), work));
+        case DELETE -> new WriteAction.Delete();
+        case NOOP -> null;
+      };
+    } finally {
+      meter.addUsedBytes(work.getUsedUnits());
+    }
+  }
+
+  private @Nullable WriteOperation findColumnUpdate(byte[] patch) {
+    if (patch.length > BudgetMeter.MAX_SMALL_SOURCE_BYTES) {
+      return null;
+    }
+    ParsedDocument parsed =
+        parseResult(store.getMapping(), patch, meter.getBudget().entryVersion());
+    WriteOperation columnUpdate =
+        WriteOperation.createUpdate(
+            operation.id(),
+            new WriteAction.Update(patch, null, /* detectNoop= */ false),
+            operation.condition(),
+            parsed);
+    return parsed.dynamicUpdate() == null && columnUpdate.isColumnUpdate() ? columnUpdate : null;
+  }
+
+  private @Nullable WriteOperation createOperation(@Nullable WriteAction action) {
+    return action == null
+        ? null
+        : WriteOperation.create(operation.id(), action, operation.condition());
+  }
+}

@@ -1,0 +1,166 @@
+package com.kavra.search.engine.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.engine.WriteOperation;
+import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.script.ScriptRequest;
+import com.kavra.search.model.script.UpdateScript;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** JSON arguments use single quotes. In a script, {@code $} stands for {@code ctx._source}. */
+final class ScriptedUpdateTest {
+  private EngineHarness harness;
+
+  @BeforeEach
+  void openEngine(@TempDir Path directory) throws IOException {
+    harness = new EngineHarness(directory, EngineHarness.createSettings(10));
+  }
+
+  @AfterEach
+  void closeEngine() {
+    harness.close();
+  }
+
+  @Test
+  void numericResultsNeedNoRoomInTheWriteBuffer() {
+    indexDocument("a", "{'title':'lamp','stock':5,'price':19.90,'box':{'width':1}}");
+    List<WriteOperation> operations =
+        Stream.of(
+                "$.stock--",
+                "if ($.price > 1) { $.box.width += $.stock }",
+                "def d = $; d.stock--",
+                "$.title += 's'")
+            .map(script -> createScriptedUpdate("a", script))
+            .toList();
+
+    try (WriteSequence sequence =
+        harness.getEngine().startWrites(operations, 1, EngineHarness.BUDGET.withFullBuffer())) {
+      IntStream.range(0, 3).forEach(index -> sequence.apply(index, EngineHarness.PARTITION));
+      assertThat(describeOutcome(sequence.apply(3, EngineHarness.PARTITION))).isEqualTo("BUSY");
+    }
+
+    assertThat(operations)
+        .map(WriteOperation::isColumnUpdate)
+        .containsExactly(true, true, false, false);
+    assertThat(readSource("a"))
+        .isEqualTo("{'title':'lamp','stock':3,'price':19.90,'box':{'width':5}}");
+  }
+
+  @Test
+  void executionOnColumnsEqualsExecutionOnTheSource() throws IOException {
+    Random random = new Random(1);
+    List<String> literals =
+        List.of(
+            "5",
+            "5",
+            "-0",
+            "5.0",
+            "5.7",
+            "19.90",
+            "'5'",
+            "1e2",
+            "0.123456789012",
+            "16777217",
+            "[1,2]",
+            "null");
+    List<String> fields =
+        List.of("$.stock", "$.price", "$.rating", "$['cost']", "$.box.width", "$.created");
+    List<String> templates =
+        List.of(
+            "%s -= 1",
+            "%s *= 1.1",
+            "%s += %s",
+            "%s = %s",
+            "%s = %s / 3.0",
+            "if (%s == %s) { ctx.op = 'none' }",
+            "%s = '' + %s",
+            "%s = [%s]");
+    for (int round = 0; round < 300; round++) {
+      String source =
+          "{'stock':%s,'price':%s,'rating':%s,'cost':%s,'box':{'width':%s},'created':1700000000000}"
+              .formatted(random.ints(5, 0, literals.size()).mapToObj(literals::get).toArray());
+      indexDocument("columns", source);
+      indexDocument("source", source);
+      for (int step = 0; step < 10; step++) {
+        String script =
+            templates
+                .get(random.nextInt(templates.size()))
+                .formatted(random.ints(2, 0, fields.size()).mapToObj(fields::get).toArray());
+        WriteOperation operation = createScriptedUpdate("columns", script);
+
+        assertThat(describeOutcome(harness.apply(operation)))
+            .as("%s after %s", script, source)
+            .isEqualTo(
+                describeOutcome(
+                    harness.apply(
+                        WriteOperation.create("source", operation.action(), WriteCondition.NONE))));
+        assertThat(readSource("columns")).as(script).isEqualTo(readSource("source"));
+        if (random.nextInt(500) == 0) {
+          harness.runAllTasks();
+          harness.reopen(harness.writeCheckpoint());
+        }
+      }
+    }
+  }
+
+  @Test
+  void workOfScriptsCountsAgainstTheBudgetOfTheEntry() {
+    indexDocument("a", "{'stock':5}");
+    WriteOperation expensive =
+        createScriptedUpdate("a", "def text = 'a' + $.stock;" + "text += text;".repeat(17));
+
+    assertThat(
+            harness.applyEntry(
+                Collections.nCopies(3, expensive), new WriteBudget(1 << 20, 1 << 26)))
+        .containsExactly(true, true, false);
+  }
+
+  private void indexDocument(String id, String source) {
+    assertThat(harness.index(id, source.replace('\'', '"')))
+        .isInstanceOf(OperationOutcome.Success.class);
+  }
+
+  private String readSource(String id) {
+    return harness.getSource(id).replace('"', '\'');
+  }
+
+  private static String describeOutcome(OperationOutcome outcome) {
+    return outcome instanceof OperationOutcome.Success success
+        ? success.result() + " " + success.version()
+        : ((OperationOutcome.Failure) outcome).error().getType().name();
+  }
+
+  private static WriteOperation createScriptedUpdate(String id, String source) {
+    ScriptRequest script =
+        JsonCursor.parse(
+            Json.MAPPER.writeValueAsBytes(source.replace("$", "ctx._source")), ScriptRequest::read);
+    var update =
+        new WriteAction.ScriptedUpdate(
+            UpdateScript.compileSource(script.source()),
+            script.encodedParams(),
+            null,
+            /* isScriptedUpsert= */ false,
+            /* returnsSource= */ false);
+    return WriteOperation.CODEC.decode(
+        WriteOperation.CODEC.encode(
+            WriteOperation.createScriptedUpdate(
+                id, update, WriteCondition.NONE, EngineHarness.SCHEMA.mapping())));
+  }
+}

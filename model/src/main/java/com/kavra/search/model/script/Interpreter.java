@@ -1,0 +1,209 @@
+package com.kavra.search.model.script;
+
+import static com.kavra.search.model.script.NumberLiteral.unwrapValue;
+import static com.kavra.search.model.script.ScriptValues.asNumber;
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.model.ErrorType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a tree, which evaluates each node at most once. Not thread-safe. */
+final class Interpreter {
+  private final @Nullable Object[] slots;
+  private final WorkMeter meter;
+
+  /** The position of the node whose own step is running. */
+  private int currentOffset;
+
+  private boolean hasReturned;
+
+  Interpreter(@Nullable Object[] slots, WorkMeter meter) {
+    this.slots = slots;
+    this.meter = meter;
+  }
+
+  /** Returns the value of the last statement that runs, or throws a 400. */
+  @Nullable Object executeTree(ScriptNode root) {
+    try {
+      return evaluateNode(root);
+    } catch (ScriptException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "failed to execute script at offset %d: %s", currentOffset, e.getMessage());
+    }
+  }
+
+  private @Nullable Object evaluateChild(ScriptNode parent, int index) {
+    ScriptNode child = parent.getChild(index);
+    currentOffset = child.offset();
+    Object value = evaluateNode(child);
+    currentOffset = parent.offset();
+    return value;
+  }
+
+  private boolean evaluateCondition(ScriptNode parent, int index) {
+    return ScriptValues.asBoolean(evaluateChild(parent, index));
+  }
+
+  private @Nullable Object evaluateNode(ScriptNode node) {
+    return switch (node.opcode()) {
+      case CONSTANT -> node.operand();
+      case VARIABLE -> slots[node.getIntOperand()];
+      case FIELD, NULL_SAFE_FIELD, ELEMENT ->
+          loadValue(node, evaluateChild(node, 0), evaluateKey(node));
+      case CALL, NULL_SAFE_CALL -> evaluateCall(node);
+      case NEW_LIST -> evaluateList(node);
+      case NEW_MAP -> evaluateMap(node);
+      case CAST, CONVERT ->
+          ScriptType.fromOrdinal(node.getIntOperand())
+              .convertValue(evaluateChild(node, 0), node.opcode() == Opcode.CAST);
+      case INSTANCE_OF ->
+          ScriptType.fromOrdinal(node.getIntOperand()).isInstance(evaluateChild(node, 0));
+      case ASSIGN, COMPOUND_ASSIGN, POSTFIX_ASSIGN -> evaluateAssignment(node);
+      case BLOCK -> evaluateBlock(node);
+      case CONDITIONAL -> evaluateChild(node, evaluateCondition(node, 0) ? 1 : 2);
+      case RETURN -> {
+        Object value = evaluateBlock(node);
+        hasReturned = true;
+        yield value;
+      }
+      case ELVIS -> {
+        Object value = evaluateChild(node, 0);
+        yield value != null ? value : evaluateChild(node, 1);
+      }
+      case AND -> evaluateCondition(node, 0) && evaluateCondition(node, 1);
+      case OR -> evaluateCondition(node, 0) || evaluateCondition(node, 1);
+      case NOT -> !evaluateCondition(node, 0);
+      case NEGATE -> Arithmetic.negateNumber(asNumber(evaluateChild(node, 0)));
+      default -> applyOperator(node.opcode(), evaluateChild(node, 0), evaluateChild(node, 1));
+    };
+  }
+
+  private @Nullable Object evaluateBlock(ScriptNode node) {
+    Object value = null;
+    for (int i = 0; i < node.children().size() && !hasReturned; i++) {
+      value = evaluateChild(node, i);
+    }
+    return value;
+  }
+
+  private Object evaluateList(ScriptNode node) {
+    List<@Nullable Object> list = new ArrayList<>();
+    for (int i = 0; i < node.children().size(); i++) {
+      list.add(evaluateChild(node, i));
+    }
+    return list;
+  }
+
+  private Object evaluateMap(ScriptNode node) {
+    Map<String, @Nullable Object> map = new LinkedHashMap<>();
+    for (int i = 0; i < node.children().size(); i += 2) {
+      map.put(ScriptValues.toKey(evaluateChild(node, i), meter), evaluateChild(node, i + 1));
+    }
+    return map;
+  }
+
+  private @Nullable Object evaluateCall(ScriptNode node) {
+    List<@Nullable Object> arguments = new ArrayList<>(node.children().size());
+    for (int i = 0; i < node.children().size(); i++) {
+      arguments.add(evaluateChild(node, i));
+      if (node.opcode() == Opcode.NULL_SAFE_CALL && arguments.getFirst() == null) {
+        return null;
+      }
+    }
+    Builtins.Builtin function = requireNonNull(Builtins.findFunction(node.getStringOperand()));
+    return unwrapValue(function.implementation().invoke(new Invocation(arguments, meter)));
+  }
+
+  private @Nullable Object evaluateKey(ScriptNode access) {
+    return access.opcode() == Opcode.ELEMENT ? evaluateChild(access, 1) : access.operand();
+  }
+
+  /** As in Java, a compound assignment casts its result to the type of the previous value. */
+  private @Nullable Object evaluateAssignment(ScriptNode node) {
+    ScriptNode target = node.getChild(0);
+    Object container = target.opcode() == Opcode.VARIABLE ? null : evaluateChild(target, 0);
+    Object key = evaluateKey(target);
+    Object previous = node.opcode() == Opcode.ASSIGN ? null : loadValue(target, container, key);
+    Object value = evaluateChild(node, 1);
+    if (node.opcode() != Opcode.ASSIGN) {
+      value = applyOperator(Opcode.fromOrdinal(node.getIntOperand()), previous, value);
+      if (previous != null) {
+        value = ScriptType.fromValue(previous).convertValue(value, /* mayNarrow= */ true);
+      }
+    }
+    storeValue(target, container, key, value);
+    return node.opcode() == Opcode.POSTFIX_ASSIGN ? previous : value;
+  }
+
+  private @Nullable Object loadValue(
+      ScriptNode access, @Nullable Object container, @Nullable Object key) {
+    if (access.opcode() == Opcode.VARIABLE) {
+      return slots[access.getIntOperand()];
+    }
+    if (container instanceof Map<?, ?> map) {
+      return key instanceof String ? unwrapValue(map.get(ScriptValues.toKey(key, meter))) : null;
+    }
+    if (container instanceof List<?> list && access.opcode() == Opcode.ELEMENT) {
+      return unwrapValue(list.get(resolveIndex(list, key)));
+    }
+    if (container instanceof List<?> list && "length".equals(key)) {
+      return list.size();
+    }
+    if (container == null && access.opcode() == Opcode.NULL_SAFE_FIELD) {
+      return null;
+    }
+    throw createAccessError(access, container);
+  }
+
+  private void storeValue(
+      ScriptNode access, @Nullable Object container, @Nullable Object key, @Nullable Object value) {
+    if (access.opcode() == Opcode.VARIABLE) {
+      slots[access.getIntOperand()] = value;
+    } else if (container instanceof Map) {
+      ScriptValues.asMap(container).put(ScriptValues.toKey(key, meter), value);
+    } else if (container instanceof List<?> list && access.opcode() == Opcode.ELEMENT) {
+      ScriptValues.asList(list).set(resolveIndex(list, key), value);
+    } else {
+      throw createAccessError(access, container);
+    }
+  }
+
+  /** A negative index counts from the end. */
+  private static int resolveIndex(List<?> list, @Nullable Object key) {
+    int index = ScriptValues.asInt(key);
+    return ScriptValues.checkIndex(index < 0 ? index + list.size() : index, list.size());
+  }
+
+  private static ScriptException createAccessError(ScriptNode access, @Nullable Object container) {
+    String member =
+        access.opcode() == Opcode.ELEMENT ? "an element" : "field [" + access.operand() + "]";
+    return new ScriptException(
+        "cannot access " + member + " of [" + ScriptType.fromValue(container) + "]");
+  }
+
+  private Object applyOperator(Opcode opcode, @Nullable Object left, @Nullable Object right) {
+    if (opcode == Opcode.CONCATENATE
+        || (opcode == Opcode.ADD && (left instanceof String || right instanceof String))) {
+      return ScriptValues.formatValue(left, meter) + ScriptValues.formatValue(right, meter);
+    }
+    return switch (opcode) {
+      case EQUAL -> areEqual(left, right);
+      case NOT_EQUAL -> !areEqual(left, right);
+      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          Arithmetic.compareNumbers(opcode, asNumber(left), asNumber(right));
+      case SHIFT_LEFT, SHIFT_RIGHT, UNSIGNED_SHIFT_RIGHT ->
+          Arithmetic.shiftBits(opcode, asNumber(left), asNumber(right));
+      default -> Arithmetic.computeBinary(opcode, asNumber(left), asNumber(right));
+    };
+  }
+
+  private boolean areEqual(@Nullable Object left, @Nullable Object right) {
+    return left instanceof Number first && right instanceof Number second
+        ? Arithmetic.compareNumbers(Opcode.EQUAL, first, second)
+        : ScriptValues.areEqual(left, right, meter);
+  }
+}

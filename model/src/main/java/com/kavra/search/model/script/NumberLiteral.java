@@ -1,0 +1,40 @@
+package com.kavra.search.model.script;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Longs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JSON number that its value would not reproduce, such as {@code 19.90}. It occurs only inside
+ * lists and maps, so that a number which no script assigns keeps its text.
+ */
+record NumberLiteral(String text) {
+  /** Returns the number that {@code text} denotes, or a literal if that would change the text. */
+  static Object parseNumber(String text) {
+    Number number = tryParseValue(text);
+    return number != null && number.toString().equals(text) ? number : new NumberLiteral(text);
+  }
+
+  /** Returns an element of a list or map as a script sees it. */
+  static @Nullable Object unwrapValue(@Nullable Object element) {
+    if (!(element instanceof NumberLiteral(String text))) {
+      return element;
+    }
+    Number number = tryParseValue(text);
+    if (number == null) {
+      throw new ScriptException("an integer is outside the range of [long]");
+    }
+    return number;
+  }
+
+  private static @Nullable Number tryParseValue(String text) {
+    Long integer = Longs.tryParse(text);
+    if (integer == null) {
+      return CharMatcher.anyOf(".eE").matchesAnyOf(text) ? Double.valueOf(text) : null;
+    }
+    if (integer == integer.intValue()) {
+      return integer.intValue();
+    }
+    return integer;
+  }
+}

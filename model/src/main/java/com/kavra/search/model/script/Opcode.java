@@ -1,0 +1,64 @@
+package com.kavra.search.model.script;
+
+/** What a {@link ScriptNode} does. Stored by ordinal. */
+enum Opcode {
+  /** The operand is the value. */
+  CONSTANT,
+  /** The operand is the slot. */
+  VARIABLE,
+  /** {@code child.operand} */
+  FIELD,
+  /** {@code child?.operand} */
+  NULL_SAFE_FIELD,
+  /** {@code child[child]} */
+  ELEMENT,
+  /** The operand is a signature in {@link Builtins}. A receiver is the first child. */
+  CALL,
+  NULL_SAFE_CALL,
+  NEW_LIST,
+  /** The children are alternating keys and values. */
+  NEW_MAP,
+  /** An explicit conversion. The operand is the ordinal of a {@link ScriptType}. */
+  CAST,
+  /** An implicit conversion, which never narrows. */
+  CONVERT,
+  INSTANCE_OF,
+  ASSIGN,
+  /** The operand is the ordinal of the binary opcode. */
+  COMPOUND_ASSIGN,
+  /** Like {@link #COMPOUND_ASSIGN}, but evaluates to the previous value. */
+  POSTFIX_ASSIGN,
+  BLOCK,
+  /** Both {@code if} and {@code a ? b : c}. */
+  CONDITIONAL,
+  RETURN,
+  ELVIS,
+  AND,
+  OR,
+  NOT,
+  NEGATE,
+  EQUAL,
+  NOT_EQUAL,
+  LESS,
+  LESS_OR_EQUAL,
+  GREATER,
+  GREATER_OR_EQUAL,
+  CONCATENATE,
+  ADD,
+  SUBTRACT,
+  MULTIPLY,
+  DIVIDE,
+  REMAINDER,
+  BITWISE_AND,
+  BITWISE_OR,
+  BITWISE_XOR,
+  SHIFT_LEFT,
+  SHIFT_RIGHT,
+  UNSIGNED_SHIFT_RIGHT;
+
+  private static final Opcode[] VALUES = values();
+
+  static Opcode fromOrdinal(int ordinal) {
+    return VALUES[ordinal];
+  }
+}

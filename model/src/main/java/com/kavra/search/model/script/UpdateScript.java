@@ -1,0 +1,144 @@
+package com.kavra.search.model.script;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.kavra.search.model.codec.BinaryReader;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled script that changes one document through {@code ctx}. Immutable and thread-safe. */
+public final class UpdateScript {
+  /** What {@code ctx.op} asks for. */
+  public enum Effect {
+    WRITE,
+    DELETE,
+    NOOP
+  }
+
+  /** The effect of an execution, and {@code ctx._source} after it. */
+  public record Result(Effect effect, Map<String, @Nullable Object> source) {}
+
+  private static final List<ScriptVariable> VARIABLES =
+      List.of(
+          new ScriptVariable("ctx._source", ScriptType.DEF, /* isAssignable= */ true),
+          new ScriptVariable("ctx.op", ScriptType.DEF, /* isAssignable= */ true),
+          new ScriptVariable("ctx._id", ScriptType.DEF, /* isAssignable= */ false),
+          new ScriptVariable("ctx._version", ScriptType.DEF, /* isAssignable= */ false),
+          new ScriptVariable("params", ScriptType.MAP, /* isAssignable= */ false));
+
+  private static final int SOURCE_SLOT = 0;
+  private static final int OP_SLOT = 1;
+  private static final int ID_SLOT = 2;
+  private static final int VERSION_SLOT = 3;
+  private static final int PARAMS_SLOT = 4;
+
+  /** A tree takes about 20 times its encoded size on the heap. */
+  private static final int MAX_CACHED_BYTES = 256 << 10;
+
+  private static final Cache<String, byte[]> PROGRAMS_BY_SOURCE =
+      CacheBuilder.newBuilder()
+          .maximumWeight(MAX_CACHED_BYTES)
+          .<String, byte[]>weigher((source, program) -> source.length() + program.length)
+          .build();
+
+  private static final Cache<ByteBuffer, UpdateScript> SCRIPTS_BY_PROGRAM =
+      CacheBuilder.newBuilder()
+          .maximumWeight(MAX_CACHED_BYTES)
+          .<ByteBuffer, UpdateScript>weigher((program, _) -> program.capacity())
+          .build();
+
+  private final ScriptProgram program;
+  private final List<List<String>> sourcePaths;
+
+  private UpdateScript(ScriptProgram program) {
+    this.program = program;
+    this.sourcePaths = AccessedPaths.listPaths(program.root(), SOURCE_SLOT);
+  }
+
+  /** Returns the program that the log stores, or throws a 400. The caller must not change it. */
+  public static byte[] compileSource(String source) {
+    byte[] program = PROGRAMS_BY_SOURCE.getIfPresent(source);
+    if (program == null) {
+      program = ScriptProgram.compileSource(source, VARIABLES).encode();
+      PROGRAMS_BY_SOURCE.put(source, program);
+    }
+    return program;
+  }
+
+  /** Returns the script for a result of {@link #compileSource}. */
+  public static UpdateScript decodeProgram(byte[] program) {
+    ByteBuffer key = ByteBuffer.wrap(program);
+    UpdateScript script = SCRIPTS_BY_PROGRAM.getIfPresent(key);
+    if (script == null) {
+      script = new UpdateScript(ScriptProgram.decode(program));
+      SCRIPTS_BY_PROGRAM.put(key, script);
+    }
+    return script;
+  }
+
+  /**
+   * Returns the keys of the only values in {@code ctx._source} that the script can read or write.
+   * An empty path stands for the whole source.
+   */
+  public List<List<String>> getSourcePaths() {
+    return sourcePaths;
+  }
+
+  /** Returns a source with only the JSON scalars {@code literals}, at {@link #getSourcePaths}. */
+  public Map<String, @Nullable Object> createPartialSource(List<String> literals) {
+    Map<String, @Nullable Object> source = new LinkedHashMap<>();
+    for (int i = 0; i < literals.size(); i++) {
+      List<String> path = sourcePaths.get(i);
+      Map<String, @Nullable Object> parent = source;
+      for (int level = 0; level < path.size() - 1; level++) {
+        parent =
+            ScriptValues.asMap(parent.computeIfAbsent(path.get(level), _ -> new LinkedHashMap<>()));
+      }
+      parent.put(path.getLast(), ScriptJson.parseScalar(literals.get(i)));
+    }
+    return source;
+  }
+
+  /**
+   * Executes the script, which may change {@code source}, or throws a 400.
+   *
+   * @param version the document's version, or null if {@code source} is an upsert
+   */
+  public Result execute(
+      Map<String, @Nullable Object> source,
+      String id,
+      @Nullable Long version,
+      byte[] encodedParams,
+      WorkMeter meter) {
+    boolean exists = version != null;
+    @Nullable Object[] slots = new @Nullable Object[program.slotCount()];
+    slots[SOURCE_SLOT] = source;
+    slots[OP_SLOT] = exists ? "index" : "create";
+    slots[ID_SLOT] = id;
+    slots[VERSION_SLOT] = version;
+    slots[PARAMS_SLOT] = ValueCodec.readValue(new BinaryReader(encodedParams));
+    var _ = new Interpreter(slots, meter).executeTree(program.root());
+    if (!(slots[SOURCE_SLOT] instanceof Map)) {
+      throw new ScriptException(
+          "a script's [ctx._source] must be a [Map], got ["
+              + ScriptType.fromValue(slots[SOURCE_SLOT])
+              + "]");
+    }
+    String op = ScriptValues.formatValue(slots[OP_SLOT], meter);
+    Effect effect =
+        switch (op) {
+          case "index" -> exists ? Effect.WRITE : Effect.NOOP;
+          case "create" -> exists ? Effect.NOOP : Effect.WRITE;
+          case "delete" -> exists ? Effect.DELETE : Effect.NOOP;
+          case "none", "noop" -> Effect.NOOP;
+          default ->
+              throw new ScriptException(
+                  "a script's [ctx.op] must be index, create, delete, none or noop, got "
+                      + ScriptTokens.quoteText(op));
+        };
+    return new Result(effect, ScriptValues.asMap(slots[SOURCE_SLOT]));
+  }
+}
