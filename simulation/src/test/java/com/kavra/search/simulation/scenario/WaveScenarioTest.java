@@ -1,4 +1,8 @@
 package com.kavra.search.simulation.scenario;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +29,7 @@ final class WaveScenarioTest {
   private static final Duration ROUND_TRIP = Duration.ofMillis(20);
 
   private final Multiset<String> sentTypeNames = HashMultiset.create();
+  private SimulatedCluster cluster;
   private Simulator simulator;
   private Workload workload;
   private SimulatedNode coordinator;
@@ -54,8 +59,30 @@ final class WaveScenarioTest {
         .isLessThan(sentTypeNames.count("search.prepared_query") / 10);
   }
 
+  /** The searches are 5 ms apart, so the fault meets each of their phases. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noSearchFailsWhenAnotherNodeStops(boolean isCrash) {
+    startCluster(FeatureVersion.LATEST);
+    for (SimulatedNode node : cluster.getNodes().subList(0, 6)) {
+      simulator.schedule(ROUND_TRIP.multipliedBy(4), isCrash ? node::crash : node.getProcess()::pause);
+      List<CompletableFuture<?>> searches = new ArrayList<>();
+      for (int i = 0; i < 30; i++) {
+        searches.add(workload.searchPage(coordinator, 1 + i));
+        simulator.runFor(Duration.ofMillis(5));
+      }
+
+      simulator.runFor(ROUND_TRIP.multipliedBy(20));
+
+      assertThat(searches).allMatch(CompletableFuture::isDone);
+      assertThat(workload.getFailures()).isEmpty();
+      node.ensureRunning();
+      cluster.waitUntilSettled();
+    }
+  }
+
   private void startCluster(FeatureVersion version) {
-    SimulatedCluster cluster =
+    cluster =
         SimulatedCluster.start(
             1,
             SHARD_COUNT,
