@@ -36,7 +36,8 @@ four messages, and a follow-up that races with the replacement of its result. It
 
 The second wave returned documents up to the expected end of the page, which by the binomial distribution is too few for a third of the searches. It now goes up to
 the rank that is too few for at most a tenth. By calculation a top 20 over 13 shards then reads about 45 documents instead of 20, and saves 10 requests and
-their replies. That pays while sources are cached. It was not measured with sources on disk, where it should not.
+their replies. That pays only while sources are cached: [a read from the disk](source-reads.md) costs tens of microseconds of CPU. The first version
+overlooked that. A node now stops at its first candidate that the page cache lacks, so the disk reads only the page, in a fourth round trip. This was not timed.
 
 ## Measured
 
@@ -44,9 +45,14 @@ their replies. That pays while sources are cached. It was not measured with sour
 
 | | p50, ms | p90, ms | p50 without the delay |
 |---|---|---|---|
+| Release 0.3.0 | 119.7 / 120.4 / 119.3 | 128.3 / 127.3 / 126.2 | 17.7 |
 | Now | 68.2 / 69.8 / 69.7 | 72.9 / 88.9 / 74.0 | 9.6 |
 
-`WaveScenarioTest` counts four round trips with the change to the fetch alone, and three with both.
+`WaveScenarioTest` counts four round trips with the change to the fetch alone, and three with both. With the check of the ids removed, the simulation's
+freshness checker fails at the fifth seed (`DeliberateBugTest`).
+
+Six processes on 3 cores, with 13 shards and forced waves, served 100 searches a second while three nodes in turn were paused, and then killed. None of
+about 11,000 searches failed, and the worst window had a p99 of 115 ms.
 
 ### CPU
 

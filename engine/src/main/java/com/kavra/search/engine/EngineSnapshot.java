@@ -34,6 +34,11 @@ public interface EngineSnapshot {
     return CompletableFuture.allOf();
   }
 
+  /** Returns whether {@link #loadHits} would probably read nothing. */
+  default boolean isHitCached(DocumentAddress hit, boolean includesSource) {
+    return true;
+  }
+
   /** Like {@link #loadHits}, for {@code ids}, and the sources of those at an accepted index. */
   default CompletableFuture<Void> loadDocuments(List<String> ids, IntPredicate includesSource) {
     return CompletableFuture.allOf();

@@ -46,6 +46,12 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     this.documents = new ArrayList<>(hits.size());
   }
 
+  static boolean isHitCached(CompiledSearch search, EngineSnapshot snapshot, long address) {
+    HitContent content = search.getContent(address);
+    return !content.level().isEmpty()
+        || snapshot.isHitCached(toDocumentAddress(address), content.readsSource());
+  }
+
   @Override
   public boolean run(TimeSlice slice) {
     int documentsPerStep = search.getRequest().highlight() == null ? 16 : 1;
@@ -87,11 +93,14 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     for (int i = firstIndex; i < Math.min(hits.size(), firstIndex + PREFETCH_COUNT); i++) {
       long address = hits.get(i).address();
       if (search.getContent(address).level().isEmpty()) {
-        addresses.add(
-            new DocumentAddress(TopHits.getLeafIndex(address), TopHits.getDocument(address)));
+        addresses.add(toDocumentAddress(address));
       }
     }
     return addresses;
+  }
+
+  private static DocumentAddress toDocumentAddress(long address) {
+    return new DocumentAddress(TopHits.getLeafIndex(address), TopHits.getDocument(address));
   }
 
   private FetchedDocument fetchDocument(long address) {

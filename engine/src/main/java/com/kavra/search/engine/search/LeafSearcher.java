@@ -101,6 +101,11 @@ public final class LeafSearcher implements SnapshotSearcher {
   }
 
   @Override
+  public boolean isHitCached(CompiledSearch search, EngineSnapshot snapshot, RankedHit hit) {
+    return FetchTask.isHitCached(search, snapshot, hit.address());
+  }
+
+  @Override
   public ResumableTask<List<FetchedDocument>> startHitDetails(
       CompiledSearch search,
       long[] statistics,

@@ -44,6 +44,11 @@ public interface SnapshotSearcher {
   ResumableTask<List<FetchedDocument>> startFetch(
       CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits);
 
+  /** Returns whether {@link #startFetch} would probably not read the disk for {@code hit}. */
+  default boolean isHitCached(CompiledSearch search, EngineSnapshot snapshot, RankedHit hit) {
+    return true;
+  }
+
   /**
    * Starts adding what needs scores to the {@code documents} of {@code hits}: explanations and
    * inner hits.

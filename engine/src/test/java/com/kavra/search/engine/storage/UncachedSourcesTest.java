@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
+import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +82,21 @@ final class UncachedSourcesTest {
       // A wait for a read that has already started is no major fault.
       assertThat(readMajorFaultCount() - faultCount).isLessThan(DOCUMENT_COUNT / 10);
       assertThat(harness.getSource(prefix + 7)).contains(patch.substring(1, patch.length() - 1));
+    }
+  }
+
+  @Test
+  void hitIsCachedOnlyOnceItsSourceWasLoaded() throws IOException {
+    try (EngineHarness harness = loadDocuments("i")) {
+      reopenAndEvictSources(harness);
+      EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+      DocumentAddress hit = new DocumentAddress(0, DOCUMENT_COUNT / 2);
+
+      assertThat(snapshot.isHitCached(hit, /* includesSource= */ true)).isFalse();
+      snapshot.loadHits(List.of(hit), /* includesSources= */ true).join();
+      assertThat(snapshot.isHitCached(hit, /* includesSource= */ true)).isTrue();
+
+      snapshot.release();
     }
   }
 

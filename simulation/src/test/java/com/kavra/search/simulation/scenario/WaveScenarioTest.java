@@ -1,8 +1,4 @@
 package com.kavra.search.simulation.scenario;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,10 +13,14 @@ import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two-wave searches of 13 shards, with 10 ms on every link. */
 final class WaveScenarioTest {
@@ -65,7 +65,8 @@ final class WaveScenarioTest {
   void noSearchFailsWhenAnotherNodeStops(boolean isCrash) {
     startCluster(FeatureVersion.LATEST);
     for (SimulatedNode node : cluster.getNodes().subList(0, 6)) {
-      simulator.schedule(ROUND_TRIP.multipliedBy(4), isCrash ? node::crash : node.getProcess()::pause);
+      simulator.schedule(
+          ROUND_TRIP.multipliedBy(4), isCrash ? node::crash : node.getProcess()::pause);
       List<CompletableFuture<?>> searches = new ArrayList<>();
       for (int i = 0; i < 30; i++) {
         searches.add(workload.searchPage(coordinator, 1 + i));

@@ -246,11 +246,20 @@ final class NodeSearch {
     List<RankedHit> hits = merged.result().hits();
     int hitLimit =
         ShardLimits.computeHitLimit(search.from() + search.size(), computeShare(read.getViews()));
-    return hits.subList(
-        0,
+    int candidateCount =
         Math.min(
-            PartialResult.countHitsUpTo(search, hits, request.limits().fetchThreshold()),
-            hitLimit));
+            PartialResult.countHitsUpTo(search, hits, request.limits().fetchThreshold()), hitLimit);
+    // Most candidates miss the page, and reading one from the disk costs more than a fetch message.
+    int cachedCount = 0;
+    while (cachedCount < candidateCount && isHitCached(hits.get(cachedCount))) {
+      cachedCount++;
+    }
+    return hits.subList(0, cachedCount);
+  }
+
+  private boolean isHitCached(RankedHit hit) {
+    ShardView view = read.getViews().get(hit.sourceOrdinal());
+    return searcher.isHitCached(getCompiledSearch(), view.snapshot().engine(), hit);
   }
 
   /** Returns whether {@code merged} is the result of the whole search, with nothing left out. */

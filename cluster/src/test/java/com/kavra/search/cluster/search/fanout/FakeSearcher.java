@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -40,6 +41,8 @@ final class FakeSearcher implements SnapshotSearcher {
   static final StatisticsKey TOKEN_COUNT_KEY =
       new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, "title", "");
 
+  IntPredicate isCached = _ -> true;
+  int diskReadCount;
   long tokenCount;
   int statisticsScanCount;
 
@@ -107,11 +110,17 @@ final class FakeSearcher implements SnapshotSearcher {
     checkState(
         hits.stream().allMatch(hit -> numbers.contains((int) hit.address())),
         "a hit belongs to another shard");
+    hits.forEach(hit -> diskReadCount += isHitCached(search, snapshot, hit) ? 0 : 1);
     return ResumableTask.fromStep(
         () ->
             hits.stream()
                 .map(hit -> new FetchedDocument(Long.toString(hit.address()), 0, 0, null, Map.of()))
                 .toList());
+  }
+
+  @Override
+  public boolean isHitCached(CompiledSearch search, EngineSnapshot snapshot, RankedHit hit) {
+    return isCached.test((int) hit.address());
   }
 
   @Override

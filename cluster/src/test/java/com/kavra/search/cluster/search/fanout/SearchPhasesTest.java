@@ -116,6 +116,34 @@ class SearchPhasesTest {
   }
 
   @Test
+  void searchesThirteenLargeShardsInTwoWaves() {
+    for (int slot = 0; slot < SHARD_COUNT - 13; slot++) {
+      FakeShard target = cluster.findOwner(new PartitionId(1, slot));
+      cluster.startMove(new PartitionId(0, slot), target).forEach(Runnable::run);
+    }
+    cluster.nodes.forEach(ReadNode::refreshMap);
+    setShardSize(LARGE_SHARD);
+
+    cluster.simulator.waitFor(startCheckedSearch(0, 20, 10_000));
+
+    assertThat(searcher.searchedScopes)
+        .hasSize(13)
+        .filteredOn(scope -> scope.threshold() == null)
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {SMALL_SHARD, LARGE_SHARD})
+  void readsOnlyThePageFromTheDisk(long documentCount) {
+    setShardSize(documentCount);
+    searcher.isCached = _ -> false;
+
+    cluster.simulator.waitFor(startCheckedSearch(0, 20, 10_000));
+
+    assertThat(searcher.diskReadCount).isEqualTo(20);
+  }
+
+  @Test
   void needsNoFetchFromSmallShards() {
     setShardSize(SMALL_SHARD);
     Hold fetches =

@@ -112,14 +112,19 @@ public final class LeafSnapshot implements EngineSnapshot {
 
   @Override
   public CompletableFuture<Void> loadHits(List<DocumentAddress> hits, boolean includesSources) {
-    return loadInBackground(
-        batch ->
-            hits.forEach(
-                hit ->
-                    views
-                        .get(hit.leafIndex())
-                        .getOpenLeaf()
-                        .addReads(batch, hit.document(), includesSources)));
+    return loadInBackground(batch -> hits.forEach(hit -> addReads(batch, hit, includesSources)));
+  }
+
+  @Override
+  public boolean isHitCached(DocumentAddress hit, boolean includesSource) {
+    return context
+        .sourceLoader()
+        .findUncached(batch -> addReads(batch, hit, includesSource))
+        .isEmpty();
+  }
+
+  private void addReads(ReadBatch batch, DocumentAddress hit, boolean includesSource) {
+    views.get(hit.leafIndex()).getOpenLeaf().addReads(batch, hit.document(), includesSource);
   }
 
   @Override
