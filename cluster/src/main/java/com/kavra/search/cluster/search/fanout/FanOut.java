@@ -286,7 +286,7 @@ final class FanOut<Q, R> {
       routes.add(claim.createRoute(cover));
       if (!cover.reports().isEmpty()) {
         dispatcher.getMetrics().redirects().increment();
-        claims.addAll(ClaimRouter.followReports(claim, cover, dispatcher.getMap()));
+        claims.addAll(PartitionRouter.followReports(claim, cover, dispatcher.getMap()));
       }
     }
     R body = response.body();
@@ -415,10 +415,10 @@ final class FanOut<Q, R> {
       if (claim.getOutstandingRequests().isEmpty()) {
         settleClaim(claim, List.of());
         claims.addAll(
-            ClaimRouter.routeByMap(claim, map, plan.index().id(), plan.newestGeneration()));
+            PartitionRouter.routeByMap(claim, map, plan.index().id(), plan.newestGeneration()));
       } else {
         // A stalled request may still answer, so its claim has to stay.
-        claim.resetReplicas(ClaimRouter.addKnownReplicas(claim.getLocation(), map).replicas());
+        claim.resetReplicas(PartitionRouter.addKnownReplicas(claim.getLocation(), map).replicas());
       }
     }
   }

@@ -19,8 +19,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Derives the claims that follow from a shard's reply or from a newer cluster map. Stateless. */
-final class ClaimRouter {
-  private ClaimRouter() {}
+final class PartitionRouter {
+  private PartitionRouter() {}
 
   /**
    * Returns claims for everything that {@code cover}, the accepted reply to {@code claim}, leaves
