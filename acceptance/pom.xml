@@ -56,8 +56,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- These tests mostly wait for their nodes: one class at a time for every ten cores. -->
-          <forkCount>0.1C</forkCount>
+          <!-- These tests mostly wait for their nodes: one class at a time for every six cores. -->
+          <forkCount>0.17C</forkCount>
         </configuration>
       </plugin>
     </plugins>

@@ -57,6 +57,13 @@
           </compilerArgs>
         </configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Every later module waits for these tests, which mostly use one thread. -->
+          <forkCount>0.13C</forkCount>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -39,4 +39,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A simulation uses one thread, and this module should end before acceptance does. -->
+          <forkCount>0.07C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
