@@ -19,6 +19,10 @@ class SearchFeatureVersionTest {
       """
       {"aggs": {"prices": {"terms": {"field": "price", "order": {"%s": "asc"}}, "aggs": {
         "summary": {"stats": {"field": "price"}},
+        "kinds.value": {"cardinality": {"field": "price"}},
+        "some.doc_count": {"filter": {"match_all": {}}},
+        "high.value": {"filter": {"match_all": {}}},
+        "least.value": {"min": {"field": "price"}},
         "high": {"max": {"field": "price"}},
         "all": {"filter": {"match_all": {}}, "aggs": {"low": {"min": {"field": "price"}}}}}}}}
       """;
@@ -40,13 +44,30 @@ class SearchFeatureVersionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"summary.min", "high", "high.value", "all.doc_count", "all>_count"})
+  @ValueSource(
+      strings = {
+        "summary.min",
+        "high",
+        "high.value",
+        "all.doc_count",
+        "all>_count",
+        "least.value",
+        "kinds.value.value"
+      })
   void version3AcceptsOrder(String path) {
     assertThat(fixture.search(ORDERED_TERMS.formatted(path)).listIds()).containsExactly("0");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"summary[min]", "high[value]", "all[doc_count]", "all>low"})
+  @ValueSource(
+      strings = {
+        "summary[min]",
+        "high[value]",
+        "all[doc_count]",
+        "all>low",
+        "kinds.value",
+        "some.doc_count"
+      })
   void orderNeedsVersion4(String path) {
     assertNeedsVersion4(ORDERED_TERMS.formatted(path));
   }

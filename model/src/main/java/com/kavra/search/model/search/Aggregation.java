@@ -33,8 +33,7 @@ public sealed interface Aggregation {
   /** Throws a 400 if a node that is limited to {@code version} cannot parse this aggregation. */
   default void checkSupported(FeatureVersion version) {
     for (BucketOrder criterion : order()) {
-      if (criterion instanceof BucketOrder.Metric metric
-          && (metric.path().size() > 1 || metric.usesBrackets())) {
+      if (criterion instanceof BucketOrder.Metric metric && metric.needsVersion4()) {
         version.checkSupports(FeatureVersion.V4, "a path in [order]");
       }
     }

@@ -20,9 +20,9 @@ public sealed interface BucketOrder {
    *     aggregations, to a metric, or to a cardinality or filter aggregation, whose count is
    *     compared
    * @param value which of its values is compared; never {@code STATS}
-   * @param usesBrackets whether the request names the value as in {@code price[min]}
+   * @param needsVersion4 whether release 0.3.0 cannot parse the path as the request writes it
    */
   record Metric(
-      List<Integer> path, Aggregation.MetricType value, boolean descending, boolean usesBrackets)
+      List<Integer> path, Aggregation.MetricType value, boolean descending, boolean needsVersion4)
       implements BucketOrder {}
 }

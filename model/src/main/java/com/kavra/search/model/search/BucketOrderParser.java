@@ -71,9 +71,13 @@ final class BucketOrderParser {
     return order;
   }
 
-  /** Resolves {@code path} below the single-bucket aggregations at {@code parentIndexes}. */
+  /**
+   * Resolves {@code path} below the single-bucket aggregations at {@code parentIndexes}. If it is
+   * ambiguous, the meaning that release 0.3.0 gives it wins.
+   */
   private static @Nullable BucketOrder findMetric(
       String path, List<Integer> parentIndexes, List<Aggregation> children, boolean descending) {
+    BucketOrder version4Order = null;
     for (int index = 0; index < children.size(); index++) {
       Aggregation child = children.get(index);
       if (!path.startsWith(child.name())) {
@@ -83,13 +87,27 @@ final class BucketOrderParser {
       List<Integer> indexes = Stream.concat(parentIndexes.stream(), Stream.of(index)).toList();
       MetricType value = findValue(child, suffix.replaceFirst("^\\[(\\w+)]$", ".$1"));
       if (value != null) {
-        return new BucketOrder.Metric(indexes, value, descending, suffix.startsWith("["));
+        if (parentIndexes.isEmpty() && isVersion3Path(child, suffix)) {
+          return new BucketOrder.Metric(indexes, value, descending, /* needsVersion4= */ false);
+        }
+        if (version4Order == null) {
+          version4Order =
+              new BucketOrder.Metric(indexes, value, descending, /* needsVersion4= */ true);
+        }
       }
       if (child instanceof Aggregation.SingleBucket && suffix.startsWith(">")) {
         return findMetric(suffix.substring(1), indexes, child.subAggregations(), descending);
       }
     }
-    return null;
+    return version4Order;
+  }
+
+  /** Release 0.3.0 removes a count's suffix from the path before it compares the name. */
+  private static boolean isVersion3Path(Aggregation aggregation, String suffix) {
+    return suffix.isEmpty()
+        ? aggregation instanceof Aggregation.Metric
+            || Stream.of(".value", ".doc_count").noneMatch(aggregation.name()::endsWith)
+        : !suffix.startsWith("[");
   }
 
   private static @Nullable MetricType findValue(Aggregation aggregation, String suffix) {
