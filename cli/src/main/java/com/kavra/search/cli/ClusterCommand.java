@@ -2,6 +2,7 @@ package com.kavra.search.cli;
 
 import com.google.common.collect.ImmutableMap;
 import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.cli.local.Installation;
 import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.cli.local.LocalClusterSettings;
 import com.kavra.search.cli.local.LocalNode;
@@ -122,13 +123,20 @@ final class ClusterCommand {
   @Command(name = "restart", description = "Restarts a node, or starts it if it is dead.")
   void restartNode(
       @Mixin DirectoryOption directory,
-      @Option(names = "--node", paramLabel = "NAME", required = true) String name)
+      @Option(names = "--node", paramLabel = "NAME", required = true) String name,
+      @Option(
+              names = "--home",
+              paramLabel = "DIRECTORY",
+              description = "Another release to start it from, for a rollback.")
+          @Nullable Path home)
       throws IOException {
     LocalCluster cluster = directory.openCluster();
     LocalNode node = findNode(cluster, name);
     cluster.checkRunningReleases();
+    Installation installation =
+        home == null ? Installation.getCurrent() : Installation.fromDirectory(home);
     node.stop();
-    cluster.startNodes(List.of(node));
+    cluster.startNode(node, installation);
     printReady(List.of(node));
   }
 

@@ -3,11 +3,13 @@ package com.kavra.search.benchmark.deployment;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs Kavra Search through {@code kavra cluster}, as an operator would. */
 public final class KavraCluster implements LaunchedCluster {
@@ -29,6 +31,9 @@ public final class KavraCluster implements LaunchedCluster {
     }
     if (settings.heap() != null) {
       arguments.addAll(List.of("--heap", settings.heap()));
+    }
+    if (Files.notExists(settings.directory().getNodeDirectory(0))) {
+      arguments.add("--set=path.repo=" + settings.directory().path().resolve("repositories"));
     }
     runClusterCommand("start", arguments);
   }
@@ -57,6 +62,25 @@ public final class KavraCluster implements LaunchedCluster {
     runClusterCommand("restart", List.of("--node", ClusterDirectory.getNodeName(nodeIndex)));
   }
 
+  /** Stops a node gracefully, and starts it from this build. */
+  public void upgradeNode(int nodeIndex) {
+    runClusterCommand(null, "restart", List.of("--node", ClusterDirectory.getNodeName(nodeIndex)));
+  }
+
+  /** Stops a node gracefully, and starts it from the build that launched the cluster. */
+  public void rollBackNode(int nodeIndex) {
+    // The launcher of release 0.3.0 refuses a cluster in which another release runs.
+    runClusterCommand(
+        null,
+        "restart",
+        List.of(
+            "--node", ClusterDirectory.getNodeName(nodeIndex), "--home=" + settings.kavraHome()));
+  }
+
+  public boolean isOtherBuild() {
+    return settings.kavraHome() != null;
+  }
+
   /** Deletes the data directory of a node that is not running. */
   public void deleteNodeData(int nodeIndex) throws IOException {
     MoreFiles.deleteRecursively(
@@ -72,7 +96,11 @@ public final class KavraCluster implements LaunchedCluster {
   }
 
   private void runClusterCommand(String subcommand, List<String> arguments) {
-    Path home = settings.kavraHome();
+    runClusterCommand(settings.kavraHome(), subcommand, arguments);
+  }
+
+  /** Uses the launcher in {@code home}, or that of this build for null. */
+  private void runClusterCommand(@Nullable Path home, String subcommand, List<String> arguments) {
     String launcher =
         home == null ? System.getProperty(LAUNCHER_PROPERTY) : home.resolve("bin/kavra").toString();
     if (launcher == null) {

@@ -52,6 +52,10 @@ public final class ScenarioCluster {
     return client;
   }
 
+  String getIndex() {
+    return index;
+  }
+
   int getNodeCount() {
     return client.getAllUrls().size();
   }

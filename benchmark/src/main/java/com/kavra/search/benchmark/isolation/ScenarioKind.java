@@ -22,6 +22,7 @@ public enum ScenarioKind {
   WRITE_OVERLOAD(Variant.UPDATES_ALONE),
   RAMP_AFTER_LOAD,
   ROLLING_RESTART,
+  ROLLING_UPGRADE,
   EMPTY_DISK,
   CLUSTER_CRASH,
   STALLED_NODE,
@@ -78,6 +79,7 @@ public enum ScenarioKind {
             new OverloadScenario(context, criteria, peakVariant, RequestClass.WRITE).runPhases();
         case RAMP_AFTER_LOAD -> coldNode.runRampAfterLoad();
         case ROLLING_RESTART -> coldNode.runRollingRestart(context.cluster().getLaunchedCluster());
+        case ROLLING_UPGRADE -> new UpgradeScenario(context, criteria, runner).runPhases();
         case EMPTY_DISK -> coldNode.runEmptyDiskRejoin();
         case CLUSTER_CRASH -> coldNode.runClusterCrash();
         case STALLED_NODE -> slowNode.runPhase(NodeSlowdown.STALLS);

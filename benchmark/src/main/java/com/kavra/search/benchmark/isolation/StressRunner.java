@@ -48,6 +48,15 @@ final class StressRunner {
     return context.createPlan(Variant.MAIN, MAX_PHASE_DURATION);
   }
 
+  /** Like {@link #createMainPlan()}, at {@code loadShare} of the peak rate. */
+  TrafficPlan createMainPlan(double loadShare) {
+    return new TrafficPlan(
+        Variant.MAIN,
+        TrafficPlan.Purpose.FIXED_RATE,
+        loadShare * context.peakRate(),
+        MAX_PHASE_DURATION);
+  }
+
   /** Runs {@code plan} until it or {@code steps} ends. The steps may add to the criteria. */
   @CanIgnoreReturnValue
   RunResult runPhase(String phase, TrafficPlan plan, Steps steps) {

@@ -42,7 +42,9 @@ final class AotCache {
     List<String> command = NodeCommandLine.createTrainingCommand(outputFile);
     command.addAll(
         List.of("--dir", dataDirectory.toString(), "--base-port", Integer.toString(basePort)));
-    Process training = NodeCommandLine.startProcess(command, directory.resolve("training.log"));
+    Process training =
+        NodeCommandLine.startProcess(
+            Installation.getCurrent(), command, directory.resolve("training.log"));
     if (!Polling.waitUntil(TRAINING_TIMEOUT, () -> !training.isAlive())) {
       training.destroyForcibly().onExit().join();
     }

@@ -170,16 +170,27 @@ public final class LocalCluster {
     launchAndWait(nodes, List.of());
   }
 
+  /** Starts a stopped node, and waits until it serves. */
+  public void startNode(LocalNode node, Installation installation) throws IOException {
+    node.waitUntilServing(START_TIMEOUT, launchNode(node, installation, List.of()).toHandle());
+  }
+
   /** Starts {@code node} without waiting for it. */
   public Process launchNode(LocalNode node, List<String> extraArguments) throws IOException {
+    return launchNode(node, Installation.getCurrent(), extraArguments);
+  }
+
+  private Process launchNode(LocalNode node, Installation installation, List<String> extraArguments)
+      throws IOException {
     FreePorts.checkNodePorts(node);
     List<LocalNode> nodes = getNodes();
     String seeds =
         nodes.stream().limit(SEED_COUNT).map(LocalNode::getTransportAddress).collect(joining(","));
-    List<String> command = NodeCommandLine.create(settings, node.index(), nodes.size(), aotCache);
+    List<String> command =
+        NodeCommandLine.create(installation, settings, node.index(), nodes.size(), aotCache);
     command.addAll(List.of("--set", "cluster.seeds=" + seeds));
     command.addAll(extraArguments);
-    return node.launch(command);
+    return node.launch(installation, command);
   }
 
   /** Throws if a release before 0.3.0 runs, because no node of this release could join it. */

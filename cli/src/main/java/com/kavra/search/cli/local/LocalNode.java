@@ -162,11 +162,11 @@ public record LocalNode(int index, Path directory, int httpPort) {
   }
 
   /** Starts {@code nodeCommand} with this node's configuration, without waiting for it. */
-  Process launch(List<String> nodeCommand) throws IOException {
+  Process launch(Installation installation, List<String> nodeCommand) throws IOException {
     List<String> command = new ArrayList<>(nodeCommand);
     command.addAll(List.of("--config", getConfigFile().toString()));
     command.addAll(List.of("--set", "data.directory=" + getDataDirectory()));
-    Process process = NodeCommandLine.startProcess(command, getLogFile());
+    Process process = NodeCommandLine.startProcess(installation, command, getLogFile());
     Files.writeString(getPidFile(), process.pid() + "\n");
     return process;
   }

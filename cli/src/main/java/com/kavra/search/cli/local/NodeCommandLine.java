@@ -21,7 +21,11 @@ final class NodeCommandLine {
 
   /** Returns the command up to and including {@code kavra node}. */
   static List<String> create(
-      LocalClusterSettings settings, int nodeIndex, int nodeCount, AotCache aotCache) {
+      Installation installation,
+      LocalClusterSettings settings,
+      int nodeIndex,
+      int nodeCount,
+      AotCache aotCache) {
     List<String> command = new ArrayList<>();
     if (System.getProperty("os.name").equals("Linux")) {
       // A session of its own keeps the node running when the terminal closes. It is also a
@@ -34,38 +38,44 @@ final class NodeCommandLine {
     }
     List<String> jvmOptions = new ArrayList<>();
     if (hasDedicatedCores(settings, nodeCount)) {
-      jvmOptions.add(getOptionFileArgument("dedicated-node.options"));
+      jvmOptions.add(installation.getOptionFileArgument("dedicated-node.options"));
       jvmOptions.add("-XX:ActiveProcessorCount=" + countCoresPerNode(settings, nodeCount));
       if (settings.heap() != null) {
         jvmOptions.addAll(List.of("-Xms" + settings.heap(), "-XX:+AlwaysPreTouch"));
       }
     } else {
-      jvmOptions.add(getOptionFileArgument(SHARED_OPTIONS_FILE_NAME));
+      jvmOptions.add(installation.getOptionFileArgument(SHARED_OPTIONS_FILE_NAME));
       jvmOptions.addAll(aotCache.getJvmOptions());
     }
     jvmOptions.add("-Xmx" + (settings.heap() != null ? settings.heap() : computeHeap(nodeCount)));
-    command.addAll(createJavaCommand(jvmOptions, "node"));
+    command.addAll(createJavaCommand(installation, jvmOptions, "node"));
     return command;
   }
 
   /** Returns the command up to and including {@code kavra train}, for nodes that share cores. */
   static List<String> createTrainingCommand(Path cacheFile) {
+    Installation installation = Installation.getCurrent();
     return createJavaCommand(
+        installation,
         List.of(
-            getOptionFileArgument(SHARED_OPTIONS_FILE_NAME),
+            installation.getOptionFileArgument(SHARED_OPTIONS_FILE_NAME),
             "-XX:AOTCacheOutput=" + cacheFile,
             "-Xmx" + MIN_HEAP_MEGABYTES + "m"),
         "train");
   }
 
-  /** Starts {@code command} with this process's class path, and appends its output to a file. */
-  static Process startProcess(List<String> command, Path logFile) throws IOException {
+  /**
+   * Starts {@code command} with the class path of {@code installation}, and appends its output to a
+   * file.
+   */
+  static Process startProcess(Installation installation, List<String> command, Path logFile)
+      throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
     // Not an argument, because the JDK truncates the command line that identifies a node's process.
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", installation.classPath());
     return builder.start();
   }
 
@@ -77,10 +87,11 @@ final class NodeCommandLine {
     return settings.getCoreCount() / nodeCount;
   }
 
-  private static List<String> createJavaCommand(List<String> jvmOptions, String subcommand) {
+  private static List<String> createJavaCommand(
+      Installation installation, List<String> jvmOptions, String subcommand) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(getOptionFileArgument("jvm.options"));
+    command.add(installation.getOptionFileArgument("jvm.options"));
     command.addAll(jvmOptions);
     Splitter.on(' ')
         .omitEmptyStrings()
@@ -88,10 +99,6 @@ final class NodeCommandLine {
         .forEach(command::add);
     command.addAll(List.of("com.kavra.search.cli.KavraCommand", subcommand));
     return command;
-  }
-
-  private static String getOptionFileArgument(String fileName) {
-    return "@" + Path.of(System.getProperty("kavra.home"), "config", fileName);
   }
 
   /** Divides a third of the machine's memory among the nodes. */
