@@ -78,7 +78,27 @@ final class GoldenFormatTest {
 
   @Test
   void engineFilesKeepTheirFormatVersions(@TempDir Path directory) throws IOException {
-    assertOutputs("file.engine", GoldenOutputs.listEngineFileHeaders(directory));
+    assertOutputs("file.engine", GoldenEngineFiles.listFormatVersions(directory));
+  }
+
+  @Test
+  void engineFilesKeepTheirContent(@TempDir Path directory) throws IOException {
+    assertOutputs("file.engine_content", GoldenEngineFiles.describeFiles(directory));
+  }
+
+  @Test
+  void logFilesKeepTheirBytes(@TempDir Path directory) throws IOException {
+    assertOutputs("file.log", GoldenEncodings.encodeLogFiles(directory));
+  }
+
+  @Test
+  void sessionTableKeepsItsBytes() throws IOException {
+    assertOutputs("file.session_table", GoldenEncodings.encodeSessionTable());
+  }
+
+  @Test
+  void framesKeepTheirBytes() throws IOException {
+    assertOutputs("transport.frames", GoldenEncodings.encodeFrames());
   }
 
   private static void assertOutputs(String name, Map<String, String> outputsByInput)

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.CorruptLogException;
+import com.kavra.search.replication.UnsupportedFormatException;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -184,6 +188,21 @@ final class LogStoreTest implements LogStore.Listener {
 
     otherLog.evict(1);
     assertThat(store.hasMemoryFor(List.of(largeEntry))).isTrue();
+  }
+
+  @Test
+  void segmentOfALaterReleaseIsUnsupportedAndStaysUnchanged() throws IOException {
+    appendEntries(1, 2);
+    Path file = DurableFiles.listDirectory(directory).getFirst();
+    int checksumOffset = 29;
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+    content.putInt(Integer.BYTES, 2);
+    content.putInt(checksumOffset, Crc32c.computeChecksum(content.array(), 0, checksumOffset));
+    Files.write(file, content.array());
+
+    assertThatThrownBy(() -> reopen(LogCheckpoint.EMPTY))
+        .isInstanceOf(UnsupportedFormatException.class);
+    assertThat(Files.readAllBytes(file)).isEqualTo(content.array());
   }
 
   private void reopen(LogCheckpoint checkpoint) throws IOException {
