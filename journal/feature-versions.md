@@ -26,8 +26,20 @@ only requires the version, and uses it once every member has stored that map und
 Hand-written samples would miss new types. The test finds message types by reflection, generates 500 seeded values of each, and
 keeps those that show a new record, component or enum constant: 600 KB for version 3. It stores the decoded scalars too, because a
 round trip cannot see a swap in both reader and writer. Version 3 was recorded by compiling the test against the jars of 740e0825,
-with `EntryVersion` for `FeatureVersion`. The goldens pin Smile names, so no record needed an annotation. Of engine files only the
-headers are pinned.
+with `EntryVersion` for `FeatureVersion`. The goldens pin Smile names, so no record needed an annotation.
+
+Log files, the session table, frames and the bodies of engine files were added later, from fixed values on the same jars. Twelve
+runs of 0.3.0 gave one hash for five of the eight engine formats, one length for postings and segment metadata, and two lengths for the
+term dictionary. The co-occurrence file has no golden.
+
+## Removing old entries
+
+A checkpoint alone removes nothing: 32 MiB of log are retained, and only whole files are deleted. A restart would find the old
+entries again, and send them to a joiner. So a replica that has applied a command below its shard's version starts a new log file, writes a
+checkpoint, and releases the files before it. No marker is stored; after a restart the first command of the log shows whether that is
+still to do. A lagging follower or a checkpoint lease delays the deletion. The test's first guess of 10 s failed in 7 of 40 cases that pass within 30 s.
+An eighth was a bug: the new file started after an uncommitted entry, whose replacement deleted that file. The metadata log is left alone, since its entries have no versioned rules. `finalized` does not wait for the deletion, so a release that
+drops the old rules must still refuse such an entry.
 
 ## The JDK's Unicode data
 

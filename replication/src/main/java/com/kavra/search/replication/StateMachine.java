@@ -1,5 +1,6 @@
 package com.kavra.search.replication;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.replication.files.FileSet;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -91,6 +92,16 @@ public interface StateMachine<R> {
 
   /** Called about once a second, with the monotonic time. An exception stops the replica. */
   default void onTick(long nowNanos) {}
+
+  /** Returns the version whose rules apply to {@code command}. It must be quick. */
+  default FeatureVersion decodeCommandVersion(byte[] command) {
+    return FeatureVersion.LATEST;
+  }
+
+  /** Returns the version below which applied commands are checkpointed and removed from the log. */
+  default FeatureVersion getMinRetainedVersion() {
+    return FeatureVersion.V1;
+  }
 
   /** Returns whether a new checkpoint would free much disk space, even with no new command. */
   default boolean isCheckpointWasteful() {

@@ -65,6 +65,7 @@ final class CheckpointWriter {
   private final StateMachine<?> stateMachine;
   private final Supplier<GroupCheckpoint> appliedState;
 
+  private final ObsoleteEntryTracker obsoleteEntries;
   private final Map<NodeId, Lease> leases = new TreeMap<>();
 
   /** Applied indexes, oldest first, that divide the retained bytes into equal parts. */
@@ -91,8 +92,13 @@ final class CheckpointWriter {
     this.log = log;
     this.stateMachine = stateMachine;
     this.appliedState = appliedState;
+    this.obsoleteEntries = new ObsoleteEntryTracker(log, stateMachine);
     this.durableCheckpoint = recoveredCheckpoint;
     this.nextAttemptNanos = context.getMonotonicNanos();
+  }
+
+  void recordAppliedCommand(byte[] command) {
+    obsoleteEntries.recordCommand(command);
   }
 
   void recordAppliedEntry(LogEntry entry) {
@@ -124,11 +130,18 @@ final class CheckpointWriter {
         endLease(peer);
       }
     }
+    obsoleteEntries.onTick();
+    boolean hasObsoleteEntries =
+        durableCheckpoint.getIndex()
+            < Math.min(obsoleteEntries.getLastObsoleteIndex(), appliedState.get().getIndex());
     boolean isIdle = nowNanos - lastApplyNanos > IDLE_DELAY_NANOS;
     if (((isIdle || log.isCheckpointSpaceScarce())
             && bytesSinceCheckpoint > settings.checkpointLogBytes() / IDLE_THRESHOLD_DIVISOR)
+        || hasObsoleteEntries
         || (lastOperation.isDone() && stateMachine.isCheckpointWasteful())) {
       startBackgroundCheckpoint();
+    } else if (log.getFirstIndex() <= obsoleteEntries.getLastObsoleteIndex()) {
+      truncateLog();
     }
   }
 
@@ -324,8 +337,11 @@ final class CheckpointWriter {
     long firstRetainedIndex = durableCheckpoint.getIndex() + 1;
     boolean hasFullRetention = retentionMarks.size() == MARKS_PER_RETENTION;
     if (!log.isCheckpointSpaceScarce()) {
-      firstRetainedIndex =
-          Math.min(firstRetainedIndex, hasFullRetention ? retentionMarks.element() : 1);
+      long retentionIndex =
+          Math.max(
+              hasFullRetention ? retentionMarks.element() : 1,
+              obsoleteEntries.getLastObsoleteIndex() + 1);
+      firstRetainedIndex = Math.min(firstRetainedIndex, retentionIndex);
     }
     for (Lease lease : leases.values()) {
       firstRetainedIndex = Math.min(firstRetainedIndex, lease.neededIndex);

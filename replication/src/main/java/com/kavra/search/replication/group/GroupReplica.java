@@ -518,6 +518,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
           isReplayPrepared = true;
         }
         leadership.recordResult(entry, stateMachine.apply(entry.index(), command));
+        checkpointWriter.recordAppliedCommand(command);
       }
       case GroupRecord.Voters record ->
           appliedLog.setVoters(voters.withVoters(record, entry.index()));
@@ -576,6 +577,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     try {
       stateMachine.onTick(context.getMonotonicNanos());
+      checkpointWriter.onTick();
     } catch (RuntimeException e) {
       stopAfterFailure(e);
       return;
@@ -588,7 +590,6 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     context.executor().execute(this::applyCommittedEntries);
     leadership.expireReports();
     waiveCheckpointIfUnavailable();
-    checkpointWriter.onTick();
     checkpointInstaller.onTick();
     leadership.runIfLeader(
         leader ->

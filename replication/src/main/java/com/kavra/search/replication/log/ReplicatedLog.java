@@ -67,7 +67,16 @@ public interface ReplicatedLog {
 
   CompletableFuture<Void> transferLeadership(NodeId target);
 
+  /** Returns the index of the first entry that has not been discarded. */
+  long getFirstIndex();
+
   LogPosition getLastPosition();
+
+  /**
+   * Returns the last position, and puts later entries in a new file, so that {@link #truncate} can
+   * remove exactly those up to it.
+   */
+  LogPosition startSegment();
 
   /**
    * Returns the voters of the newest stored configuration, which may be unapplied or uncommitted.

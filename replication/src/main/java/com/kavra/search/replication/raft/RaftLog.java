@@ -156,6 +156,21 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long getFirstIndex() {
+    synchronized (store) {
+      return store.getOutline().getBaseIndex() + 1;
+    }
+  }
+
+  @Override
+  public LogPosition startSegment() {
+    synchronized (store) {
+      store.startSegment();
+      return member.getLastPosition();
+    }
+  }
+
+  @Override
   public LogPosition getLastPosition() {
     synchronized (store) {
       return member.getLastPosition();

@@ -120,6 +120,16 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public long getFirstIndex() {
+    return log.getFirstIndex();
+  }
+
+  @Override
+  public LogPosition startSegment() {
+    return log.startSegment();
+  }
+
+  @Override
   public LogPosition getLastPosition() {
     return log.getLastPosition();
   }

@@ -4,8 +4,11 @@ import static com.kavra.search.model.FeatureVersion.V3;
 import static com.kavra.search.model.FeatureVersion.V4;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.jimfs.Jimfs;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -17,10 +20,14 @@ import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +155,7 @@ final class UpgradeScenarioTest {
     assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(V4);
     assertThat(scenario.cluster.getNewestMap().getFeatureVersion()).isEqualTo(V3);
     assertThat(scenario.getMetadata(scenario.source).getFeatureVersion()).isEqualTo(V3);
+    assertThat(readStoredVersions(scenario)).containsExactly(V3);
     stores.release();
     assertFinalizes(scenario);
   }
@@ -185,6 +193,32 @@ final class UpgradeScenarioTest {
                 .flatMap(node -> node.getReplicas().stream())
                 .allMatch(
                     replica -> replica.getStateMachine().getMetadata().getFeatureVersion() == V4));
+    // A peer's checkpoint lease retains entries for up to 20 s.
+    for (int second = 0; second < 30 && readStoredVersions(scenario).contains(V3); second++) {
+      scenario.simulator.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(readStoredVersions(scenario)).isSubsetOf(V4);
+  }
+
+  /** Reads copies of the shards' log files, because reading a log also repairs its tail. */
+  private static Set<FeatureVersion> readStoredVersions(Scenario scenario) {
+    Set<FeatureVersion> versions = EnumSet.noneOf(FeatureVersion.class);
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      for (Path file : MoreFiles.fileTraverser().breadthFirst(node.getDataDirectory())) {
+        if (file.toString().matches(".*/shard-.*\\.log")) {
+          try (FileSystem copies = Jimfs.newFileSystem()) {
+            Files.copy(file, Files.createDirectory(copies.getPath("/log")).resolve("copy.log"));
+            node.getClusterNode()
+                .getReplicationService()
+                .getStoredCommands(copies.getPath("/"))
+                .forEachCommand((command, _) -> versions.add(ShardEntry.decodeVersion(command)));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        }
+      }
+    }
+    return versions;
   }
 
   /** Release 0.3.0 reads only format version 1 of this file. */

@@ -346,6 +346,18 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   }
 
   @Override
+  public FeatureVersion decodeCommandVersion(byte[] command) {
+    return ShardEntry.decodeVersion(command);
+  }
+
+  /** Before its first finalization, a shard keeps the evidence that {@link ReplayLimit} needs. */
+  @Override
+  public FeatureVersion getMinRetainedVersion() {
+    FeatureVersion version = getMetadata().getFeatureVersion();
+    return version == FeatureVersion.IMPLICIT ? FeatureVersion.V1 : version;
+  }
+
+  @Override
   public boolean isCheckpointWasteful() {
     return getEngine().isCheckpointWasteful();
   }

@@ -92,13 +92,20 @@ final class LogFiles implements Closeable {
 
   /** Writes {@code entries}, which follow an entry of {@code previousTerm}, without an fsync. */
   synchronized void append(List<LogEntry> entries, long previousTerm) throws IOException {
+    if (segments.getLast().getLength() >= segmentBytes) {
+      startSegment(previousTerm);
+    }
+    segments.getLast().append(entries, segmentBytes / PREALLOCATIONS_PER_SEGMENT);
+  }
+
+  /** Ends the last segment, whose last entry has {@code previousTerm}, unless it is empty. */
+  synchronized void startSegment(long previousTerm) throws IOException {
     Segment last = segments.getLast();
-    if (last.getLength() >= segmentBytes) {
+    if (last.getNextIndex() > last.getFirstIndex()) {
       last.sync();
       segments.add(Segment.create(directory, last.getNextIndex(), previousTerm));
       last.seal(/* withSuccessor= */ true);
     }
-    segments.getLast().append(entries, segmentBytes / PREALLOCATIONS_PER_SEGMENT);
   }
 
   synchronized void sync() throws IOException {

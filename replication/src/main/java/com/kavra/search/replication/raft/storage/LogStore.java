@@ -309,6 +309,14 @@ public final class LogStore {
     }
   }
 
+  /** Puts the entries after the last one in a new file. */
+  public void startSegment() {
+    long previousTerm = outline.getLastTerm();
+    enqueueOperation(() -> files.startSegment(previousTerm));
+    // The previous file may hold only discarded entries.
+    discardFilesBefore(outline.getBaseIndex() + 1);
+  }
+
   /** Removes the uncommitted entries from {@code index} on. */
   public void truncateFrom(long index) {
     outline.truncateFrom(index);
@@ -322,13 +330,17 @@ public final class LogStore {
   public void discardBefore(long index) {
     if (index - 1 > outline.getBaseIndex()) {
       outline.discardBefore(index);
-      enqueueOperation(
-          () -> {
-            if (files.discardBefore(index)) {
-              diskExecutor.execute(this::deleteDiscardedFiles);
-            }
-          });
+      discardFilesBefore(index);
     }
+  }
+
+  private void discardFilesBefore(long index) {
+    enqueueOperation(
+        () -> {
+          if (files.discardBefore(index)) {
+            diskExecutor.execute(this::deleteDiscardedFiles);
+          }
+        });
   }
 
   /** Discards every entry, and continues after the durable {@code checkpoint}. */
