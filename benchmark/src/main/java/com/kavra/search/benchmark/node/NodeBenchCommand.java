@@ -131,6 +131,7 @@ public final class NodeBenchCommand implements Callable<Integer> {
           new TrafficContext(
               shard, new ExpectedState(listings), new SeenTexts(), new LatencyRecorder(), checks);
       new Run(
+              voters,
               startCoordinators(context, closer),
               context.recorder(),
               closer.register(new NodeMonitor(voters)))
@@ -189,12 +190,18 @@ public final class NodeBenchCommand implements Callable<Integer> {
 
   /** The warm-up and the steps, between which the traffic never stops. */
   private final class Run {
+    private final ShardVoters voters;
     private final List<Coordinator> coordinators;
     private final LatencyRecorder recorder;
     private final NodeMonitor monitor;
     private long lastSampleNanos = System.nanoTime();
 
-    Run(List<Coordinator> coordinators, LatencyRecorder recorder, NodeMonitor monitor) {
+    Run(
+        ShardVoters voters,
+        List<Coordinator> coordinators,
+        LatencyRecorder recorder,
+        NodeMonitor monitor) {
+      this.voters = voters;
       this.coordinators = coordinators;
       this.recorder = recorder;
       this.monitor = monitor;
@@ -240,10 +247,13 @@ public final class NodeBenchCommand implements Callable<Integer> {
       Uninterruptibles.sleepUninterruptibly(
           Duration.ofSeconds(1).minusNanos(System.nanoTime() - startNanos));
       lastSampleNanos = System.nanoTime();
+      LatencyRecorder.Interval interval = recorder.takeInterval();
+      if (!interval.failures().isEmpty()) {
+        // A node that stalls transfers its leadership, and all updates are sent to this node.
+        var _ = voters.transferLeadership();
+      }
       return new Window(
-          (double) (lastSampleNanos - startNanos) / 1e9,
-          recorder.takeInterval(),
-          monitor.measureUsage());
+          (double) (lastSampleNanos - startNanos) / 1e9, interval, monitor.measureUsage());
     }
   }
 }

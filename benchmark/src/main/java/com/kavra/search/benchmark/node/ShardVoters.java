@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.NIOFSDirectory;
 
@@ -46,11 +47,13 @@ final class ShardVoters {
 
   private final NodeProcess node;
   private final Transport transport;
+  private final ThreadSerialExecutor executor = new ThreadSerialExecutor("leadership");
 
   /** Starts the processes in {@code directory}, and registers them with {@code closer}. */
   ShardVoters(NodeOptions options, Path directory, Transport transport, Closer closer)
       throws IOException {
     this.transport = transport;
+    closer.register(executor::close);
     // The measured node founds the cluster, which therefore has the feature version of its build.
     node =
         closer.register(
@@ -106,12 +109,17 @@ final class ShardVoters {
     ClusterMap map = downloadMap();
     map.getNodes()
         .forEach(member -> transport.setAddress(member.id(), member.getTransportAddress()));
-    try (ThreadSerialExecutor executor = new ThreadSerialExecutor("leadership")) {
-      new ShardClient(transport, new FixedMapSource(map), executor)
-          .transferLeadership(getShard(map), getNodeId(map))
-          .join();
-    }
+    transferLeadership().join();
     return startDuration;
+  }
+
+  /** Makes the measured node the leader, unless it is. */
+  CompletableFuture<?> transferLeadership() {
+    return MapExchange.downloadMap(transport, node.getTransportAddress(), MAP_TIMEOUT)
+        .thenCompose(
+            map ->
+                new ShardClient(transport, new FixedMapSource(map), executor)
+                    .transferLeadership(getShard(map), getNodeId(map)));
   }
 
   /** Returns the cluster map with the measured node as the only replica of the shard. */
