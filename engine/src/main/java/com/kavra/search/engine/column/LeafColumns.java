@@ -175,6 +175,12 @@ public final class LeafColumns {
         Math.max(liveDocuments.getSettledVersion(), tombstones.getSettledVersion()));
   }
 
+  /** Returns false only if {@code document} is the same as at log position {@code version}. */
+  public boolean mayHaveChangedSince(int document, long version) {
+    return revisions.hasBlockChangedSince(document * 2, version)
+        || getStatus(document, version) != getStatus(document, LATEST);
+  }
+
   public VersionedBits getLiveDocuments() {
     return liveDocuments;
   }
@@ -340,7 +346,7 @@ public final class LeafColumns {
   }
 
   /** Sets the status of a document in columns that no snapshot reads yet. */
-  private void initializeStatus(int document, DocumentStatus status) {
+  void initializeStatus(int document, DocumentStatus status) {
     updateCounts(document, status);
     liveDocuments.initialize(document, status == DocumentStatus.LIVE);
     tombstones.initialize(document, status == DocumentStatus.TOMBSTONE);

@@ -122,6 +122,11 @@ public final class VersionedArray {
     return lastChange.getAcquire() + 1;
   }
 
+  /** Returns whether the block of an existing entry was changed at or after {@code version}. */
+  boolean hasBlockChangedSince(int index, long version) {
+    return storage.heads[index >>> blockShift] >= version;
+  }
+
   /** Returns a reader of the values as of log position {@code version}. */
   public Reader openReader(long version) {
     return new Reader(this, version);

@@ -3,9 +3,12 @@ package com.kavra.search.engine.storage.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.storage.state.ColumnsCheckpointer;
 import com.kavra.search.engine.storage.state.ColumnsFile;
+import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSnapshot;
 import com.kavra.search.engine.storage.state.LeafView;
 import com.kavra.search.engine.storage.state.PartitionCounters;
@@ -18,8 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.RateLimitedIndexOutput;
 import org.apache.lucene.store.RateLimiter;
+import org.apache.lucene.util.IOConsumer;
 
 /**
  * A checkpoint or an export while it is written. The columns and the contents of its leaves are
@@ -27,44 +32,50 @@ import org.apache.lucene.store.RateLimiter;
  */
 final class CheckpointDirectory {
   /**
-   * A full shard has a gigabyte of columns. At the disk's own speed, they would delay the log's
+   * A full shard has gigabytes of columns. At the disk's own speed, they would delay the log's
    * syncs.
    */
   private static final double COLUMNS_MEBIBYTES_PER_SECOND = 96;
 
-  private final WorkingDirectory workingDirectory;
+  private final ColumnsCheckpointer.Target columnsTarget;
   private final Path path;
   private final List<Manifest.LeafEntry> entries = new ArrayList<>();
   private final RateLimiter rateLimiter =
       new RateLimiter.SimpleRateLimiter(COLUMNS_MEBIBYTES_PER_SECOND);
   private int columnsCount;
 
-  CheckpointDirectory(WorkingDirectory workingDirectory, Path path) {
-    this.workingDirectory = workingDirectory;
+  /**
+   * Must be called on the writer thread, so that the formats are those of the snapshot's version.
+   */
+  CheckpointDirectory(EngineContext context, Path path) {
     this.path = path;
+    this.columnsTarget =
+        new ColumnsCheckpointer.Target(
+            context.workingDirectory(), path, context.getFeatureVersion(), this::createColumnsFile);
   }
 
   void addColumns(LeafView view, long version) throws IOException {
-    ColumnsFile file = view.getOpenLeaf().getColumnsFile();
-    String baseName = Integer.toString(columnsCount);
-    if (file.tryLink(version, Files.createDirectories(path), baseName)) {
-      columnsCount++;
-      return;
-    }
-    addColumns(view.getOpenLeaf().getColumns(), view.getMaxDocument(), version);
-    if (!view.getOpenLeaf().isBuffered()) {
-      file.keepFile(workingDirectory, version, path, baseName);
-    }
+    Files.createDirectories(path);
+    view.getOpenLeaf()
+        .getColumnsCheckpointer()
+        .storeColumns(
+            columnsTarget, Integer.toString(columnsCount++), view.getMaxDocument(), version);
   }
 
   void addColumns(LeafColumns columns, int documentCount, long version) throws IOException {
+    createColumnsFile(
+        ColumnsFile.getFileName(Integer.toString(columnsCount++)),
+        ColumnsFile.FULL_FORMAT,
+        output -> columns.writeTo(output, documentCount, version));
+  }
+
+  private void createColumnsFile(String fileName, FileFormat format, IOConsumer<IndexOutput> body)
+      throws IOException {
     try (Directory directory = WorkingDirectory.openDirectory(path)) {
-      ColumnsFile.FORMAT.write(
+      format.write(
           directory,
-          ColumnsFile.getFileName(Integer.toString(columnsCount++)),
-          output ->
-              columns.writeTo(
-                  new RateLimitedIndexOutput(rateLimiter, output), documentCount, version));
+          fileName,
+          output -> body.accept(new RateLimitedIndexOutput(rateLimiter, output)));
     }
   }
 

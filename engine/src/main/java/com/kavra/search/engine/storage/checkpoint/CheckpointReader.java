@@ -2,7 +2,6 @@ package com.kavra.search.engine.storage.checkpoint;
 
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.buffer.BufferChunk;
-import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.storage.state.ColumnsFile;
@@ -137,11 +136,7 @@ public final class CheckpointReader {
       Manifest manifest = Manifest.read(directory);
       long columnBytes = 0;
       for (Manifest.LeafEntry entry : manifest.leaves()) {
-        columnBytes +=
-            ColumnsFile.FORMAT.read(
-                directory,
-                ColumnsFile.getFileName(entry.files().baseName()),
-                LeafColumns::measureStored);
+        columnBytes += ColumnsFile.measureColumns(directory, entry.files().baseName());
       }
       EngineMemory.Account reservation = reservationFunction.apply(columnBytes);
       SharedHeap.PROCESS.trimCache();

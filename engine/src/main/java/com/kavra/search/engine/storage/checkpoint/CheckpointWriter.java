@@ -21,7 +21,7 @@ public final class CheckpointWriter implements SnapshotWriter {
   public CheckpointWriter(
       EngineContext context, Path path, List<PartitionCounters> partitions, byte[] state) {
     this.context = context;
-    this.directory = new CheckpointDirectory(context.workingDirectory(), path);
+    this.directory = new CheckpointDirectory(context, path);
     this.partitions = partitions;
     this.state = state;
   }

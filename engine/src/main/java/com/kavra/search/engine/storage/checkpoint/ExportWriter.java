@@ -61,7 +61,7 @@ public final class ExportWriter implements SnapshotWriter {
     this.directories =
         requests.stream()
             .map(Request::path)
-            .map(path -> new CheckpointDirectory(context.workingDirectory(), path))
+            .map(path -> new CheckpointDirectory(context, path))
             .toList();
     this.dictionary = dictionary;
   }

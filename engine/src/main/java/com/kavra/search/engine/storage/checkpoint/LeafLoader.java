@@ -151,14 +151,26 @@ final class LeafLoader {
         context
             .settings()
             .getHelperCount(directory.fileLength(columnsName) / TYPICAL_COLUMN_BYTES_PER_DOCUMENT);
-    AtomicReference<LeafColumns> columns = new AtomicReference<>();
+    AtomicReference<ColumnsFile.LoadedColumns> columns = new AtomicReference<>();
     AtomicReference<LeafContent> content = new AtomicReference<>();
     try {
       createRunner(helperCount)
           .runAllReads(
               List.of(
-                  () -> columns.set(readColumns(columnsName)),
+                  () ->
+                      columns.set(
+                          ColumnsFile.readColumns(
+                              directory, entry.files().baseName(), context.undoLog())),
                   () -> content.set(openContent(entry.files(), createRunner(helperCount)))));
+      ColumnsFile.LoadedColumns loaded = requireNonNull(columns.get());
+      OpenLeaf leaf =
+          new OpenLeaf(
+              requireNonNull(content.get()),
+              loaded.columns(),
+              new IntOpenHashSet(entry.partitionOrdinals()),
+              closeExecutor);
+      leaf.getColumnsCheckpointer().adoptBase(workingDirectory, path, loaded);
+      return leaf;
     } catch (IOException | RuntimeException e) {
       LeafContent opened = content.get();
       if (opened != null) {
@@ -166,16 +178,6 @@ final class LeafLoader {
       }
       throw e;
     }
-    return new OpenLeaf(
-        requireNonNull(content.get()),
-        requireNonNull(columns.get()),
-        new IntOpenHashSet(entry.partitionOrdinals()),
-        closeExecutor);
-  }
-
-  private LeafColumns readColumns(String fileName) throws IOException {
-    return ColumnsFile.FORMAT.read(
-        directory, fileName, input -> LeafColumns.readFrom(input, context.undoLog()));
   }
 
   private LeafContent openContent(LeafFiles storedFiles, StepRunner runner) throws IOException {

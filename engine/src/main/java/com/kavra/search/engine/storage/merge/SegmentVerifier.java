@@ -54,7 +54,7 @@ public final class SegmentVerifier {
   private void verifyAndRelease(OpenLeaf segment) {
     try {
       segment.getContent().verifyChecksums();
-      segment.getColumnsFile().verifyChecksum();
+      segment.getColumnsCheckpointer().verifyChecksum(context.workingDirectory());
     } catch (IOException e) {
       context.workingDirectory().getDamageRecorder().recordDamage(e);
     } finally {

@@ -1,72 +1,77 @@
 package com.kavra.search.engine.storage.state;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.engine.column.ColumnDelta;
 import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.io.FileFormat;
-import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
-import com.kavra.search.engine.leaf.WorkingDirectory;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.Directory;
 
 /**
- * The file that holds a leaf's columns as of its last checkpoint. A checkpoint links it again while
- * the columns are unchanged, as most are during a bulk load. Thread-safe.
+ * The files of a leaf's columns in a checkpoint. {@code N.columns} has either all documents, or a
+ * {@link ColumnDelta} of those that changed since {@code N.basecolumns} was written. See
+ * journal/column-deltas.md.
  */
 public final class ColumnsFile {
-  public static final FileFormat FORMAT = new FileFormat("KavraLeafColumns", 2);
+  public static final FileFormat FULL_FORMAT = new FileFormat("KavraLeafColumns", 2);
 
-  private static final String EXTENSION = "columns";
+  /** Written from feature version 4. Reads {@link #FULL_FORMAT} too. */
+  static final FileFormat DELTA_FORMAT =
+      new FileFormat(FULL_FORMAT.name(), FULL_FORMAT.version(), 3);
 
-  /** A file in {@code directory} with the columns as of undo log position {@code version}. */
-  private record StoredColumns(WorkingDirectory directory, LeafFiles files, long version) {}
+  private ColumnsFile() {}
 
-  private final LeafColumns columns;
-
-  @GuardedBy("this")
-  private @Nullable StoredColumns stored;
-
-  ColumnsFile(LeafColumns columns) {
-    this.columns = columns;
+  /** Returns the name of the file that holds the columns of the leaf named {@code leafName}. */
+  public static String getFileName(String leafName) {
+    return leafName + ".columns";
   }
 
-  /** Returns the name of the file that holds the columns of the leaf named {@code baseName}. */
-  public static String getFileName(String baseName) {
-    return baseName + "." + EXTENSION;
+  static String getBaseFileName(String leafName) {
+    return leafName + ".basecolumns";
   }
 
-  /** Links a file with the columns as of {@code version}, and returns false if there is none. */
-  public synchronized boolean tryLink(long version, Path targetDirectory, String baseName)
+  /** Returns about the heap that {@link #readColumns} would take, without allocating it. */
+  public static long measureColumns(Directory directory, String leafName) throws IOException {
+    return DELTA_FORMAT.readVersioned(
+        directory,
+        getFileName(leafName),
+        (input, version) ->
+            version == FULL_FORMAT.version()
+                ? LeafColumns.measureStored(input)
+                : FULL_FORMAT.read(
+                    directory, getBaseFileName(leafName), LeafColumns::measureStored));
+  }
+
+  /**
+   * Columns that no snapshot reads yet.
+   *
+   * @param baseFileName the file with all documents
+   * @param changedDocuments the documents that may differ from that file
+   */
+  public record LoadedColumns(LeafColumns columns, String baseFileName, BitSet changedDocuments) {}
+
+  /** Verifies and reads the files of the leaf named {@code leafName}. */
+  public static LoadedColumns readColumns(Directory directory, String leafName, UndoLog undoLog)
       throws IOException {
-    if (stored == null || columns.getSettledVersion() > Math.min(version, stored.version)) {
-      return false;
-    }
-    stored.directory.linkTo(targetDirectory, stored.files, baseName);
-    return true;
+    return DELTA_FORMAT.readVersioned(
+        directory,
+        getFileName(leafName),
+        (input, version) ->
+            version == FULL_FORMAT.version()
+                ? new LoadedColumns(
+                    LeafColumns.readFrom(input, undoLog), getFileName(leafName), new BitSet())
+                : readBaseAndDelta(directory, getBaseFileName(leafName), input, undoLog));
   }
 
-  /** Keeps a link to a durable file that holds the columns as of {@code version}. */
-  public synchronized void keepFile(
-      WorkingDirectory directory, long version, Path sourceDirectory, String baseName)
+  private static LoadedColumns readBaseAndDelta(
+      Directory directory, String baseFileName, DataInput delta, UndoLog undoLog)
       throws IOException {
-    deleteFile();
-    LeafFiles files =
-        directory.linkFrom(sourceDirectory, new LeafFiles(baseName, List.of(EXTENSION)));
-    stored = new StoredColumns(directory, files, version);
-  }
-
-  /** Throws if the file fails its checksum. */
-  public synchronized void verifyChecksum() throws IOException {
-    if (stored != null) {
-      stored.directory.verifyChecksums(stored.files, _ -> false);
-    }
-  }
-
-  synchronized void deleteFile() throws IOException {
-    if (stored != null) {
-      stored.directory.delete(stored.files);
-      stored = null;
-    }
+    LeafColumns columns =
+        FULL_FORMAT.read(directory, baseFileName, input -> LeafColumns.readFrom(input, undoLog));
+    BitSet changedDocuments = new BitSet();
+    ColumnDelta.applyDocuments(delta, columns, changedDocuments::set);
+    return new LoadedColumns(columns, baseFileName, changedDocuments);
   }
 }

@@ -38,7 +38,7 @@ public final class OpenLeaf {
 
   private final LeafContent content;
   private final LeafColumns columns;
-  private final ColumnsFile columnsFile;
+  private final ColumnsCheckpointer columnsCheckpointer;
 
   private final ReferenceCount references;
 
@@ -89,7 +89,7 @@ public final class OpenLeaf {
     this.contentReferences = contentReferences;
 
     this.columns = columns;
-    this.columnsFile = new ColumnsFile(columns);
+    this.columnsCheckpointer = new ColumnsCheckpointer(content, columns);
     this.partitionOrdinals = new IntOpenHashSet(partitionOrdinals);
     this.closeExecutor = closeExecutor;
     this.references = new ReferenceCount(() -> runInBackground(this::close));
@@ -111,8 +111,8 @@ public final class OpenLeaf {
     return content;
   }
 
-  public ColumnsFile getColumnsFile() {
-    return columnsFile;
+  public ColumnsCheckpointer getColumnsCheckpointer() {
+    return columnsCheckpointer;
   }
 
   public LeafColumns getColumns() {
@@ -175,7 +175,9 @@ public final class OpenLeaf {
   }
 
   public long getMemoryBytes() {
-    return content.getMemoryBytes() + columns.getMemoryBytes();
+    return content.getMemoryBytes()
+        + columns.getMemoryBytes()
+        + columnsCheckpointer.getMemoryBytes();
   }
 
   /** Returns the number of live documents and tombstones. */
@@ -213,9 +215,7 @@ public final class OpenLeaf {
       for (int wordIndex = 0; wordIndex * Long.SIZE < content.getDocumentCount(); wordIndex++) {
         long documentBits = content.matchPartition(wordIndex, partitionOrdinal);
         columns.markDead(wordIndex, documentBits);
-        if (changedDocuments != null) {
-          changedDocuments.addAll(wordIndex, documentBits);
-        }
+        recordChanges(wordIndex, documentBits);
       }
     }
   }
@@ -281,10 +281,18 @@ public final class OpenLeaf {
     recordChange(document);
   }
 
-  /** Must follow every change to a document's columns, so that a running merge keeps it (I8). */
+  /**
+   * Must follow every change to a document's columns, so that a running merge and the next
+   * checkpoint keep it (I8).
+   */
   public void recordChange(int document) {
+    recordChanges(document >>> 6, 1L << document);
+  }
+
+  private void recordChanges(int wordIndex, long documentBits) {
+    columnsCheckpointer.recordChanges(wordIndex, documentBits);
     if (changedDocuments != null) {
-      changedDocuments.add(document);
+      changedDocuments.addAll(wordIndex, documentBits);
     }
   }
 
@@ -342,7 +350,7 @@ public final class OpenLeaf {
     growingCacheScope.closeScope();
     cacheScope.closeScope();
     contentReferences.release();
-    deleteFiles(columnsFile::deleteFile);
+    deleteFiles(columnsCheckpointer::deleteBase);
   }
 
   private static void deleteFiles(IORunnable deletion) {

@@ -1,0 +1,143 @@
+package com.kavra.search.engine.storage;
+
+import org.junit.jupiter.api.io.TempDir;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import java.util.SplittableRandom;
+import com.kavra.search.model.FeatureVersion;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Collections;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Map;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.LinkedHashMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Checkpoints store only the documents whose columns changed since a base file. */
+final class ColumnDeltaTest {
+  private static final int DOCUMENT_COUNT = 400;
+  private static final String BASE_FILE_NAME = "0.basecolumns";
+  private static final String COLUMNS_FILE_NAME = "0.columns";
+
+  private EngineHarness harness;
+
+  @BeforeEach
+  void loadSegment(@TempDir Path directory) throws IOException {
+    harness = new EngineHarness(directory, EngineHarness.createSettings(DOCUMENT_COUNT));
+    for (int number = 0; number < DOCUMENT_COUNT; number++) {
+      String sparseField = number % 20 == 0 ? ",\"rating\":1.5" : "";
+      harness.index(Integer.toString(number), "{\"stock\":%d,\"price\":0.5%s}".formatted(number, sparseField));
+    }
+    harness.runAllTasks();
+  }
+
+  @AfterEach
+  void closeEngine() {
+    harness.close();
+  }
+
+  @Test
+  void checkpointLinksTheBaseAcrossRestarts() throws IOException {
+    Path base = harness.writeCheckpoint().resolve(COLUMNS_FILE_NAME);
+    harness.update("3", "{\"stock\":77}");
+    harness.reopen(harness.writeCheckpoint());
+    harness.update("4", "{\"price\":19.90}");
+
+    Path checkpoint = harness.writeCheckpoint();
+
+    assertThat(Files.isSameFile(checkpoint.resolve(BASE_FILE_NAME), base)).isTrue();
+    assertThat(Files.size(checkpoint.resolve(COLUMNS_FILE_NAME))).isLessThan(Files.size(base) / 10);
+    harness.reopen(checkpoint);
+    assertThat(harness.getSource("3")).contains("77");
+    assertThat(harness.getSource("4")).contains("19.90");
+  }
+
+  @Test
+  void baseIsReplacedOnceItsDeltasHaveCostAsMuch() {
+    harness.writeCheckpoint();
+    IntStream.range(0, DOCUMENT_COUNT / 4).forEach(number -> harness.update(Integer.toString(number), "{\"stock\":-1}"));
+
+    assertThat(Stream.generate(harness::writeCheckpoint).limit(6).map(checkpoint -> Files.exists(checkpoint.resolve(BASE_FILE_NAME))))
+        .containsExactly(true, true, true, true, false, false);
+  }
+
+  @Test
+  void noDeltaIsWrittenBeforeFinalization() {
+    harness.setSchema(EngineHarness.SCHEMA.withFeatureVersion(FeatureVersion.V3));
+    harness.writeCheckpoint();
+    harness.update("3", "{\"stock\":77}");
+
+    assertThat(harness.writeCheckpoint().resolve(BASE_FILE_NAME)).doesNotExist();
+  }
+
+  @Test
+  void damagedBaseIsDetected() throws IOException {
+    harness.writeCheckpoint();
+    harness.update("3", "{\"stock\":77}");
+    Path checkpoint = harness.writeCheckpoint();
+    byte[] bytes = Files.readAllBytes(checkpoint.resolve(BASE_FILE_NAME));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(checkpoint.resolve(BASE_FILE_NAME), bytes);
+
+    assertThatThrownBy(() -> harness.reopen(checkpoint)).isInstanceOf(IOException.class);
+  }
+
+  /** Checkpoints are written after later updates, and in another order than they were started in. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void everyCheckpointHasTheStateAtItsStart(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int round = 0; round < 3; round++) {
+      Map<Path, List<String>> expectedStates = new LinkedHashMap<>();
+      while (expectedStates.size() < 12) {
+        Path checkpoint = harness.createDirectoryName();
+        expectedStates.put(checkpoint, listStates());
+        var _ = harness.getEngine().writeCheckpoint(checkpoint, new byte[0]);
+        applyRandomWrites(random);
+        if (random.nextInt(3) == 0 || expectedStates.size() == 12) {
+          runBackgroundTasksInRandomOrder(random);
+        }
+      }
+      for (Map.Entry<Path, List<String>> expected : expectedStates.entrySet()) {
+        harness.reopen(expected.getKey());
+        assertThat(listStates()).isEqualTo(expected.getValue());
+      }
+    }
+  }
+
+  private void runBackgroundTasksInRandomOrder(SplittableRandom random) {
+    List<Runnable> tasks = new ArrayList<>(harness.backgroundTasks);
+    harness.backgroundTasks.clear();
+    Collections.shuffle(tasks, random);
+    tasks.forEach(Runnable::run);
+  }
+
+  private void applyRandomWrites(SplittableRandom random) {
+    for (int remainingCount = random.nextInt(60); remainingCount > 0; remainingCount--) {
+      int number = random.nextInt(DOCUMENT_COUNT);
+      String id = Integer.toString(number);
+      switch (random.nextInt(12)) {
+        case 0 -> harness.apply(EngineHarness.createDelete(id));
+        case 1 -> harness.update(id, "{\"title\":\"new\"}");
+        case 2, 3 -> harness.update(Integer.toString(number / 20 * 20), "{\"rating\":%d.5}".formatted(number));
+        case 4, 5, 6 -> harness.update(id, "{\"price\":%d.90}".formatted(random.nextInt(100)));
+        default -> harness.update(id, "{\"stock\":%d}".formatted(random.nextLong() >> random.nextInt(Long.SIZE)));
+      }
+    }
+  }
+
+  private List<String> listStates() {
+    return IntStream.range(0, DOCUMENT_COUNT)
+        .mapToObj(number -> harness.getEngine().getDocumentState(EngineHarness.PARTITION, Integer.toString(number)))
+        .map(state -> "%d %d %s".formatted(state.version(), state.sequenceNumber(), state.source() == null ? "deleted" : new String(state.source(), UTF_8)))
+        .toList();
+  }
+}
