@@ -218,6 +218,11 @@ public final class Segment implements LeafContent, IdHashIndex {
     return CooccurrenceWriter.estimateDiskBytes(postings) / documentCount * currentCount;
   }
 
+  /** Returns the heap for each document that writing a co-occurrence file takes beside its steps. */
+  public int estimateCooccurrenceHeapBytesPerDocument() {
+    return CooccurrenceWriter.estimateHeapBytesPerDocument(postings);
+  }
+
   /** Like {@link #estimateMergeBytes}, for a merge that links every source file. */
   public long estimateLinkingMergeBytes(int currentCount) {
     return (long)

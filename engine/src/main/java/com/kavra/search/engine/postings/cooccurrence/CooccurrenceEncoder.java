@@ -20,6 +20,15 @@ final class CooccurrenceEncoder {
 
   private static final char END_OF_ROW = Character.MAX_VALUE;
 
+  /** The arrays of the sort by class, the end of the row, and the encoded document. */
+  private static final long HEAP_BYTES_PER_DOCUMENT = 24;
+
+  /** The term in {@link #rows}, the position, and the encoded position. */
+  private static final long HEAP_BYTES_PER_PAIR = 9;
+
+  private static final long ALLOWED_PAIRS_PER_DOCUMENT = 12;
+  private static final long ALLOWED_EXTRA_PAIR_COUNT = 1 << 17;
+
   private final ForwardIndex forwardIndex;
   private final int size;
 
@@ -31,7 +40,7 @@ final class CooccurrenceEncoder {
   /**
    * For each document in order, its distinct terms before the lead, and then {@link #END_OF_ROW}.
    */
-  private char[] rows = {};
+  private char[] rows;
 
   private int rowsLength;
 
@@ -44,13 +53,19 @@ final class CooccurrenceEncoder {
   private CooccurrenceEncoder(ForwardIndex forwardIndex, int leadNumber, int size) {
     this.forwardIndex = forwardIndex;
     this.size = size;
+ this.rows = new char[Math.toIntExact(forwardIndex.getPairCount(leadNumber) + size + BATCH_SIZE)];
     this.rowStarts = new int[size];
     this.termEnds = new int[leadNumber];
   }
 
-  /** Returns about the heap that encoding the index of a lead with {@code documentCount} takes. */
+  /** Returns the heap that encoding the index of any lead with {@code documentCount} is allowed. */
   static long estimateHeapBytes(int documentCount) {
-    return 40L * documentCount;
+    return estimateHeapBytes(documentCount, ALLOWED_EXTRA_PAIR_COUNT + ALLOWED_PAIRS_PER_DOCUMENT * documentCount);
+  }
+
+  /** Returns about the heap that encoding takes, given {@link ForwardIndex#getPairCount}. */
+  static long estimateHeapBytes(int documentCount, long pairCount) {
+    return HEAP_BYTES_PER_DOCUMENT * documentCount + HEAP_BYTES_PER_PAIR * pairCount;
   }
 
   /** Encodes the index of {@code lead}, a term of {@code field} with {@code leadNumber}. */

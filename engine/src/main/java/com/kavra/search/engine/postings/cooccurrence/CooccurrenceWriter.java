@@ -34,6 +34,9 @@ public final class CooccurrenceWriter {
    */
   private static final int MAX_BYTES_PER_POSTING = 12;
 
+  /** Keeps the arrays and the offsets of one index within the range of an int. */
+  private static final long MAX_STEP_HEAP_BYTES = 4L << 30;
+
   private static final Location NO_INDEX = new Location(0, 0, 0, 0);
 
   private final CheckedOutput output;
@@ -52,6 +55,15 @@ public final class CooccurrenceWriter {
     return Arrays.stream(postings.getFieldOrdinals())
         .mapToLong(ordinal -> estimateDiskBytes(requireNonNull(postings.findField(ordinal))))
         .sum();
+  }
+
+  /** Returns the heap for each document that writing the file takes beside its steps. */
+  public static int estimateHeapBytesPerDocument(SegmentPostings postings) {
+    return Arrays.stream(postings.getFieldOrdinals())
+        .mapToObj(ordinal -> requireNonNull(postings.findField(ordinal)))
+        .filter(field -> estimateDiskBytes(field) > 0)
+        .mapToInt(field -> ForwardIndex.estimateHeapBytesPerDocument(field.getAverageLength()))
+        .max().orElse(0);
   }
 
   /** Creates {@code fileName} with the indexes of the short text fields of {@code postings}. */
@@ -106,14 +118,11 @@ public final class CooccurrenceWriter {
         });
   }
 
-  private static Step<EncodedIndex> createStep(
-      StoredField field, FrequentTerm lead, int leadNumber, ForwardIndex forwardIndex) {
-    return lead.documentCount() > field.getMaxDocument() / MIN_INVERSE_LEAD_DENSITY
+  private Step<EncodedIndex> createStep(StoredField field, FrequentTerm lead, int leadNumber, ForwardIndex forwardIndex) {
+    long heapBytes = CooccurrenceEncoder.estimateHeapBytes(lead.documentCount(), forwardIndex.getPairCount(leadNumber));
+    long maxHeapBytes = Math.max(runner.getMaxHeapBytes(), CooccurrenceEncoder.estimateHeapBytes(lead.documentCount()));
+    return lead.documentCount() > field.getMaxDocument() / MIN_INVERSE_LEAD_DENSITY || heapBytes > Math.min(maxHeapBytes, MAX_STEP_HEAP_BYTES)
         ? new Step<>(0, _ -> new EncodedIndex(new UnitBuffer(), NO_INDEX))
-        : new Step<>(
-            CooccurrenceEncoder.estimateHeapBytes(lead.documentCount()),
-            cancellationCheck ->
-                CooccurrenceEncoder.encodeIndex(
-                    field, lead, leadNumber, forwardIndex, cancellationCheck));
+        : new Step<>(heapBytes, cancellationCheck -> CooccurrenceEncoder.encodeIndex(field, lead, leadNumber, forwardIndex, cancellationCheck));
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings.cooccurrence;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.parallel.StepRunner;
@@ -25,12 +26,15 @@ final class ForwardIndex {
 
   private PagedChars rows = new PagedChars(0);
 
+  /** By term number. */
+  private final AtomicLongArray pairCounts;
+
   /** Receives a batch of the documents of the term with {@code termNumber}. */
   private interface PostingsVisitor {
     void visitPostings(int termNumber, int[] documents, int[] frequencies, int count);
   }
 
-  private ForwardIndex(int maxDocument) {
+  private ForwardIndex(int maxDocument, int termCount) { this.pairCounts = new AtomicLongArray(termCount);
     this.groupStarts = new long[Math.ceilDiv(maxDocument, GROUP_SIZE) + 1];
     this.rowEnds = new PagedChars((long) groupStarts.length * GROUP_SIZE);
   }
@@ -40,13 +44,23 @@ final class ForwardIndex {
    */
   static @Nullable ForwardIndex build(
       FieldTerms field, List<FrequentTerm> terms, int maxDocument, StepRunner runner) {
-    ForwardIndex index = new ForwardIndex(maxDocument);
+    ForwardIndex index = new ForwardIndex(maxDocument, terms.size());
     visitAllPostings(field, terms, maxDocument, runner, index::lengthenRows);
     if (!index.tryPlaceRows()) {
       return null;
     }
     visitAllPostings(field, terms, maxDocument, runner, index::appendToRows);
     return index;
+  }
+
+  /** Returns the most heap for each document of a field with {@code averageLength} tokens. */
+  static int estimateHeapBytesPerDocument(float averageLength) {
+    return (int) Math.ceil(Character.BYTES * (1 + averageLength) + (float) Long.BYTES / GROUP_SIZE);
+  }
+
+  /** Returns the occurrences of earlier terms in the documents of the term with {@code termNumber}. */
+  long getPairCount(int termNumber) {
+    return pairCounts.get(termNumber);
   }
 
   /** Finds the rows of a batch of documents, and loads their starts into the processor's cache. */
@@ -116,10 +130,12 @@ final class ForwardIndex {
   }
 
   private void lengthenRows(int termNumber, int[] documents, int[] frequencies, int count) {
-    for (int i = 0; i < count; i++) {
-      rowEnds.set(
-          documents[i], Math.min(rowEnds.get(documents[i]) + frequencies[i], Character.MAX_VALUE));
-    }
+    long pairCount = 0;
+for (int i = 0; i < count; i++) {
+int length = rowEnds.get(documents[i]);
+pairCount += length;
+rowEnds.set(documents[i], Math.min(length + frequencies[i], Character.MAX_VALUE)); }
+pairCounts.addAndGet(termNumber, pairCount);
   }
 
   private boolean tryPlaceRows() {

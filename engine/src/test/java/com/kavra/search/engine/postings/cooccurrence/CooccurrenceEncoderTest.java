@@ -20,9 +20,7 @@ final class CooccurrenceEncoderTest {
   private static final int DOCUMENT_COUNT = 4_096;
 
   @Test
-  @ExpectedToFail(
-      value = "the estimate ignores the lengths of the lead's documents",
-      withExceptions = AssertionError.class)
+  
   void heapEstimateCoversThePositionsOfLongDocuments(@TempDir Path directory) throws IOException {
     EngineSettings settings =
         new EngineSettings(
