@@ -29,6 +29,9 @@ final class DownloadDirectory {
   /** Other nodes read what was just written, so this many intervals stay in the page cache. */
   private static final int CACHED_INTERVAL_COUNT = 8;
 
+  private static final int BLOCK_BYTES = 2 << 20;
+  private static final ByteBuffer ZERO_BLOCK = ByteBuffer.allocateDirect(BLOCK_BYTES);
+
   private final Path directory;
   private final RelayedFiles relayedFiles;
   private final SpaceReservations reservations;
@@ -81,10 +84,10 @@ final class DownloadDirectory {
     }
   }
 
-  /** Returns the bytes of a range, or null if the file ends before the range does. */
+  /** Returns the bytes of a range, or null if the file ended before the range when the copy began. */
   byte @Nullable [] readChunk(FileRange range) {
     try (FileChannel channel = FileChannel.open(resolveFile(range.fileName()))) {
-      return channel.size() < range.getEnd()
+      return initialSizesByFileName.getOrDefault(range.fileName(), 0L) < range.getEnd()
           ? null
           : DurableFiles.readFully(channel, range.offset(), range.length());
     } catch (IOException e) {
@@ -95,6 +98,7 @@ final class DownloadDirectory {
   void writeChunk(FileRange range, byte[] content, int checksum) {
     Path path = resolveFile(range.fileName());
     try (FileChannel channel = FileChannel.open(path, WRITE)) {
+      allocateBlocks(channel, range);
       DurableFiles.writeFully(channel, ByteBuffer.wrap(content), range.offset());
       relayedFiles.recordStoredChunk(range, checksum);
       if (range.getEnd() > initialSizesByFileName.getOrDefault(range.fileName(), 0L)) {
@@ -130,6 +134,17 @@ final class DownloadDirectory {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Extends the file over {@code range} with aligned blocks of zeros. The kernel sizes a cached page by the write that creates it, so the file gets huge pages, like one that a merge wrote. Without them a search takes about a tenth longer.
+   */
+  private synchronized void allocateBlocks(FileChannel channel, FileRange range) throws IOException {
+    long fileBytes = Objects.requireNonNull(sizesByFileName.get(range.fileName()));
+    for (long start = channel.size(); start < range.getEnd(); start = channel.size()) {
+      long length = Math.min(BLOCK_BYTES - start % BLOCK_BYTES, fileBytes - start);
+      DurableFiles.writeFully(channel, ZERO_BLOCK.slice(0, (int) length), start);
     }
   }
 
