@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Update;
+import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.ShardEngine;
@@ -72,6 +73,7 @@ public final class EmbeddedShard implements AutoCloseable {
   private final Path workingDirectory;
   private final ShardEngine engine;
   private int partitionCount = 1;
+  private int checkpointCount;
   private boolean isIndexingPaused;
   private volatile boolean isOpen;
 
@@ -252,11 +254,17 @@ public final class EmbeddedShard implements AutoCloseable {
 
   /** Writes a checkpoint, which is deleted when this shard closes, and returns its directory. */
   Path writeCheckpoint() {
-    Path checkpoint = workingDirectory.resolve("checkpoint");
+    Path checkpoint = workingDirectory.resolve("checkpoint-" + checkpointCount++);
     CompletableFuture<Void> completion = engine.writeCheckpoint(checkpoint, new byte[0]);
     runPendingTasks();
     completion.join();
     return checkpoint;
+  }
+
+  ContentDigest computeDigest() {
+    CompletableFuture<ContentDigest> digest = engine.computeDigest();
+    runPendingTasks();
+    return digest.join();
   }
 
   @Override

@@ -24,9 +24,12 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     showDefaultValues = true,
     description =
-        "Times how one shard inside this process opens, merges to one segment and checkpoints.")
+        "Times how one shard inside this process opens, merges to one segment, checkpoints and is hashed.")
 public final class MergeBenchCommand implements Callable<Integer> {
   private static final int DISK_BYTES_PER_SEARCH = 32;
+
+  /** A shard of 150M listings gets about 3M updates between two checkpoints. */
+  private static final int LISTINGS_PER_UPDATE = 50;
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -64,6 +67,13 @@ public final class MergeBenchCommand implements Callable<Integer> {
       }
       shard.writeCheckpoint();
       printPhase("checkpoint", "");
+      shard.applyUpdates(corpus.listingCount / LISTINGS_PER_UPDATE, updates::generateUpdate);
+      printPhase("updates", "");
+      shard.writeCheckpoint();
+      printPhase("next checkpoint", "");
+      printPhase(
+          "digest for a replica comparison",
+          "; %d documents".formatted(shard.computeDigest().documentCount()));
     }
     return 0;
   }

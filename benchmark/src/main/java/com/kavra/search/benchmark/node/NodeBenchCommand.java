@@ -100,6 +100,8 @@ public final class NodeBenchCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(
                 () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
+    // Allocated first, because an OutOfMemoryError skips the hook that stops the nodes.
+    ExpectedState expectedState = new ExpectedState(listings);
     CheckResults checks = new CheckResults();
     try (Closer closer = Closer.create()) {
       Path directory = Files.createTempDirectory(corpus.directory, "working-");
@@ -128,8 +130,7 @@ public final class NodeBenchCommand implements Callable<Integer> {
         closer.register(new SourceEvictor(voters.getNode().getHandle().pid(), evictedSourceShare));
       }
       TrafficContext context =
-          new TrafficContext(
-              shard, new ExpectedState(listings), new SeenTexts(), new LatencyRecorder(), checks);
+          new TrafficContext(shard, expectedState, new SeenTexts(), new LatencyRecorder(), checks);
       new Run(
               voters,
               startCoordinators(context, closer),
