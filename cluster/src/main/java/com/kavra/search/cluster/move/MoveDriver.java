@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
@@ -388,9 +389,14 @@ final class MoveDriver {
 
   private ChangeBatch collectChanges(TargetState state, long endSequenceNumber) {
     BinaryWriter states = new BinaryWriter();
-    for (Map.Entry<Long, String> change : outgoing.getChangedIds(state.nextSequenceNumber())) {
-      if (!tryAddDocument(states, change.getValue())) {
-        return createBatch(state, change.getKey(), states);
+    for (List<Map.Entry<Long, String>> changes :
+        Iterables.partition(
+            outgoing.getChangedIds(state.nextSequenceNumber()), ShardEngine.SOURCE_BATCH_SIZE)) {
+      getEngine().loadSources(Lists.transform(changes, Map.Entry::getValue));
+      for (Map.Entry<Long, String> change : changes) {
+        if (!tryAddDocument(states, change.getValue())) {
+          return createBatch(state, change.getKey(), states);
+        }
       }
     }
     return createBatch(state, endSequenceNumber, states);

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
@@ -78,7 +79,9 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   /** Loads the next hits into memory and the cache. Returns false if it suspends the task. */
   private boolean tryLoadHits(TimeSlice slice) {
     List<DocumentAddress> addresses = listAddresses(documents.size());
-    boolean readsSources = search.getContent(hits.get(documents.size()).address()).readsSource();
+    HitContent content = search.getContent(hits.get(documents.size()).address());
+// A nested hit or an inner hit is located in its document's source.
+boolean readsSources = content.readsSource() || !content.level().isEmpty() || search.hasHitDetails();
     CompletableFuture<Void> load =
         pendingLoad != null ? pendingLoad : snapshot.loadHits(addresses, readsSources);
     pendingLoad = slice.tryAwait(load) ? null : load;
@@ -92,10 +95,11 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     List<DocumentAddress> addresses = new ArrayList<>(PREFETCH_COUNT);
     for (int i = firstIndex; i < Math.min(hits.size(), firstIndex + PREFETCH_COUNT); i++) {
       long address = hits.get(i).address();
-      if (search.getContent(address).level().isEmpty()) {
-        addresses.add(toDocumentAddress(address));
-      }
-    }
+int leafIndex = TopHits.getLeafIndex(address);
+int document = TopHits.getDocument(address);
+String level = search.getContent(address).level();
+addresses.add(new DocumentAddress(leafIndex, level.isEmpty() ? document : ElementLeaf.joinFrom(NestedLevels.ROOT, openLevel(leafIndex, level)).getParent(document)));
+}
     return addresses;
   }
 

@@ -88,6 +88,8 @@ final class RecordCopier {
   private void copyFromFile(DocumentRows rows, MappedFile file, LongArrayList keys)
       throws IOException {
     Runnable cancellationCheck = runner.getCancellationCheck();
+    // A page fault would read ahead for milliseconds, and delay every safepoint meanwhile.
+    file.adviseAccess(PageCache.Advice.POPULATE);
     Arrays.sort(keys.elements(), 0, keys.size());
     for (int i = 0; i < keys.size(); i++) {
       cancellationCheck.run();

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage;
 
+import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.kavra.search.engine.ContentDigest;
@@ -71,6 +72,7 @@ final class DigestTask {
 
   private void addNextDocuments(LeafView leaf) {
     int endDocument = Math.min(leaf.getMaxDocument(), document + DOCUMENTS_PER_STEP);
+    context.sourceLoader().findUncached(batch -> IntStream.range(document, endDocument).forEach(next -> leaf.getOpenLeaf().getContent().addSourceTo(batch, next))).readRanges();
     for (; document < endDocument; document++) {
       DocumentStatus status =
           leaf.getOpenLeaf().getColumns().getStatus(document, snapshot.getVersion());

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage;
 
+import com.kavra.search.engine.column.VersionedArray;
 import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineStatistics;
@@ -194,8 +195,7 @@ final class LeafShardEngine implements ShardEngine {
           new LeafView(
               leaf,
               store.getMapping(),
-              totals.getOmittedFields(),
-              version,
+              totals.getOmittedFields(), context.sourceLoader(), version,
               leaves.isGrowing(leaf)));
     }
     LeafSnapshot snapshot =
@@ -458,6 +458,14 @@ final class LeafShardEngine implements ShardEngine {
         current.getSequenceNumber(),
         isLive ? current.readSource(store.getMapping()) : null,
         isLive ? 0 : current.leaf().getContent().getDeletedAtMillis(current.document()));
+  }
+
+  @Override
+  public void loadSources(List<String> ids) {
+    context.sourceLoader().findUncached(batch -> {
+      long[] idHashes = ids.stream().mapToLong(id -> DocumentKey.of(id).hash()).toArray();
+      leaves.getLeaves().forEach(leaf -> leaf.addReads(batch, idHashes, VersionedArray.LATEST, _ -> true));
+    }).readRanges();
   }
 
   @Override

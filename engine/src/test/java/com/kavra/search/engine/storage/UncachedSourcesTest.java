@@ -1,5 +1,8 @@
 package com.kavra.search.engine.storage;
 
+import com.kavra.search.engine.search.result.RankedHit;
+import org.junit.jupiter.api.Test;
+import com.kavra.search.engine.ContentDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -43,16 +46,17 @@ final class UncachedSourcesTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1, true", "100, true", "100, false"})
-  void fetchIsSuspendedInsteadOfTakingPageFaults(int idPrefixLength, boolean fetchesSource)
-      throws IOException {
+  @CsvSource(delimiter = ';', quoteCharacter = '`', value = {
+"1; '_source':true", "100; '_source':true", "100; '_source':false", "100; '_source':false,'sort':'_id'",
+"1; '_source':false,'query':{'nested':{'path':'offers','query':{'match_all':{}},'inner_hits':{}}}"})
+  void searchTakesNoPageFaults(int idPrefixLength, String searchMembers) throws IOException {
     String prefix = "i".repeat(idPrefixLength);
     try (EngineHarness harness = loadDocuments(prefix)) {
-      List<String> expected = fetchAll(harness, fetchesSource);
+      List<String> expected = fetchAll(harness, searchMembers);
       reopenAndEvictSources(harness);
       long faultCount = readMajorFaultCount();
 
-      List<String> fetched = fetchAll(harness, fetchesSource);
+      List<String> fetched = fetchAll(harness, searchMembers);
 
       assertThat(readMajorFaultCount() - faultCount).isLessThan(DOCUMENT_COUNT / 10);
       assertThat(fetched).hasSize(DOCUMENT_COUNT).isEqualTo(expected);
@@ -71,7 +75,7 @@ final class UncachedSourcesTest {
           IntStream.range(1, DOCUMENT_COUNT)
               .mapToObj(
                   number ->
-                      EngineHarness.createUpdate(EngineHarness.SCHEMA, prefix + number, patch))
+                      EngineHarness.createUpdate(harness.getSchema(), prefix + number, patch))
               .toList();
       reopenAndEvictSources(harness);
       long faultCount = readMajorFaultCount();
@@ -100,16 +104,45 @@ final class UncachedSourcesTest {
     }
   }
 
+  @Test
+  void documentStatesOfAMoveAreReadTogether() throws IOException {
+    try (EngineHarness harness = loadDocuments("")) {
+      List<String> ids = IntStream.range(0, DOCUMENT_COUNT).mapToObj(Integer::toString).toList();
+      List<String> expected = ids.stream().map(harness::getSource).toList();
+      reopenAndEvictSources(harness);
+      long faultCount = readMajorFaultCount();
+
+      harness.getEngine().loadSources(ids);
+
+      assertThat(ids.stream().map(harness::getSource)).containsExactlyElementsOf(expected);
+      assertThat(readMajorFaultCount() - faultCount).isLessThan(DOCUMENT_COUNT / 10);
+    }
+  }
+
+  @Test
+  void digestReadsSourcesTogether() throws IOException {
+    try (EngineHarness harness = loadDocuments("")) {
+      ContentDigest expected = harness.await(harness.getEngine().computeDigest());
+      reopenAndEvictSources(harness);
+      long faultCount = readMajorFaultCount();
+
+      assertThat(harness.await(harness.getEngine().computeDigest())).isEqualTo(expected);
+
+      assertThat(readMajorFaultCount() - faultCount).isLessThan(DOCUMENT_COUNT / 10);
+    }
+  }
+
   private EngineHarness loadDocuments(String idPrefix) throws IOException {
     EngineHarness harness =
         new EngineHarness(directory, EngineHarness.createSettings(DOCUMENT_COUNT));
+harness.extendMapping("{\"properties\":{\"offers\":{\"type\":\"nested\",\"properties\":{\"size\":{\"type\":\"long\"}}}}}");
     SplittableRandom random = new SplittableRandom(1);
     byte[] attachment = new byte[4_000];
     for (int number = 0; number < DOCUMENT_COUNT; number++) {
       random.nextBytes(attachment);
       harness.index(
           idPrefix + number,
-          "{\"stock\":1,\"attachment\":\"%s\"}"
+          "{\"stock\":1,\"offers\":[{\"size\":1}],\"attachment\":\"%s\"}"
               .formatted(Base64.getEncoder().encodeToString(attachment)));
     }
     harness.runAllTasks();
@@ -131,28 +164,24 @@ final class UncachedSourcesTest {
     }
   }
 
-  private static List<String> fetchAll(EngineHarness harness, boolean fetchesSource) {
+  private static List<String> fetchAll(EngineHarness harness, String searchMembers) {
     SnapshotSearcher searcher = new LeafSearcher(SearchCache.createDefault());
-    String json = "{\"size\":%d,\"_source\":%b}".formatted(DOCUMENT_COUNT, fetchesSource);
+String json = "{'size':%d,%s}".formatted(DOCUMENT_COUNT, searchMembers).replace('\'', '"');
     CompiledSearch search =
         CompiledSearch.compile(
             SearchRequestParser.parse(json.getBytes(UTF_8)),
-            new IndexId(0),
-            EngineHarness.SCHEMA,
+            new IndexId(0), harness.getSchema(),
             0);
     EngineSnapshot snapshot = harness.getEngine().createSnapshot();
     SearchScope scope = new SearchScope(SearchScope.ALL_PARTITIONS, 0, true, DOCUMENT_COUNT, null);
-    ResumableTask<List<FetchedDocument>> fetch =
-        searcher.startFetch(
-            search,
-            snapshot,
-            searcher.startSearch(search, new long[0], snapshot, scope).runToCompletion().hits());
+List<RankedHit> hits = searcher.startSearch(search, new long[0], snapshot, scope).runToCompletion().hits();
+ResumableTask<List<FetchedDocument>> fetch = searcher.startFetch(search, snapshot, hits);
     SuspendingSlice slice = new SuspendingSlice();
     while (!fetch.run(slice)) {
       slice.awaitEvent();
     }
-    snapshot.release();
-    return fetch.getResult().stream()
+    List<FetchedDocument> documents = search.hasHitDetails() ? searcher.startHitDetails(search, new long[0], snapshot, hits, fetch.getResult()).runToCompletion() : fetch.getResult();
+snapshot.release(); return documents.stream()
         .map(document -> document.id() + Arrays.hashCode(document.source()))
         .toList();
   }

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard.state;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
@@ -19,6 +20,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.CheckpointRequiredException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -174,9 +176,15 @@ final class MoveApplier {
     BinaryReader reader = new BinaryReader(changes.encodedStates());
     boolean keepsOwnStates = metadata.getPartitions().getState(partition).lacksImportedDocuments();
     while (reader.getRemainingBytes() > 0) {
-      DocumentState document = DocumentState.CODEC.read(reader);
-      if (!keepsOwnStates || engine.getDocumentState(partition, document.id()) == null) {
-        engine.putDocumentState(partition, document, version);
+      List<DocumentState> documents = new ArrayList<>();
+      while (reader.getRemainingBytes() > 0 && documents.size() < ShardEngine.SOURCE_BATCH_SIZE) {
+        documents.add(DocumentState.CODEC.read(reader));
+      }
+      engine.loadSources(Lists.transform(documents, DocumentState::id));
+      for (DocumentState document : documents) {
+        if (!keepsOwnStates || engine.getDocumentState(partition, document.id()) == null) {
+          engine.putDocumentState(partition, document, version);
+        }
       }
     }
     engine.advanceSequenceNumber(partition, changes.endSequenceNumber());

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.state;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.engine.CacheScope;
@@ -34,6 +35,7 @@ public final class LeafView implements Leaf {
   private final LeafColumns columns;
   private final Mapping mapping;
   private final OmittedFields omittedFields;
+private final SourceLoader sourceLoader;
   private final long version;
   private final boolean isGrowing;
   private final CacheScope cacheScope;
@@ -44,14 +46,14 @@ public final class LeafView implements Leaf {
   public LeafView(
       OpenLeaf leaf,
       Mapping mapping,
-      OmittedFields omittedFields,
+      OmittedFields omittedFields, SourceLoader sourceLoader,
       long version,
       boolean isGrowing) {
     this.leaf = leaf;
     this.content = leaf.getContent();
     this.columns = leaf.getColumns();
     this.mapping = mapping;
-    this.omittedFields = omittedFields;
+    this.omittedFields = omittedFields;this.sourceLoader = sourceLoader;
     this.version = version;
     this.isGrowing = isGrowing;
     this.cacheScope = leaf.getCacheScope(isGrowing);
@@ -65,7 +67,7 @@ public final class LeafView implements Leaf {
     this.content = view.content;
     this.columns = view.columns;
     this.mapping = view.mapping;
-    this.omittedFields = OmittedFields.NONE;
+    this.omittedFields = OmittedFields.NONE;this.sourceLoader = view.sourceLoader;
     this.version = view.version;
     this.isGrowing = view.isGrowing;
     this.cacheScope = leaf.getCacheScope(isGrowing).getSeparateScope();
@@ -217,7 +219,11 @@ public final class LeafView implements Leaf {
   }
 
   @Override
-  public String getId(int document) {
+public void loadIds(int[] documents, int count) {
+sourceLoader.findUncached(batch -> Arrays.stream(documents, 0, count).forEach(document -> content.addIdTo(batch, document))).readRanges();
+}
+
+@Override public String getId(int document) {
     return new String(content.getId(document), UTF_8);
   }
 
