@@ -97,8 +97,11 @@ public interface Leaf {
 
   String getId(int document);
 
-/** Reads the ids of the first {@code count} of {@code documents} that are not in memory from the disk together, and waits for them. */
-default void loadIds(int[] documents, int count) {}
+  /**
+   * Reads the ids of the first {@code count} of {@code documents} that are not in memory from the
+   * disk together, and waits for them.
+   */
+  default void loadIds(int[] documents, int count) {}
 
   long getVersion(int document);
 

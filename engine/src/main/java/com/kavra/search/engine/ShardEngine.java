@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public interface ShardEngine extends AutoCloseable {
-  /** The ids for one call of {@link #loadSources}: about the concurrent reads that saturate an SSD. */
+  /**
+   * The ids for one call of {@link #loadSources}: about the concurrent reads that saturate an SSD.
+   */
   int SOURCE_BATCH_SIZE = 64;
-
 
   /** Uses {@code schema}, an extension of the current one, for later writes. */
   void setSchema(IndexSchema schema);
@@ -214,7 +215,10 @@ public interface ShardEngine extends AutoCloseable {
   /** Returns the document or tombstone with {@code id}, or null if the partition has neither. */
   @Nullable DocumentState getDocumentState(PartitionId partition, String id);
 
-  /** Reads the sources of {@code ids} that are not in memory from the disk together, and waits for them. */
+  /**
+   * Reads the sources of {@code ids} that are not in memory from the disk together, and waits for
+   * them.
+   */
   default void loadSources(List<String> ids) {}
 
   /**

@@ -1,16 +1,17 @@
 package com.kavra.search.engine.search;
 
-import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.nested.ElementJoin;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
@@ -80,8 +81,9 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   private boolean tryLoadHits(TimeSlice slice) {
     List<DocumentAddress> addresses = listAddresses(documents.size());
     HitContent content = search.getContent(hits.get(documents.size()).address());
-// A nested hit or an inner hit is located in its document's source.
-boolean readsSources = content.readsSource() || !content.level().isEmpty() || search.hasHitDetails();
+    // A nested hit or an inner hit is located in its document's source.
+    boolean readsSources =
+        content.readsSource() || !content.level().isEmpty() || search.hasHitDetails();
     CompletableFuture<Void> load =
         pendingLoad != null ? pendingLoad : snapshot.loadHits(addresses, readsSources);
     pendingLoad = slice.tryAwait(load) ? null : load;
@@ -95,12 +97,17 @@ boolean readsSources = content.readsSource() || !content.level().isEmpty() || se
     List<DocumentAddress> addresses = new ArrayList<>(PREFETCH_COUNT);
     for (int i = firstIndex; i < Math.min(hits.size(), firstIndex + PREFETCH_COUNT); i++) {
       long address = hits.get(i).address();
-int leafIndex = TopHits.getLeafIndex(address);
-int document = TopHits.getDocument(address);
-String level = search.getContent(address).level();
-addresses.add(new DocumentAddress(leafIndex, level.isEmpty() ? document : ElementLeaf.joinFrom(NestedLevels.ROOT, openLevel(leafIndex, level)).getParent(document)));
-}
+      DocumentAddress hit = toDocumentAddress(address);
+      String level = search.getContent(address).level();
+      addresses.add(level.isEmpty() ? hit : findRootDocument(hit, level));
+    }
     return addresses;
+  }
+
+  private DocumentAddress findRootDocument(DocumentAddress element, String level) {
+    ElementJoin join =
+        ElementLeaf.joinFrom(NestedLevels.ROOT, openLevel(element.leafIndex(), level));
+    return new DocumentAddress(element.leafIndex(), join.getParent(element.document()));
   }
 
   private static DocumentAddress toDocumentAddress(long address) {

@@ -218,7 +218,9 @@ public final class Segment implements LeafContent, IdHashIndex {
     return CooccurrenceWriter.estimateDiskBytes(postings) / documentCount * currentCount;
   }
 
-  /** Returns the heap for each document that writing a co-occurrence file takes beside its steps. */
+  /**
+   * Returns the heap for each document that writing a co-occurrence file takes beside its steps.
+   */
   public int estimateCooccurrenceHeapBytesPerDocument() {
     return CooccurrenceWriter.estimateHeapBytesPerDocument(postings);
   }

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.storage;
 
-import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.kavra.search.engine.ContentDigest;
@@ -10,6 +9,7 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSnapshot;
 import com.kavra.search.engine.storage.state.LeafView;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Adds the documents and tombstones of a snapshot, whose reference it owns, to a digest. Each step
@@ -72,7 +72,13 @@ final class DigestTask {
 
   private void addNextDocuments(LeafView leaf) {
     int endDocument = Math.min(leaf.getMaxDocument(), document + DOCUMENTS_PER_STEP);
-    context.sourceLoader().findUncached(batch -> IntStream.range(document, endDocument).forEach(next -> leaf.getOpenLeaf().getContent().addSourceTo(batch, next))).readRanges();
+    context
+        .sourceLoader()
+        .findUncached(
+            batch ->
+                IntStream.range(document, endDocument)
+                    .forEach(next -> leaf.getOpenLeaf().getContent().addSourceTo(batch, next)))
+        .readRanges();
     for (; document < endDocument; document++) {
       DocumentStatus status =
           leaf.getOpenLeaf().getColumns().getStatus(document, snapshot.getVersion());

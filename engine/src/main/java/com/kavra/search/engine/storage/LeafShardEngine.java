@@ -1,6 +1,5 @@
 package com.kavra.search.engine.storage;
 
-import com.kavra.search.engine.column.VersionedArray;
 import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineStatistics;
@@ -13,6 +12,7 @@ import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.column.VersionedArray;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.engine.parallel.StepRunner;
@@ -195,7 +195,9 @@ final class LeafShardEngine implements ShardEngine {
           new LeafView(
               leaf,
               store.getMapping(),
-              totals.getOmittedFields(), context.sourceLoader(), version,
+              totals.getOmittedFields(),
+              context.sourceLoader(),
+              version,
               leaves.isGrowing(leaf)));
     }
     LeafSnapshot snapshot =
@@ -462,10 +464,17 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public void loadSources(List<String> ids) {
-    context.sourceLoader().findUncached(batch -> {
-      long[] idHashes = ids.stream().mapToLong(id -> DocumentKey.of(id).hash()).toArray();
-      leaves.getLeaves().forEach(leaf -> leaf.addReads(batch, idHashes, VersionedArray.LATEST, _ -> true));
-    }).readRanges();
+    context
+        .sourceLoader()
+        .findUncached(
+            batch -> {
+              long[] idHashes = ids.stream().mapToLong(id -> DocumentKey.of(id).hash()).toArray();
+              leaves
+                  .getLeaves()
+                  .forEach(
+                      leaf -> leaf.addReads(batch, idHashes, VersionedArray.LATEST, _ -> true));
+            })
+        .readRanges();
   }
 
   @Override

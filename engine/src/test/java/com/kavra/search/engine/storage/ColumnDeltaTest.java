@@ -1,26 +1,28 @@
 package com.kavra.search.engine.storage;
 
-import org.junit.jupiter.api.io.TempDir;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.FeatureVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-import com.kavra.search.model.FeatureVersion;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Collections;
-import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.Map;
-import java.io.IOException;
-import java.nio.file.Path;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.LinkedHashMap;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** Checkpoints store only the documents whose columns changed since a base file. */
 final class ColumnDeltaTest {
   private static final int DOCUMENT_COUNT = 400;
@@ -34,7 +36,9 @@ final class ColumnDeltaTest {
     harness = new EngineHarness(directory, EngineHarness.createSettings(DOCUMENT_COUNT));
     for (int number = 0; number < DOCUMENT_COUNT; number++) {
       String sparseField = number % 20 == 0 ? ",\"rating\":1.5" : "";
-      harness.index(Integer.toString(number), "{\"stock\":%d,\"price\":0.5%s}".formatted(number, sparseField));
+      harness.index(
+          Integer.toString(number),
+          "{\"stock\":%d,\"price\":0.5%s}".formatted(number, sparseField));
     }
     harness.runAllTasks();
   }
@@ -63,9 +67,13 @@ final class ColumnDeltaTest {
   @Test
   void baseIsReplacedOnceItsDeltasHaveCostAsMuch() {
     harness.writeCheckpoint();
-    IntStream.range(0, DOCUMENT_COUNT / 4).forEach(number -> harness.update(Integer.toString(number), "{\"stock\":-1}"));
+    IntStream.range(0, DOCUMENT_COUNT / 4)
+        .forEach(number -> harness.update(Integer.toString(number), "{\"stock\":-1}"));
 
-    assertThat(Stream.generate(harness::writeCheckpoint).limit(6).map(checkpoint -> Files.exists(checkpoint.resolve(BASE_FILE_NAME))))
+    assertThat(
+            Stream.generate(harness::writeCheckpoint)
+                .limit(6)
+                .map(checkpoint -> Files.exists(checkpoint.resolve(BASE_FILE_NAME))))
         .containsExactly(true, true, true, true, false, false);
   }
 
@@ -90,7 +98,9 @@ final class ColumnDeltaTest {
     assertThatThrownBy(() -> harness.reopen(checkpoint)).isInstanceOf(IOException.class);
   }
 
-  /** Checkpoints are written after later updates, and in another order than they were started in. */
+  /**
+   * Checkpoints are written after later updates, and in another order than they were started in.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void everyCheckpointHasTheStateAtItsStart(long seed) throws IOException {
@@ -127,17 +137,31 @@ final class ColumnDeltaTest {
       switch (random.nextInt(12)) {
         case 0 -> harness.apply(EngineHarness.createDelete(id));
         case 1 -> harness.update(id, "{\"title\":\"new\"}");
-        case 2, 3 -> harness.update(Integer.toString(number / 20 * 20), "{\"rating\":%d.5}".formatted(number));
+        case 2, 3 ->
+            harness.update(
+                Integer.toString(number / 20 * 20), "{\"rating\":%d.5}".formatted(number));
         case 4, 5, 6 -> harness.update(id, "{\"price\":%d.90}".formatted(random.nextInt(100)));
-        default -> harness.update(id, "{\"stock\":%d}".formatted(random.nextLong() >> random.nextInt(Long.SIZE)));
+        default ->
+            harness.update(
+                id, "{\"stock\":%d}".formatted(random.nextLong() >> random.nextInt(Long.SIZE)));
       }
     }
   }
 
   private List<String> listStates() {
     return IntStream.range(0, DOCUMENT_COUNT)
-        .mapToObj(number -> harness.getEngine().getDocumentState(EngineHarness.PARTITION, Integer.toString(number)))
-        .map(state -> "%d %d %s".formatted(state.version(), state.sequenceNumber(), state.source() == null ? "deleted" : new String(state.source(), UTF_8)))
+        .mapToObj(
+            number ->
+                harness
+                    .getEngine()
+                    .getDocumentState(EngineHarness.PARTITION, Integer.toString(number)))
+        .map(
+            state ->
+                "%d %d %s"
+                    .formatted(
+                        state.version(),
+                        state.sequenceNumber(),
+                        state.source() == null ? "deleted" : new String(state.source(), UTF_8)))
         .toList();
   }
 }

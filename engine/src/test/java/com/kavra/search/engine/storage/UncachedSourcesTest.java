@@ -1,13 +1,11 @@
 package com.kavra.search.engine.storage;
 
-import com.kavra.search.engine.search.result.RankedHit;
-import org.junit.jupiter.api.Test;
-import com.kavra.search.engine.ContentDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
+import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.WriteBudget;
@@ -19,6 +17,7 @@ import com.kavra.search.engine.search.SearchScope;
 import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.scheduler.PageCache;
@@ -46,9 +45,16 @@ final class UncachedSourcesTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', quoteCharacter = '`', value = {
-"1; '_source':true", "100; '_source':true", "100; '_source':false", "100; '_source':false,'sort':'_id'",
-"1; '_source':false,'query':{'nested':{'path':'offers','query':{'match_all':{}},'inner_hits':{}}}"})
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      value = {
+        "1; '_source':true",
+        "100; '_source':true",
+        "100; '_source':false",
+        "100; '_source':false,'sort':'_id'",
+        "1; '_source':false,'query':{'nested':{'path':'offers','query':{'match_all':{}},'inner_hits':{}}}"
+      })
   void searchTakesNoPageFaults(int idPrefixLength, String searchMembers) throws IOException {
     String prefix = "i".repeat(idPrefixLength);
     try (EngineHarness harness = loadDocuments(prefix)) {
@@ -74,8 +80,7 @@ final class UncachedSourcesTest {
       List<WriteOperation> updates =
           IntStream.range(1, DOCUMENT_COUNT)
               .mapToObj(
-                  number ->
-                      EngineHarness.createUpdate(harness.getSchema(), prefix + number, patch))
+                  number -> EngineHarness.createUpdate(harness.getSchema(), prefix + number, patch))
               .toList();
       reopenAndEvictSources(harness);
       long faultCount = readMajorFaultCount();
@@ -135,7 +140,8 @@ final class UncachedSourcesTest {
   private EngineHarness loadDocuments(String idPrefix) throws IOException {
     EngineHarness harness =
         new EngineHarness(directory, EngineHarness.createSettings(DOCUMENT_COUNT));
-harness.extendMapping("{\"properties\":{\"offers\":{\"type\":\"nested\",\"properties\":{\"size\":{\"type\":\"long\"}}}}}");
+    harness.extendMapping(
+        "{\"properties\":{\"offers\":{\"type\":\"nested\",\"properties\":{\"size\":{\"type\":\"long\"}}}}}");
     SplittableRandom random = new SplittableRandom(1);
     byte[] attachment = new byte[4_000];
     for (int number = 0; number < DOCUMENT_COUNT; number++) {
@@ -166,22 +172,30 @@ harness.extendMapping("{\"properties\":{\"offers\":{\"type\":\"nested\",\"proper
 
   private static List<String> fetchAll(EngineHarness harness, String searchMembers) {
     SnapshotSearcher searcher = new LeafSearcher(SearchCache.createDefault());
-String json = "{'size':%d,%s}".formatted(DOCUMENT_COUNT, searchMembers).replace('\'', '"');
+    String json = "{'size':%d,%s}".formatted(DOCUMENT_COUNT, searchMembers).replace('\'', '"');
     CompiledSearch search =
         CompiledSearch.compile(
             SearchRequestParser.parse(json.getBytes(UTF_8)),
-            new IndexId(0), harness.getSchema(),
+            new IndexId(0),
+            harness.getSchema(),
             0);
     EngineSnapshot snapshot = harness.getEngine().createSnapshot();
     SearchScope scope = new SearchScope(SearchScope.ALL_PARTITIONS, 0, true, DOCUMENT_COUNT, null);
-List<RankedHit> hits = searcher.startSearch(search, new long[0], snapshot, scope).runToCompletion().hits();
-ResumableTask<List<FetchedDocument>> fetch = searcher.startFetch(search, snapshot, hits);
+    List<RankedHit> hits =
+        searcher.startSearch(search, new long[0], snapshot, scope).runToCompletion().hits();
+    ResumableTask<List<FetchedDocument>> fetch = searcher.startFetch(search, snapshot, hits);
     SuspendingSlice slice = new SuspendingSlice();
     while (!fetch.run(slice)) {
       slice.awaitEvent();
     }
-    List<FetchedDocument> documents = search.hasHitDetails() ? searcher.startHitDetails(search, new long[0], snapshot, hits, fetch.getResult()).runToCompletion() : fetch.getResult();
-snapshot.release(); return documents.stream()
+    List<FetchedDocument> documents =
+        search.hasHitDetails()
+            ? searcher
+                .startHitDetails(search, new long[0], snapshot, hits, fetch.getResult())
+                .runToCompletion()
+            : fetch.getResult();
+    snapshot.release();
+    return documents.stream()
         .map(document -> document.id() + Arrays.hashCode(document.source()))
         .toList();
   }

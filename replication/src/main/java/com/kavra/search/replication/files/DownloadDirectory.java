@@ -84,7 +84,9 @@ final class DownloadDirectory {
     }
   }
 
-  /** Returns the bytes of a range, or null if the file ended before the range when the copy began. */
+  /**
+   * Returns the bytes of a range, or null if the file ended before the range when the copy began.
+   */
   byte @Nullable [] readChunk(FileRange range) {
     try (FileChannel channel = FileChannel.open(resolveFile(range.fileName()))) {
       return initialSizesByFileName.getOrDefault(range.fileName(), 0L) < range.getEnd()
@@ -138,9 +140,12 @@ final class DownloadDirectory {
   }
 
   /**
-   * Extends the file over {@code range} with aligned blocks of zeros. The kernel sizes a cached page by the write that creates it, so the file gets huge pages, like one that a merge wrote. Without them a search takes about a tenth longer.
+   * Extends the file over {@code range} with aligned blocks of zeros. The kernel sizes a cached
+   * page by the write that creates it, so the file gets huge pages, like one that a merge wrote.
+   * Without them a search takes about a tenth longer.
    */
-  private synchronized void allocateBlocks(FileChannel channel, FileRange range) throws IOException {
+  private synchronized void allocateBlocks(FileChannel channel, FileRange range)
+      throws IOException {
     long fileBytes = Objects.requireNonNull(sizesByFileName.get(range.fileName()));
     for (long start = channel.size(); start < range.getEnd(); start = channel.size()) {
       long length = Math.min(BLOCK_BYTES - start % BLOCK_BYTES, fileBytes - start);

@@ -53,14 +53,16 @@ final class CooccurrenceEncoder {
   private CooccurrenceEncoder(ForwardIndex forwardIndex, int leadNumber, int size) {
     this.forwardIndex = forwardIndex;
     this.size = size;
- this.rows = new char[Math.toIntExact(forwardIndex.getPairCount(leadNumber) + size + BATCH_SIZE)];
+    this.rows =
+        new char[Math.toIntExact(forwardIndex.getPairCount(leadNumber) + size + BATCH_SIZE)];
     this.rowStarts = new int[size];
     this.termEnds = new int[leadNumber];
   }
 
   /** Returns the heap that encoding the index of any lead with {@code documentCount} is allowed. */
   static long estimateHeapBytes(int documentCount) {
-    return estimateHeapBytes(documentCount, ALLOWED_EXTRA_PAIR_COUNT + ALLOWED_PAIRS_PER_DOCUMENT * documentCount);
+    return estimateHeapBytes(
+        documentCount, ALLOWED_EXTRA_PAIR_COUNT + ALLOWED_PAIRS_PER_DOCUMENT * documentCount);
   }
 
   /** Returns about the heap that encoding takes, given {@link ForwardIndex#getPairCount}. */

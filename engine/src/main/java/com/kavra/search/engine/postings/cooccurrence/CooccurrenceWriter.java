@@ -63,7 +63,8 @@ public final class CooccurrenceWriter {
         .mapToObj(ordinal -> requireNonNull(postings.findField(ordinal)))
         .filter(field -> estimateDiskBytes(field) > 0)
         .mapToInt(field -> ForwardIndex.estimateHeapBytesPerDocument(field.getAverageLength()))
-        .max().orElse(0);
+        .max()
+        .orElse(0);
   }
 
   /** Creates {@code fileName} with the indexes of the short text fields of {@code postings}. */
@@ -118,11 +119,21 @@ public final class CooccurrenceWriter {
         });
   }
 
-  private Step<EncodedIndex> createStep(StoredField field, FrequentTerm lead, int leadNumber, ForwardIndex forwardIndex) {
-    long heapBytes = CooccurrenceEncoder.estimateHeapBytes(lead.documentCount(), forwardIndex.getPairCount(leadNumber));
-    long maxHeapBytes = Math.max(runner.getMaxHeapBytes(), CooccurrenceEncoder.estimateHeapBytes(lead.documentCount()));
-    return lead.documentCount() > field.getMaxDocument() / MIN_INVERSE_LEAD_DENSITY || heapBytes > Math.min(maxHeapBytes, MAX_STEP_HEAP_BYTES)
+  private Step<EncodedIndex> createStep(
+      StoredField field, FrequentTerm lead, int leadNumber, ForwardIndex forwardIndex) {
+    long heapBytes =
+        CooccurrenceEncoder.estimateHeapBytes(
+            lead.documentCount(), forwardIndex.getPairCount(leadNumber));
+    long maxHeapBytes =
+        Math.max(
+            runner.getMaxHeapBytes(), CooccurrenceEncoder.estimateHeapBytes(lead.documentCount()));
+    return lead.documentCount() > field.getMaxDocument() / MIN_INVERSE_LEAD_DENSITY
+            || heapBytes > Math.min(maxHeapBytes, MAX_STEP_HEAP_BYTES)
         ? new Step<>(0, _ -> new EncodedIndex(new UnitBuffer(), NO_INDEX))
-        : new Step<>(heapBytes, cancellationCheck -> CooccurrenceEncoder.encodeIndex(field, lead, leadNumber, forwardIndex, cancellationCheck));
+        : new Step<>(
+            heapBytes,
+            cancellationCheck ->
+                CooccurrenceEncoder.encodeIndex(
+                    field, lead, leadNumber, forwardIndex, cancellationCheck));
   }
 }

@@ -20,7 +20,10 @@ public final class FieldCooccurrences {
   private final int maxDocument;
   private final Object2IntOpenHashMap<String> termNumbers = new Object2IntOpenHashMap<>();
 
-  /** By term number. A size of 0 means that the term has too many documents or pairs for an index of its own. */
+  /**
+   * By term number. A size of 0 means that the term has too many documents or pairs for an index of
+   * its own.
+   */
   private final List<CooccurrenceIndex.Location> locations = new ArrayList<>();
 
   FieldCooccurrences(CheckedFile file, int maxDocument) {

@@ -1,12 +1,12 @@
 package com.kavra.search.engine.postings.cooccurrence;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.postings.FieldTerms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,8 @@ final class ForwardIndex {
     void visitPostings(int termNumber, int[] documents, int[] frequencies, int count);
   }
 
-  private ForwardIndex(int maxDocument, int termCount) { this.pairCounts = new AtomicLongArray(termCount);
+  private ForwardIndex(int maxDocument, int termCount) {
+    this.pairCounts = new AtomicLongArray(termCount);
     this.groupStarts = new long[Math.ceilDiv(maxDocument, GROUP_SIZE) + 1];
     this.rowEnds = new PagedChars((long) groupStarts.length * GROUP_SIZE);
   }
@@ -58,7 +59,9 @@ final class ForwardIndex {
     return (int) Math.ceil(Character.BYTES * (1 + averageLength) + (float) Long.BYTES / GROUP_SIZE);
   }
 
-  /** Returns the occurrences of earlier terms in the documents of the term with {@code termNumber}. */
+  /**
+   * Returns the occurrences of earlier terms in the documents of the term with {@code termNumber}.
+   */
   long getPairCount(int termNumber) {
     return pairCounts.get(termNumber);
   }
@@ -131,11 +134,12 @@ final class ForwardIndex {
 
   private void lengthenRows(int termNumber, int[] documents, int[] frequencies, int count) {
     long pairCount = 0;
-for (int i = 0; i < count; i++) {
-int length = rowEnds.get(documents[i]);
-pairCount += length;
-rowEnds.set(documents[i], Math.min(length + frequencies[i], Character.MAX_VALUE)); }
-pairCounts.addAndGet(termNumber, pairCount);
+    for (int i = 0; i < count; i++) {
+      int length = rowEnds.get(documents[i]);
+      pairCount += length;
+      rowEnds.set(documents[i], Math.min(length + frequencies[i], Character.MAX_VALUE));
+    }
+    pairCounts.addAndGet(termNumber, pairCount);
   }
 
   private boolean tryPlaceRows() {

@@ -18,7 +18,7 @@ record IdColumn(boolean descending) implements SortColumn {
     return new Reader() {
       @Override
       public void computeKeys(int[] documents, int count, float[] scores, long[] keys) {
-leaf.loadIds(documents, count);
+        leaf.loadIds(documents, count);
         for (int i = 0; i < count; i++) {
           keys[i] = encodeId(leaf.getId(documents[i]));
         }

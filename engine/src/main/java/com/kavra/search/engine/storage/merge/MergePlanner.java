@@ -90,7 +90,9 @@ final class MergePlanner {
     Cost cost =
         new Cost(
             diskBytes + cooccurrenceBytes,
-            Math.max(minimum.heapBytes() + (buildsColumnIndexes ? sumIndexBytes(inputs) : 0), cooccurrenceBytes > 0 ? estimateCooccurrenceHeapBytes(inputs) : 0));
+            Math.max(
+                minimum.heapBytes() + (buildsColumnIndexes ? sumIndexBytes(inputs) : 0),
+                cooccurrenceBytes > 0 ? estimateCooccurrenceHeapBytes(inputs) : 0));
     if (!budget.tryReserve(cost, isRewrite, space)) {
       return null;
     }
@@ -246,13 +248,21 @@ final class MergePlanner {
         workload == Workload.SERVING
             && context.getFeatureVersion().isAtLeast(FeatureVersion.V4)
             && documentCount >= COOCCURRENCE_SCALE * context.settings().minClusteredDocumentCount()
-            && new Cost(otherBytes + byteCount, estimateCooccurrenceHeapBytes(inputs)).fits(budget.getAvailable(disk.getMergeSpace()));
+            && new Cost(otherBytes + byteCount, estimateCooccurrenceHeapBytes(inputs))
+                .fits(budget.getAvailable(disk.getMergeSpace()));
     return isWritten ? byteCount : 0;
   }
 
   /** Returns the heap of a merge of {@code inputs} while it writes a co-occurrence file. */
   private static long estimateCooccurrenceHeapBytes(List<OpenLeaf> inputs) {
-    return inputs.stream().mapToLong(input -> (long) input.getCurrentCount() * (BASE_HEAP_BYTES_PER_DOCUMENT + MergeTask.STEP_HEAP_BYTES_PER_DOCUMENT + getSegment(input).estimateCooccurrenceHeapBytesPerDocument())).sum();
+    return inputs.stream()
+        .mapToLong(
+            input ->
+                (long) input.getCurrentCount()
+                    * (BASE_HEAP_BYTES_PER_DOCUMENT
+                        + MergeTask.STEP_HEAP_BYTES_PER_DOCUMENT
+                        + getSegment(input).estimateCooccurrenceHeapBytesPerDocument()))
+        .sum();
   }
 
   private boolean hasRoomForIndexes(List<OpenLeaf> inputs, Cost cost) {

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.storage.state;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.engine.CacheScope;
@@ -24,6 +23,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class LeafView implements Leaf {
   private final LeafColumns columns;
   private final Mapping mapping;
   private final OmittedFields omittedFields;
-private final SourceLoader sourceLoader;
+  private final SourceLoader sourceLoader;
   private final long version;
   private final boolean isGrowing;
   private final CacheScope cacheScope;
@@ -46,14 +46,16 @@ private final SourceLoader sourceLoader;
   public LeafView(
       OpenLeaf leaf,
       Mapping mapping,
-      OmittedFields omittedFields, SourceLoader sourceLoader,
+      OmittedFields omittedFields,
+      SourceLoader sourceLoader,
       long version,
       boolean isGrowing) {
     this.leaf = leaf;
     this.content = leaf.getContent();
     this.columns = leaf.getColumns();
     this.mapping = mapping;
-    this.omittedFields = omittedFields;this.sourceLoader = sourceLoader;
+    this.omittedFields = omittedFields;
+    this.sourceLoader = sourceLoader;
     this.version = version;
     this.isGrowing = isGrowing;
     this.cacheScope = leaf.getCacheScope(isGrowing);
@@ -67,7 +69,8 @@ private final SourceLoader sourceLoader;
     this.content = view.content;
     this.columns = view.columns;
     this.mapping = view.mapping;
-    this.omittedFields = OmittedFields.NONE;this.sourceLoader = view.sourceLoader;
+    this.omittedFields = OmittedFields.NONE;
+    this.sourceLoader = view.sourceLoader;
     this.version = view.version;
     this.isGrowing = view.isGrowing;
     this.cacheScope = leaf.getCacheScope(isGrowing).getSeparateScope();
@@ -219,11 +222,17 @@ private final SourceLoader sourceLoader;
   }
 
   @Override
-public void loadIds(int[] documents, int count) {
-sourceLoader.findUncached(batch -> Arrays.stream(documents, 0, count).forEach(document -> content.addIdTo(batch, document))).readRanges();
-}
+  public void loadIds(int[] documents, int count) {
+    sourceLoader
+        .findUncached(
+            batch ->
+                Arrays.stream(documents, 0, count)
+                    .forEach(document -> content.addIdTo(batch, document)))
+        .readRanges();
+  }
 
-@Override public String getId(int document) {
+  @Override
+  public String getId(int document) {
     return new String(content.getId(document), UTF_8);
   }
 

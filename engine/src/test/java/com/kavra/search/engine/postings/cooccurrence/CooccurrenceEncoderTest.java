@@ -14,13 +14,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CooccurrenceEncoderTest {
   private static final int DOCUMENT_COUNT = 4_096;
 
   @Test
-  
   void heapEstimateCoversThePositionsOfLongDocuments(@TempDir Path directory) throws IOException {
     EngineSettings settings =
         new EngineSettings(
