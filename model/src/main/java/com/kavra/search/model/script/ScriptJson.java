@@ -22,7 +22,7 @@ public final class ScriptJson {
   }
 
   /** Parses a valid JSON string, number or boolean, for use as a value of a map. */
-  static Object parseScalar(String literal) {
+  public static Object parseScalar(String literal) {
     return switch (literal.charAt(0)) {
       case '"' -> Json.MAPPER.readValue(literal, String.class);
       case 't' -> true;

@@ -34,7 +34,8 @@ public record ScriptRequest(String source, byte[] encodedParams) {
     return create(JsonCursor.require(source, "script", "source"), params);
   }
 
-  private static ScriptRequest create(String source, Map<String, @Nullable Object> params) {
+  /** Creates a request whose {@code params} hold strings and results of {@link ScriptJson}. */
+  public static ScriptRequest create(String source, Map<String, @Nullable Object> params) {
     BinaryWriter writer = new BinaryWriter(32);
     ValueCodec.writeValue(writer, params);
     return new ScriptRequest(source, writer.toByteArray());

@@ -1,9 +1,8 @@
 package com.kavra.search.model.script;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.kavra.search.model.codec.BinaryReader;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,20 +34,12 @@ public final class UpdateScript {
   private static final int VERSION_SLOT = 3;
   private static final int PARAMS_SLOT = 4;
 
-  /** A tree takes about 20 times its encoded size on the heap. */
-  private static final int MAX_CACHED_BYTES = 256 << 10;
+  private static final ScriptCache<byte[]> PROGRAMS_BY_SOURCE =
+      new ScriptCache<>(source -> ScriptProgram.compileSource(source, VARIABLES).encode());
 
-  private static final Cache<String, byte[]> PROGRAMS_BY_SOURCE =
-      CacheBuilder.newBuilder()
-          .maximumWeight(MAX_CACHED_BYTES)
-          .<String, byte[]>weigher((source, program) -> source.length() + program.length)
-          .build();
-
-  private static final Cache<ByteBuffer, UpdateScript> SCRIPTS_BY_PROGRAM =
-      CacheBuilder.newBuilder()
-          .maximumWeight(MAX_CACHED_BYTES)
-          .<ByteBuffer, UpdateScript>weigher((program, _) -> program.capacity())
-          .build();
+  /** A key has one character for each byte of the program. */
+  private static final ScriptCache<UpdateScript> SCRIPTS_BY_PROGRAM =
+      new ScriptCache<>(key -> new UpdateScript(ScriptProgram.decode(key.getBytes(ISO_8859_1))));
 
   private final ScriptProgram program;
   private final List<List<String>> sourcePaths;
@@ -60,23 +51,12 @@ public final class UpdateScript {
 
   /** Returns the program that the log stores, or throws a 400. The caller must not change it. */
   public static byte[] compileSource(String source) {
-    byte[] program = PROGRAMS_BY_SOURCE.getIfPresent(source);
-    if (program == null) {
-      program = ScriptProgram.compileSource(source, VARIABLES).encode();
-      PROGRAMS_BY_SOURCE.put(source, program);
-    }
-    return program;
+    return PROGRAMS_BY_SOURCE.getValue(source);
   }
 
   /** Returns the script for a result of {@link #compileSource}. */
   public static UpdateScript decodeProgram(byte[] program) {
-    ByteBuffer key = ByteBuffer.wrap(program);
-    UpdateScript script = SCRIPTS_BY_PROGRAM.getIfPresent(key);
-    if (script == null) {
-      script = new UpdateScript(ScriptProgram.decode(program));
-      SCRIPTS_BY_PROGRAM.put(key, script);
-    }
-    return script;
+    return SCRIPTS_BY_PROGRAM.getValue(new String(program, ISO_8859_1));
   }
 
   /**

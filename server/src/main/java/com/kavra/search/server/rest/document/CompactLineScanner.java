@@ -3,7 +3,11 @@ package com.kavra.search.server.rest.document;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.kavra.search.model.script.ScriptJson;
+import com.kavra.search.model.script.ScriptRequest;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CompactLineScanner {
   private static final int MAX_NUMBER_DIGITS = 3;
+
+  /** Below this, no limit of the JSON parser can apply. */
+  private static final int MAX_PARAMS_BYTES = 1000;
+
   private static final WriteKind[] KINDS = WriteKind.values();
   private static final byte[][] ACTION_PREFIXES =
       Arrays.stream(KINDS)
@@ -23,6 +31,11 @@ final class CompactLineScanner {
   private static final byte[] RETRY_KEY = encode("\"retry_on_conflict\":");
   private static final byte[] ACTION_SUFFIX = encode("}}");
   private static final byte[] DOC_PREFIX = encode("{\"doc\":{");
+
+  private static final byte[] SCRIPT_PREFIX = encode("{\"script\":{");
+  private static final byte[] SOURCE_KEY = encode("\"source\":\"");
+  private static final byte[] PARAMS_KEY = encode("\"params\":{");
+  private static final byte[] LANG_MEMBER = encode("\"lang\":\"painless\"");
 
   private final byte[] bytes;
   private final int end;
@@ -89,6 +102,62 @@ final class CompactLineScanner {
     return depth == 0 && skip('}') && position == end
         ? Arrays.copyOfRange(bytes, start, end - 1)
         : null;
+  }
+
+  /** Reads {@code {"script":{...}}} whose parameters are decimal numbers and plain strings. */
+  @Nullable ScriptRequest scanScript() {
+    if (!skip(SCRIPT_PREFIX)) {
+      return null;
+    }
+    String source = null;
+    Map<String, @Nullable Object> params = new LinkedHashMap<>();
+    boolean hasLanguage = false;
+    boolean isValid;
+    do {
+      if (source == null && skip(SOURCE_KEY)) {
+        source = scanString();
+        isValid = source != null;
+      } else if (params.isEmpty() && skip(PARAMS_KEY)) {
+        isValid = tryScanParams(params);
+      } else {
+        isValid = !hasLanguage && skip(LANG_MEMBER);
+        hasLanguage = true;
+      }
+    } while (isValid && skip(','));
+    return isValid && source != null && skip(ACTION_SUFFIX) && position == end
+        ? ScriptRequest.create(source, params)
+        : null;
+  }
+
+  private boolean tryScanParams(Map<String, @Nullable Object> params) {
+    if (end - position > MAX_PARAMS_BYTES) {
+      return false;
+    }
+    do {
+      String name = skip('"') ? scanString() : null;
+      if (name == null || !skip(':')) {
+        return false;
+      }
+      Object value = skip('"') ? scanString() : scanDecimal();
+      if (value == null || params.put(name, value) != null) {
+        return false;
+      }
+    } while (skip(','));
+    return skip('}');
+  }
+
+  private @Nullable Object scanDecimal() {
+    int start = position;
+    var _ = skip('-');
+    return (skip('0') || skipDigits()) && (!skip('.') || skipDigits())
+        ? ScriptJson.parseScalar(new String(bytes, start, position - start, ISO_8859_1))
+        : null;
+  }
+
+  private boolean skipDigits() {
+    int start = position;
+    while (skipDigit()) {}
+    return position > start;
   }
 
   private @Nullable WriteKind scanKind() {

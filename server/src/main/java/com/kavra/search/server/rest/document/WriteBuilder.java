@@ -64,8 +64,12 @@ final class WriteBuilder {
 
   private WriteAction parseUpdate(byte[] bytes, int offset, int length) {
     byte[] patch = new CompactLineScanner(bytes, offset, length).scanPatch();
-    return patch != null
-        ? createUpdate(patch, null, /* detectNoop= */ true)
+    if (patch != null) {
+      return createUpdate(patch, null, /* detectNoop= */ true);
+    }
+    ScriptRequest script = new CompactLineScanner(bytes, offset, length).scanScript();
+    return script != null
+        ? createScriptedUpdate(script, null, /* isScriptedUpsert= */ false)
         : JsonCursor.parse(bytes, offset, length, this::readUpdate);
   }
 
@@ -95,17 +99,22 @@ final class WriteBuilder {
         throw VALIDATION.createException(
             "[script] cannot be combined with [doc] or [doc_as_upsert]");
       }
-      return new WriteAction.ScriptedUpdate(
-          UpdateScript.compileSource(script.source()),
-          script.encodedParams(),
-          upsert,
-          isScriptedUpsert,
-          sourceFilter.fetch());
+      return createScriptedUpdate(script, upsert, isScriptedUpsert);
     }
     if (patch == null) {
       throw VALIDATION.createException("[update] requires [doc] or [script]");
     }
     return createUpdate(patch, docAsUpsert ? patch : upsert, detectNoop);
+  }
+
+  private WriteAction createScriptedUpdate(
+      ScriptRequest script, byte @Nullable [] upsert, boolean isScriptedUpsert) {
+    return new WriteAction.ScriptedUpdate(
+        UpdateScript.compileSource(script.source()),
+        script.encodedParams(),
+        upsert,
+        isScriptedUpsert,
+        sourceFilter.fetch());
   }
 
   private WriteAction createUpdate(byte[] patch, byte @Nullable [] upsert, boolean detectNoop) {
