@@ -95,7 +95,7 @@ final class BenchmarkIndex {
             target.getSystem() == SearchSystem.KAVRA
                 ? configuration.getKavraIndexSettings()
                 : getOpenSearchSettings(freshness));
-    // With the setting, a cluster with cluster.max_group_mb would give added nodes no copies.
+    // With index.number_of_replicas set, added nodes would receive no copies.
     boolean hasDefaultLayout =
         target.getSystem() == SearchSystem.KAVRA
             && configuration == Configuration.SMALL

@@ -7,6 +7,7 @@ package com.kavra.search.engine;
  * @param indexingLagMillis how long the oldest full buffer chunk has waited, or 0 if there is none
  * @param pendingMergeCount the merges that run, or wait for a bulk load or for moves to end
  * @param columnBytes the heap held by the segments' columns and by the undo log
+ * @param liveSize the share of the segments that holds live documents and tombstones
  */
 public record EngineStatistics(
     long bufferDocumentCount,
@@ -15,6 +16,8 @@ public record EngineStatistics(
     int segmentCount,
     int pendingMergeCount,
     long columnBytes,
-    long diskBytes) {
-  public static final EngineStatistics EMPTY = new EngineStatistics(0, 0, 0, 0, 0, 0, 0);
+    long diskBytes,
+    DataSize liveSize) {
+  public static final EngineStatistics EMPTY =
+      new EngineStatistics(0, 0, 0, 0, 0, 0, 0, DataSize.ZERO);
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.scheduler;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -13,12 +14,17 @@ public final class ThreadSerialExecutor implements SerialExecutor, AutoCloseable
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadSerialExecutor.class);
 
   private final ScheduledThreadPoolExecutor executor;
+  private volatile long threadId;
 
   public ThreadSerialExecutor(String threadName) {
     executor =
         new ScheduledThreadPoolExecutor(
             1,
-            Thread.ofPlatform().name(threadName).daemon().factory(),
+            task -> {
+              Thread thread = Thread.ofPlatform().name(threadName).daemon().unstarted(task);
+              threadId = thread.threadId();
+              return thread;
+            },
             new ThreadPoolExecutor.DiscardPolicy());
     executor.setRemoveOnCancelPolicy(true);
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -46,6 +52,11 @@ public final class ThreadSerialExecutor implements SerialExecutor, AutoCloseable
   @Override
   public long getEpochMillis() {
     return System.currentTimeMillis();
+  }
+
+  /** Returns the CPU time of the thread, or -1 once it has ended. */
+  public long getCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
   }
 
   /** Stops the thread once the tasks that are already due have run. Does not wait for them. */

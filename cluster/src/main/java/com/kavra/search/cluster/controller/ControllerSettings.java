@@ -10,23 +10,14 @@ import java.time.Duration;
  * @param maxMovesPerNode the batches of partition moves that one node takes part in at a time
  * @param maxMovesPerHost the same for all nodes with one advertised host, which share its cores and
  *     disk
- * @param maxGroupBytes nodes that join receive further copies, and no partitions, while one copy of
- *     a group's data is at most this large. Four times the nodes then served about three times the
- *     searches (journal/search-replicas.md). It is 0, which is off, because copies multiply the
- *     disk use and add no space for data. Turn it on, at the size of a node's page cache, if nodes
- *     are added for searches.
  */
 public record ControllerSettings(
-    Duration repairDelay,
-    Duration rebalanceDelay,
-    int maxMovesPerNode,
-    int maxMovesPerHost,
-    long maxGroupBytes) {
+    Duration repairDelay, Duration rebalanceDelay, int maxMovesPerNode, int maxMovesPerHost) {
   public static final ControllerSettings DEFAULT =
-      new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(5), 2, 8, 0);
+      new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(5), 2, 8);
 
   public ControllerSettings withDelays(Duration newRepairDelay, Duration newRebalanceDelay) {
     return new ControllerSettings(
-        newRepairDelay, newRebalanceDelay, maxMovesPerNode, maxMovesPerHost, maxGroupBytes);
+        newRepairDelay, newRebalanceDelay, maxMovesPerNode, maxMovesPerHost);
   }
 }

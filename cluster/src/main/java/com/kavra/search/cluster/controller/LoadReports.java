@@ -44,6 +44,7 @@ final class LoadReports implements ReplicaStates {
   private final Map<Replica, Integer> failedJoiners = new HashMap<>();
 
   private final Set<NodeId> nodesWithFailingDisk = new HashSet<>();
+  private final UsageTracker usageTracker = new UsageTracker();
   private final MemoryReports memoryReports = new MemoryReports();
 
   /** For each node that lacks the disk reserve, the number of poll intervals since it had it. */
@@ -84,6 +85,13 @@ final class LoadReports implements ReplicaStates {
     unusableReplicasByNode.put(nodeId, nodeReport.unusableReplicas());
     spareDiskBytesByNode.put(nodeId, nodeReport.spareDiskBytes());
     memoryReports.putReport(nodeId, nodeReport.columnMemory());
+    if (nodeReport.resources() != null && nodeReport.columnMemory() != null) {
+      usageTracker.putReport(
+          nodeId,
+          nodeReport.resources(),
+          nodeReport.columnMemory().limitBytes(),
+          nodeReport.spareDiskBytes());
+    }
     if (nodeReport.hasFailingDisk()) {
       nodesWithFailingDisk.add(nodeId);
     } else {
@@ -105,9 +113,14 @@ final class LoadReports implements ReplicaStates {
     unusableReplicasByNode.remove(nodeId);
     spareDiskBytesByNode.remove(nodeId);
     memoryReports.putReport(nodeId, null);
+    usageTracker.removeReport(nodeId);
     failedJoiners.keySet().removeIf(joiner -> joiner.nodeId().equals(nodeId));
     fullDiskIntervalCounts.remove(nodeId);
     nodesWithFailingDisk.remove(nodeId);
+  }
+
+  UsageTracker getUsageTracker() {
+    return usageTracker;
   }
 
   /** From now on, a replica lags if it lacks what some replica had applied at the previous call. */

@@ -12,7 +12,6 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.GenerationState;
-import com.kavra.search.model.cluster.IndexPlacement;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
@@ -166,8 +165,7 @@ final class MoveCoordinator {
   }
 
   private static MapChange planManualPlacement(ClusterMap map, IndexId indexId) {
-    return new MapChange.PutPlacement(
-        indexId, new IndexPlacement(map.getPlacement(indexId).layoutFingerprint(), true));
+    return new MapChange.PutPlacement(indexId, map.getPlacement(indexId).asManual());
   }
 
   /** Returns the partition's owner, or throws a 4xx if it cannot move to {@code target} now. */

@@ -1,9 +1,7 @@
 package com.kavra.search.cluster.controller;
 
-import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.planner.GenerationSizes;
 import com.kavra.search.cluster.planner.GenerationWeights;
-import com.kavra.search.cluster.planner.LayoutContext;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.LeaderBalancer;
 import com.kavra.search.cluster.planner.MoveScheduler;
@@ -57,7 +55,6 @@ final class Rebalancer {
   private final Set<ShardId> partlyCutShards = new HashSet<>();
 
   private Map<NodeId, String> zonesByActiveNode = Map.of();
-  private LayoutContext layoutContext;
   private long firstNodeChangeNanos;
   private long lastNodeChangeNanos;
 
@@ -68,14 +65,13 @@ final class Rebalancer {
 
   Rebalancer(ControllerContext context) {
     this.context = context;
-    layoutContext = createLayoutContext(context);
     firstNodeChangeNanos = context.getNanos();
     lastNodeChangeNanos = firstNodeChangeNanos;
   }
 
   void reconcile(ClusterMap map) {
     lastAssessment = null;
-    layoutContext = createLayoutContext(context);
+    context.reports().getUsageTracker().updateUsages(map, context.getNanos());
     weightsByIndex.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
     trackNodeChanges(map);
     context.commitIfNeeded(
@@ -145,13 +141,9 @@ final class Rebalancer {
     }
   }
 
-  private static LayoutContext createLayoutContext(ControllerContext context) {
-    long clusterBytes =
-        context.getMap().getShards().stream()
-            .flatMap(shard -> context.reports().getShardLoads(shard).stream())
-            .mapToLong(GenerationLoad::sizeBytes)
-            .sum();
-    return new LayoutContext(clusterBytes, context.settings().maxGroupBytes());
+  private List<MapChange> planLayout(ClusterMap map, IndexMetadata index, GenerationSizes sizes) {
+    return LayoutPlanner.planLayout(
+        map, index, sizes, context.reports().getUsageTracker().findUsage(index.id()));
   }
 
   private boolean hasPlacementWork(ClusterMap map) {
@@ -170,7 +162,7 @@ final class Rebalancer {
             .anyMatch(
                 index -> {
                   GenerationSizes sizes = context.reports().getGenerationSizes(map, index.id());
-                  return !LayoutPlanner.planLayout(map, index, sizes, layoutContext).isEmpty()
+                  return !planLayout(map, index, sizes).isEmpty()
                       || !planMoves(map, index, sizes).isEmpty();
                 });
   }
@@ -181,7 +173,7 @@ final class Rebalancer {
       return List.of();
     }
     GenerationSizes sizes = context.reports().getGenerationSizes(map, indexId);
-    List<MapChange> layoutChanges = LayoutPlanner.planLayout(map, index, sizes, layoutContext);
+    List<MapChange> layoutChanges = planLayout(map, index, sizes);
     if (!layoutChanges.isEmpty()) {
       return layoutChanges;
     }

@@ -44,6 +44,7 @@ public final class MembershipMessages {
    * @param spareDiskBytes its free disk space less 1.25 times the reserve; may be negative
    * @param reachesController false if its own requests to the sender of the poll fail
    * @param columnMemory null before feature version 4
+   * @param resources null before feature version 4
    */
   public record NodeReport(
       long mapVersion,
@@ -54,7 +55,8 @@ public final class MembershipMessages {
       boolean lacksDiskReserve,
       long spareDiskBytes,
       boolean reachesController,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ColumnMemory columnMemory) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ColumnMemory columnMemory,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ResourceReport resources) {}
 
   /**
    * Asks to add or update {@code node}.

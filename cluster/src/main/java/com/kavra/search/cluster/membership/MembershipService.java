@@ -189,6 +189,7 @@ public final class MembershipService {
     lacksDiskReserve =
         directory.getFreeBytes() < requiredBytes
             || reports.stream().anyMatch(ReplicaReport::lacksSpaceToJoin);
+    boolean isVersion4 = localMap.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4);
     return new NodeReport(
         localMap.getMap().getVersion(),
         reports,
@@ -198,9 +199,8 @@ public final class MembershipService {
         lacksDiskReserve,
         directory.getFreeBytes() - diskReserveBytes * 5 / 4,
         outboundCheck.checkLink(controller),
-        localMap.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)
-            ? host.measureColumnMemory()
-            : null);
+        isVersion4 ? host.measureColumnMemory() : null,
+        isVersion4 ? host.measureResources() : null);
   }
 
   private void checkPeriodically() {

@@ -37,5 +37,7 @@ public interface ReplicaHost {
 
   ColumnMemory measureColumnMemory();
 
+  ResourceReport measureResources();
+
   DurableIndexes getDurableIndexes();
 }

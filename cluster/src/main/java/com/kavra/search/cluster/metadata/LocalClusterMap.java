@@ -69,16 +69,26 @@ public final class LocalClusterMap {
 
   /** Applies those of {@code updates} that advance the map, and ignores the others. */
   public void applyUpdates(List<MapUpdate> updates) {
-    ClusterMap newMap = map;
+    long baseVersion = map.getVersion();
+    long version = baseVersion;
+    // A new map copies each table that changes, so all updates are applied as one.
+    List<MapChange> changes = new ArrayList<>();
+    List<MapUpdate> acceptedUpdates = new ArrayList<>();
     for (MapUpdate update : updates) {
       boolean isWholeMap = update.baseVersion() == 0;
-      if (update.version() > newMap.getVersion()
-          && (isWholeMap || update.baseVersion() == newMap.getVersion())) {
-        newMap = newMap.apply(update);
-        retainUpdate(update);
+      if (update.version() > version && (isWholeMap || update.baseVersion() == version)) {
+        if (isWholeMap) {
+          baseVersion = 0;
+          changes.clear();
+        }
+        version = update.version();
+        changes.addAll(update.changes());
+        acceptedUpdates.add(update);
       }
     }
-    if (newMap != map) {
+    if (!acceptedUpdates.isEmpty()) {
+      ClusterMap newMap = map.apply(new MapUpdate(baseVersion, version, changes));
+      acceptedUpdates.forEach(this::retainUpdate);
       checkState(
           map.getVersion() == 0 || newMap.getClusterId() == map.getClusterId(),
           "received a map of cluster %s, but this node belongs to cluster %s",

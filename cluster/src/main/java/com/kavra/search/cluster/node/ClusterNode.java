@@ -159,7 +159,7 @@ public final class ClusterNode {
 
     replicas =
         new LocalReplicas(
-            environment, resources.executors(), replication, metadataReplica, shardService, health);
+            environment, resources, replication, metadataReplica, shardService, health);
     SnapshotContext snapshotContext =
         new SnapshotContext(
             environment, mapSource, new RepositoryRoots(settings.repositoryRoots()));

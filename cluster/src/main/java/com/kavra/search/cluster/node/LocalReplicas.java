@@ -9,6 +9,7 @@ import com.kavra.search.cluster.membership.ColumnMemory;
 import com.kavra.search.cluster.membership.ReplicaHost;
 import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
+import com.kavra.search.cluster.membership.ResourceReport;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.planner.CreationPacing;
 import com.kavra.search.cluster.shard.ShardReplica;
@@ -52,17 +53,23 @@ final class LocalReplicas implements ReplicaHost {
   private final MetadataReplica metadataReplica;
   private final ShardService shardService;
   private final NodeHealth health;
+  private final ResourceReporter resourceReporter;
   private final Map<ShardId, SerialExecutor> writerExecutors = new HashMap<>();
 
   LocalReplicas(
       NodeEnvironment environment,
-      SerialExecutorFactory executors,
+      NodeResources resources,
       ReplicationService replication,
       MetadataReplica metadataReplica,
       ShardService shardService,
       NodeHealth health) {
     this.environment = environment;
-    this.executors = executors;
+    executors = resources.executors();
+    resourceReporter =
+        new ResourceReporter(
+            resources.processMeter(),
+            resources.scheduler().getWorkerCount(),
+            environment.executor().getMonotonicNanos());
     this.replication = replication;
     this.metadataReplica = metadataReplica;
     this.shardService = shardService;
@@ -154,6 +161,12 @@ final class LocalReplicas implements ReplicaHost {
                         ShardService.toGroupId(replica.getShardId()),
                         replica.getStateMachine().getEngine().getStatistics().columnBytes()))
             .toList());
+  }
+
+  @Override
+  public ResourceReport measureResources() {
+    return resourceReporter.createReport(
+        shardService.getReplicas(), environment.executor().getMonotonicNanos());
   }
 
   @Override

@@ -24,4 +24,5 @@ public record NodeResources(
     LogFactory logFactory,
     EngineFactory engineFactory,
     SnapshotSearcher searcher,
+    ProcessMeter processMeter,
     RandomGenerator random) {}

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.planner;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -11,6 +12,7 @@ import com.kavra.search.model.cluster.GenerationState;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexPlacement;
+import com.kavra.search.model.cluster.LayoutChoice;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which shards an index has and where their replicas belong. A layout is planned once for a
@@ -46,6 +49,7 @@ public final class LayoutPlanner {
   private final ClusterMap map;
   private final IndexMetadata index;
   private final List<NodeInfo> candidates;
+  private final LayoutChoice choice;
   private final int copyCount;
   private final int voterCount;
   private final List<ShardInfo> currentShards;
@@ -58,7 +62,7 @@ public final class LayoutPlanner {
       IndexMetadata index,
       List<NodeInfo> candidates,
       GenerationSizes sizes,
-      LayoutContext context) {
+      @Nullable IndexUsage usage) {
     this.map = map;
     this.index = index;
     this.candidates = candidates;
@@ -73,10 +77,6 @@ public final class LayoutPlanner {
             * generations.stream()
                 .mapToLong(generation -> sizes.getMeanPartitionBytes(generation.number()))
                 .sum();
-    copyCount =
-        CopyCountPolicy.computeCopyCount(
-            index, currentShards, totalBytes, candidates.size(), context);
-    voterCount = Math.min(copyCount, index.getMaxVoterCount());
     int shardCountForSize =
         (int) Math.min(partitionCount, Math.ceilDiv(totalBytes, MAX_SHARD_BYTES));
     minShardCount =
@@ -85,6 +85,52 @@ public final class LayoutPlanner {
         Math.min(
             Math.max(partitionCount, index.settings().getIntValue(IndexSetting.NUMBER_OF_SHARDS)),
             candidates.size());
+    boolean isCopyCountFixed = index.settings().hasValue(IndexSetting.NUMBER_OF_REPLICAS);
+    GroupLimits limits =
+        new GroupLimits(
+            candidates.size(),
+            Math.min(index.getCopyCount(), candidates.size()),
+            minShardCount,
+            maxSetCount,
+            !isCopyCountFixed && canStoreChoice());
+    if (isCopyCountFixed) {
+      choice = limits.spreadPartitions("index.number_of_replicas was set");
+    } else if (currentShards.isEmpty()) {
+      choice = limits.spreadPartitions("the index was new, and was spread over all nodes");
+    } else if (usage == null) {
+      choice = limits.keepGroups(getCurrentChoice(map, index));
+    } else {
+      choice =
+          new LayoutPolicy(
+                  limits,
+                  getCurrentChoice(map, index),
+                  map.getPlacement(index.id()).manual(),
+                  totalBytes,
+                  usage)
+              .chooseLayout();
+    }
+    copyCount = limits.getCopyCount(choice);
+    voterCount = Math.min(copyCount, index.getVoterCount());
+  }
+
+  /** Returns the stored choice of an index that has shards, or else the one that they imply. */
+  public static LayoutChoice getCurrentChoice(ClusterMap map, IndexMetadata index) {
+    LayoutChoice stored = map.getPlacement(index.id()).choice();
+    if (stored != null) {
+      return stored;
+    }
+    List<List<NodeId>> sets =
+        map.getShards(index.id()).stream()
+            .filter(shard -> shard.state() != ShardState.DRAINING)
+            .map(ShardInfo::getPlannedHosts)
+            .toList();
+    int hostCount = (int) Math.max(1, sets.stream().flatMap(List::stream).distinct().count());
+    int setSize = sets.stream().mapToInt(List::size).reduce(1, Math::max);
+    return new LayoutChoice(
+        Math.ceilDiv(hostCount, setSize),
+        hostCount,
+        setSize > index.getCopyCount(),
+        "the layout was planned before the upgrade was finalized");
   }
 
   /** Returns the changes that add the shards and first generation of a new index. */
@@ -98,7 +144,7 @@ public final class LayoutPlanner {
             .limit(Math.max(reachableCount, expectedCopyCount))
             .toList();
     List<MapChange> changes =
-        new LayoutPlanner(map, index, usableNodes, GenerationSizes.EMPTY, LayoutContext.NEW_INDEX)
+        new LayoutPlanner(map, index, usableNodes, GenerationSizes.EMPTY, /* usage= */ null)
             .planShards();
     ClusterMap planned = map.applyChanges(changes);
     List<ShardId> owners =
@@ -109,14 +155,18 @@ public final class LayoutPlanner {
     return changes;
   }
 
-  /** Returns the changes to the shards of an open index, or none if its layout is up to date. */
+  /**
+   * Returns the changes to the shards of an open index, or none if its layout is up to date.
+   *
+   * @param usage null if no node has reported its resources, as before feature version 4
+   */
   public static List<MapChange> planLayout(
-      ClusterMap map, IndexMetadata index, GenerationSizes sizes, LayoutContext context) {
+      ClusterMap map, IndexMetadata index, GenerationSizes sizes, @Nullable IndexUsage usage) {
     List<NodeInfo> candidates = CandidateNodes.selectCandidates(map, index.getCopyCount());
     if (candidates.isEmpty()) {
       return List.of();
     }
-    LayoutPlanner planner = new LayoutPlanner(map, index, candidates, sizes, context);
+    LayoutPlanner planner = new LayoutPlanner(map, index, candidates, sizes, usage);
     return planner.isUpToDate() ? planner.reselectVoters() : planner.planShards();
   }
 
@@ -127,6 +177,7 @@ public final class LayoutPlanner {
   private boolean isUpToDate() {
     long fingerprint = map.getPlacement(index.id()).layoutFingerprint();
     return currentShards.size() >= minShardCount
+        && choice.isEquivalentTo(getCurrentChoice(map, index))
         && (fingerprint == computeFingerprint(/* includesZones= */ true)
             || (fingerprint == computeFingerprint(/* includesZones= */ false)
                 && isSpreadOverZones()));
@@ -176,7 +227,7 @@ public final class LayoutPlanner {
     List<List<NodeId>> unassignedSets = planReplicaSets();
     List<ShardInfo> unassignedShards = new ArrayList<>(currentShards);
     List<MapChange> changes = new ArrayList<>();
-    for (int overlap = copyCount; overlap >= 1; overlap--) {
+    for (int overlap = copyCount + 1; overlap >= 1; overlap--) {
       reuseShards(unassignedShards, unassignedSets, overlap, changes);
     }
     for (ShardInfo shard : unassignedShards) {
@@ -208,8 +259,16 @@ public final class LayoutPlanner {
     }
     changes.add(
         new MapChange.PutPlacement(
-            index.id(), new IndexPlacement(computeFingerprint(/* includesZones= */ true), false)));
+            index.id(),
+            new IndexPlacement(
+                computeFingerprint(/* includesZones= */ true),
+                /* manual= */ false,
+                canStoreChoice() ? choice : null)));
     return changes;
+  }
+
+  private boolean canStoreChoice() {
+    return map.getFeatureVersion().isAtLeast(FeatureVersion.V4);
   }
 
   /** Returns one replica set for each shard that the index should have. */
@@ -230,8 +289,11 @@ public final class LayoutPlanner {
     int maxUsefulSetCount =
         Math.max(minShardCount, candidates.size() / copyCount + MAX_EXTRA_RING_SHARDS);
     List<List<NodeId>> distinctSets =
-        new NodeGrouping(leastLoadedFirst, copyCount, currentSets)
-            .planReplicaSets(Math.min(maxSetCount, maxUsefulSetCount));
+        choice.addsSearchReplicas()
+            ? CopyGrouping.planReplicaSets(
+                leastLoadedFirst, index.getCopyCount(), choice.groupCount(), currentSets)
+            : new NodeGrouping(leastLoadedFirst, copyCount, currentSets)
+                .planReplicaSets(Math.min(maxSetCount, maxUsefulSetCount));
     List<List<NodeId>> sets = new ArrayList<>();
     while (sets.size() < minShardCount) {
       sets.addAll(distinctSets);

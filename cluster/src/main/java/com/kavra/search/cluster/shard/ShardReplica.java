@@ -32,6 +32,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class ShardReplica implements ReadableReplica {
   private final ReplicatedGroup<EntryResult> group;
   private final SerialExecutor writerExecutor;
   private final WriteBatcher writeBatcher;
+  private final LongAdder readCount = new LongAdder();
   private volatile boolean isClosed;
   private volatile boolean isQuarantined;
   private volatile PartitionSizes partitionSizes =
@@ -112,7 +114,13 @@ public final class ShardReplica implements ReadableReplica {
     if (snapshot == null) {
       throw new ReadBarrierException(null, "the replica of shard " + shardId + " is not open");
     }
+    readCount.increment();
     return snapshot;
+  }
+
+  /** Returns how often {@link #acquireSnapshot} has succeeded. */
+  public long getReadCount() {
+    return readCount.sum();
   }
 
   public ShardReport getReport() {

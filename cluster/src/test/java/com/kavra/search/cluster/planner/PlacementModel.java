@@ -2,6 +2,7 @@ package com.kavra.search.cluster.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -35,9 +36,12 @@ import java.util.random.RandomGenerator;
  * steps would copy. The unit is one replica of one partition.
  */
 final class PlacementModel implements ReplicaStates {
-  static final long MAX_GROUP_BYTES = 4L << 30;
+  static final int CORE_COUNT = 32;
 
-  long maxGroupBytes = MAX_GROUP_BYTES;
+  /** How many groups of nodes the data would fill completely. */
+  double dataDemand;
+
+  LoadHistory loadHistory = new LoadHistory(0);
   long spareDiskBytes = Long.MAX_VALUE;
 
   /** The groups that every node has failed to join. */
@@ -61,6 +65,7 @@ final class PlacementModel implements ReplicaStates {
 
   PlacementModel(long seed) {
     random = new SplittableRandom(seed);
+    apply(List.of(new MapChange.SetFeatureVersion(FeatureVersion.LATEST, FeatureVersion.LATEST)));
   }
 
   @Override
@@ -201,14 +206,19 @@ final class PlacementModel implements ReplicaStates {
         map.getVersion());
   }
 
+  IndexUsage createUsage() {
+    return new IndexUsage(
+        new ResourceDemand("page cache", dataDemand),
+        CORE_COUNT,
+        loadHistory,
+        map.getMoves().isEmpty());
+  }
+
   /** Runs one round of planning and completes its steps. Returns whether there were any. */
   boolean runStep() {
     List<MapChange> layout =
         LayoutPlanner.planLayout(
-            map,
-            getIndex(),
-            _ -> indexBytes / getIndex().slotCount(),
-            new LayoutContext(indexBytes, maxGroupBytes));
+            map, getIndex(), _ -> indexBytes / getIndex().slotCount(), createUsage());
     apply(layout);
     List<MapChange> searchReplicaChanges = SearchReplicaPlanner.planChanges(map, this);
     apply(searchReplicaChanges);
@@ -229,8 +239,8 @@ final class PlacementModel implements ReplicaStates {
         .forEach(
             shard ->
                 shard
-                    .getVoters()
-                    .forEach(voter -> loads.merge(voter, countPartitions(shard), Integer::sum)));
+                    .getServingReplicas()
+                    .forEach(host -> loads.merge(host, countPartitions(shard), Integer::sum)));
     return loads;
   }
 

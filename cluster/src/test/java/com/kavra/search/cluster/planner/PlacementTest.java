@@ -8,7 +8,6 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
-import com.kavra.search.model.cluster.IndexPlacement;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
@@ -32,8 +31,8 @@ class PlacementTest {
   private final PlacementModel model = new PlacementModel(1);
 
   @ParameterizedTest
-  @CsvSource({"1,1", "2,1", "3,1", "4,4", "5,5", "6,2", "12,4", "40,16", "160,56"})
-  void newIndexHasOneShardForEveryThreeNodesAndARingForTheRest(
+  @CsvSource({"1,1", "2,1", "3,1", "4,4", "5,5", "6,2", "12,4", "20,10", "40,13", "160,53"})
+  void newIndexHasOneShardForEveryThreeNodesAndARingIfManyAreLeft(
       int nodeCount, int expectedShardCount) {
     model.addNodes(nodeCount, 1);
     model.createIndex("{}", 1);
@@ -119,7 +118,7 @@ class PlacementTest {
 
     model.apply(
         LayoutPlanner.planLayout(
-            model.getMap(), model.getIndex(), GenerationSizes.EMPTY, LayoutContext.NEW_INDEX));
+            model.getMap(), model.getIndex(), GenerationSizes.EMPTY, /* usage= */ null));
 
     assertThat(model.getMap().getShards())
         .map(shard -> CreationPacing.isDeferred(model.getMap(), shard))
@@ -199,7 +198,7 @@ class PlacementTest {
             model.getMap(),
             model.getIndex(),
             _ -> LayoutPlanner.MAX_SHARD_BYTES / 5,
-            LayoutContext.NEW_INDEX));
+            /* usage= */ null));
 
     assertThat(model.getMap().getShards()).hasSize(4);
   }
@@ -223,10 +222,7 @@ class PlacementTest {
     model.apply(
         List.of(
             new MapChange.AssignPartition(indexId, new PartitionId(0, 3), target),
-            new MapChange.PutPlacement(
-                indexId,
-                new IndexPlacement(
-                    model.getMap().getPlacement(indexId).layoutFingerprint(), true))));
+            new MapChange.PutPlacement(indexId, model.getMap().getPlacement(indexId).asManual())));
     assertThat(model.converge()).isZero();
 
     model.addNodes(6, 1);
@@ -282,8 +278,7 @@ class PlacementTest {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNanos = threads.getCurrentThreadCpuTime();
     model.apply(
-        LayoutPlanner.planLayout(
-            model.getMap(), model.getIndex(), _ -> 1000, LayoutContext.NEW_INDEX));
+        LayoutPlanner.planLayout(model.getMap(), model.getIndex(), _ -> 1000, model.createUsage()));
     List<PlannedMove> moves =
         PartitionBalancer.planMoves(model.getMap(), model.getIndex(), _ -> 1000);
     Duration elapsed = Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNanos);

@@ -3,7 +3,6 @@ package com.kavra.search.cluster.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
@@ -15,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where copies beyond the voters go, and when added nodes receive them unasked. */
 final class SearchReplicaPlacementTest {
@@ -81,29 +79,6 @@ final class SearchReplicaPlacementTest {
   }
 
   @Test
-  void nodesThatJoinASmallClusterGetCopiesUntilTheDataGrows() {
-    growToTwelveNodes("{}", SMALL_INDEX_BYTES);
-    assertLayout(1, 12);
-
-    model.setIndexBytes(2 * PlacementModel.MAX_GROUP_BYTES);
-    model.converge();
-    assertLayout(2, 6);
-
-    model.setIndexBytes(10 * PlacementModel.MAX_GROUP_BYTES);
-    model.converge();
-    assertLayout(4, 3);
-  }
-
-  @Test
-  void groupOfTwentyFourNodesIsSplit() {
-    growToTwelveNodes("{}", SMALL_INDEX_BYTES);
-    model.addNodes(12, 1);
-    model.converge();
-
-    assertLayout(2, 12);
-  }
-
-  @Test
   void raisingTheReplicaCountAfterNodesHaveJoinedKeepsTheShardsAndTheirVoters() {
     model.addNodes(12, 3);
     model.createIndex("{}", 1);
@@ -127,23 +102,8 @@ final class SearchReplicaPlacementTest {
   }
 
   @Test
-  void partitionsMoveByDefault() {
-    model.maxGroupBytes = ControllerSettings.DEFAULT.maxGroupBytes();
-    growToTwelveNodes("{}", SMALL_INDEX_BYTES);
-
-    assertLayout(4, 3);
-  }
-
-  @Test
   void partitionsMoveIfTheReplicaCountIsSet() {
     growToTwelveNodes("{\"number_of_replicas\": 2}", SMALL_INDEX_BYTES);
-    assertLayout(4, 3);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {CopyCountPolicy.MIN_GROUP_BYTES / 2, 4 * PlacementModel.MAX_GROUP_BYTES})
-  void partitionsMoveIfTheIndexIsTinyOrLarge(long indexBytes) {
-    growToTwelveNodes("{}", indexBytes);
     assertLayout(4, 3);
   }
 

@@ -45,7 +45,7 @@ final class ZoneChangeTest {
     model.createIndex("{}", 1);
 
     // The fingerprint is that of release 0.2.0.
-    IndexPlacement suspended = new IndexPlacement(5989166631717130854L, /* manual= */ true);
+    IndexPlacement suspended = new IndexPlacement(5989166631717130854L, /* manual= */ true, null);
     model.apply(List.of(new MapChange.PutPlacement(model.getIndex().id(), suspended)));
 
     assertThat(model.runStep()).isFalse();

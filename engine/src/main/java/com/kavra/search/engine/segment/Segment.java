@@ -49,6 +49,7 @@ public final class Segment implements LeafContent, IdHashIndex {
   private final int documentCount;
   private final Map<Object, Long> fileSizes;
   private final long diskBytes;
+  private final long searchedFileBytes;
   private final SegmentPostings postings;
   private final @Nullable CooccurrenceFile cooccurrences;
 
@@ -106,6 +107,7 @@ public final class Segment implements LeafContent, IdHashIndex {
     fileSizes = workingDirectory.readFileSizes(files);
     diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
     requiredDiskBytes = diskBytes - (cooccurrences == null ? 0 : cooccurrences.getDiskBytes());
+    searchedFileBytes = diskBytes - streamSourceFileBytes().sum();
   }
 
   /** Opens {@code files} in the working directory, which the segment then owns. */
@@ -168,7 +170,7 @@ public final class Segment implements LeafContent, IdHashIndex {
    * they would take most of the page cache. Blocks.
    */
   public void loadIndexPages() throws IOException {
-    if (diskBytes - streamSourceFileBytes().sum() < PageCache.estimateCapacityBytes() / 4 * 3) {
+    if (searchedFileBytes < PageCache.estimateCapacityBytes() / 4 * 3) {
       workingDirectory.loadFiles(files, fileName -> !isSourceFile(fileName), () -> false);
     }
   }
@@ -185,6 +187,11 @@ public final class Segment implements LeafContent, IdHashIndex {
   /** Returns the size of each file by its identity, which hard links to one file share. */
   public Map<Object, Long> getFileSizes() {
     return fileSizes;
+  }
+
+  /** Returns the size of all files but those of the sources. */
+  public long getSearchedFileBytes() {
+    return searchedFileBytes;
   }
 
   /** Returns the share of the disk bytes that {@code currentCount} of the documents need. */

@@ -2,6 +2,7 @@ package com.kavra.search.engine.storage;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import com.kavra.search.engine.DataSize;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceDictionary;
@@ -77,7 +78,8 @@ final class ResourceMeter {
         statistics.segmentCount(),
         pendingMergeCount,
         statistics.columnBytes(),
-        statistics.diskBytes());
+        statistics.diskBytes(),
+        statistics.liveSize());
   }
 
   /** Records that a checkpoint has hard links to the current segments. */
@@ -118,6 +120,7 @@ final class ResourceMeter {
     int segmentCount = 0;
     long columnBytes = context.undoLog().getMemoryBytes();
     long diskBytes = 0;
+    DataSize liveSize = DataSize.ZERO;
     OpenLeaf oldestFrozen = null;
     for (OpenLeaf leaf : leaves.getLeaves()) {
       diskBytes += leaf.getContent().getDiskBytes();
@@ -125,6 +128,7 @@ final class ResourceMeter {
       wideningBytes += leaf.getColumns().getWideningBytes(this::hasLongValues);
       if (leaf.getContent() instanceof Segment segment) {
         segmentCount++;
+        liveSize = liveSize.add(estimateLiveSize(leaf, segment));
         columnBytes += leaf.getMemoryBytes();
         if (segment.getDictionary() != countedDictionary) {
           countedDictionary = segment.getDictionary();
@@ -152,7 +156,14 @@ final class ResourceMeter {
     measurement =
         new Measurement(
             new EngineStatistics(
-                bufferDocumentCount, bufferBytes, 0, segmentCount, 0, columnBytes, diskBytes),
+                bufferDocumentCount,
+                bufferBytes,
+                0,
+                segmentCount,
+                0,
+                columnBytes,
+                diskBytes,
+                liveSize),
             oldestFrozen != null,
             oldestFrozen == null ? 0 : oldestFrozen.getFrozenNanos());
   }
@@ -165,6 +176,16 @@ final class ResourceMeter {
 
   void close() {
     account.close();
+  }
+
+  private DataSize estimateLiveSize(OpenLeaf leaf, Segment segment) {
+    double liveShare = (double) leaf.getCurrentCount() / segment.getDocumentCount();
+    long heapBytes =
+        leaf.getMemoryBytes() + leaf.getColumns().getWideningBytes(this::hasLongValues);
+    return new DataSize(
+        (long) (liveShare * (double) heapBytes),
+        (long) (liveShare * (double) segment.getSearchedFileBytes()),
+        (long) (liveShare * (double) segment.getDiskBytes()));
   }
 
   private boolean hasLongValues(int fieldOrdinal) {

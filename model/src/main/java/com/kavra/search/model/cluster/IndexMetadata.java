@@ -66,13 +66,7 @@ public record IndexMetadata(
 
   /** Returns how many of {@link #getCopyCount} vote. */
   public int getVoterCount() {
-    return Math.min(getCopyCount(), getMaxVoterCount());
-  }
-
-  /** Returns the most copies that vote. By default, those that the planner adds unasked do not. */
-  public int getMaxVoterCount() {
-    int limit = settings.getIntValue(IndexSetting.MAX_VOTERS);
-    return settings.hasValue(IndexSetting.MAX_VOTERS) ? limit : Math.min(limit, getCopyCount());
+    return Math.min(getCopyCount(), settings.getIntValue(IndexSetting.MAX_VOTERS));
   }
 
   /** Returns this definition, open and with {@code initialAliases}, at the same epoch. */

@@ -5,6 +5,7 @@ import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.ClusterStatus.GenerationStatus;
 import com.kavra.search.cluster.ClusterStatus.ShardStatus;
 import com.kavra.search.cluster.Health;
+import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.MoveStatus;
 import com.kavra.search.model.IndexId;
@@ -13,6 +14,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.LayoutChoice;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
@@ -135,6 +137,11 @@ final class ClusterRenderer {
     index.aliases().forEach(json.putArray("aliases")::add);
     putSizes(json, shards);
     json.put("exact_count", exactCount != null);
+    LayoutChoice layout = LayoutPlanner.getCurrentChoice(map, index);
+    json.putObject("layout")
+        .put("group_count", layout.groupCount())
+        .put("adds_search_replicas", layout.addsSearchReplicas())
+        .put("reason", layout.reason());
     ArrayNode generations = json.putArray("generations");
     map.getRouting(index.id())
         .getAllGenerations()

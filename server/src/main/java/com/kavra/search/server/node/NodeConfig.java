@@ -140,11 +140,7 @@ public record NodeConfig(
         reader.getDuration("cluster.repair_delay", defaults.repairDelay()),
         reader.getDuration("cluster.rebalance_delay", defaults.rebalanceDelay()),
         reader.getPositiveInt("cluster.max_moves_per_node", defaults.maxMovesPerNode()),
-        reader.getPositiveInt("cluster.max_moves_per_host", defaults.maxMovesPerHost()),
-        (long)
-                reader.getNonNegativeInt(
-                    "cluster.max_group_mb", (int) (defaults.maxGroupBytes() >> 20))
-            << 20);
+        reader.getPositiveInt("cluster.max_moves_per_host", defaults.maxMovesPerHost()));
   }
 
   private static ReplicationSettings readReplicationSettings(PropertyReader reader) {

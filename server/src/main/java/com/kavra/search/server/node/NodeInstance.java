@@ -136,6 +136,7 @@ final class NodeInstance implements Closeable {
             createLogFactory(transport, executors, fileExecutor, random),
             engines,
             new LeafSearcher(cache),
+            new JvmProcessMeter(scheduler, executors),
             random);
     clusterNode = ClusterNode.start(resources, config.settings(), directory);
     closer.register(this::stopClusterNode);

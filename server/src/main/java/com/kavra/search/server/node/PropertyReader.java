@@ -55,10 +55,6 @@ final class PropertyReader {
     return getInt(key, defaultValue, 1, "a positive integer");
   }
 
-  int getNonNegativeInt(String key, int defaultValue) {
-    return getInt(key, defaultValue, 0, "a non-negative integer");
-  }
-
   private int getInt(String key, int defaultValue, int minimum, String description) {
     String text = getString(key, Integer.toString(defaultValue));
     Integer value = Ints.tryParse(text);

@@ -25,6 +25,12 @@ final class ThreadExecutorFactory implements SerialExecutorFactory, AutoCloseabl
     }
   }
 
+  /** Returns the CPU time of the thread of {@code executor}, or 0 once it has been shut down. */
+  long getCpuNanos(SerialExecutor executor) {
+    ThreadSerialExecutor running = executors.get(executor);
+    return running == null ? 0 : running.getCpuNanos();
+  }
+
   @Override
   public void close() {
     executors.keySet().forEach(this::shutDownExecutor);

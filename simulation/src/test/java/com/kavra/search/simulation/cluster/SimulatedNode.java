@@ -37,6 +37,7 @@ public final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
   private final NodeDescription description;
+  private final SimulatedProcessMeter processMeter = new SimulatedProcessMeter();
   private SimulatedProcess process;
   private ClusterNode clusterNode;
   private NodeId id;
@@ -69,6 +70,10 @@ public final class SimulatedNode {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  public SimulatedProcessMeter getProcessMeter() {
+    return processMeter;
   }
 
   public ClusterNode getClusterNode() {
@@ -233,6 +238,7 @@ public final class SimulatedNode {
         observedLogs,
         engines,
         new MemorySearcher(),
+        processMeter,
         random);
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Bytes;
 import com.kavra.search.engine.ContentDigest;
+import com.kavra.search.engine.DataSize;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
@@ -235,7 +236,15 @@ public final class MemoryEngine implements ShardEngine {
   @Override
   public EngineStatistics getStatistics() {
     int bufferedCount = isBufferFull ? 1 : 0;
-    return new EngineStatistics(bufferedCount, bufferedCount, 0, 0, 0, countDocuments(), 0);
+    return new EngineStatistics(
+        bufferedCount,
+        bufferedCount,
+        0,
+        0,
+        0,
+        countDocuments(),
+        0,
+        new DataSize(countDocuments(), 0, 0));
   }
 
   @Override

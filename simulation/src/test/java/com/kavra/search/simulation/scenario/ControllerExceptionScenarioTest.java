@@ -295,6 +295,7 @@ final class ControllerExceptionScenarioTest {
         resources.logFactory(),
         resources.engineFactory(),
         resources.searcher(),
+        resources.processMeter(),
         resources.random());
   }
 

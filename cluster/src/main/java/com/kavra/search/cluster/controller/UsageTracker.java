@@ -1,0 +1,173 @@
+package com.kavra.search.cluster.controller;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Table;
+import com.kavra.search.cluster.membership.ResourceReport;
+import com.kavra.search.cluster.membership.ResourceReport.ReplicaUsage;
+import com.kavra.search.cluster.planner.IndexLoad;
+import com.kavra.search.cluster.planner.IndexUsage;
+import com.kavra.search.cluster.planner.LayoutPlanner;
+import com.kavra.search.cluster.planner.LoadHistory;
+import com.kavra.search.cluster.planner.ResourceDemand;
+import com.kavra.search.engine.DataSize;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.LayoutChoice;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums the nodes' {@link ResourceReport}s into the {@link IndexUsage} of each index. A new
+ * controller starts without a history. Confined to the control executor.
+ */
+final class UsageTracker {
+  /** The rest of a disk is for the outputs of merges, and for moves. */
+  private static final double DATA_SHARE_OF_DISK = 2.0 / 3;
+
+  /** What one node can give to its replicas. */
+  private record Capacity(
+      double heapBytes, double pageCacheBytes, double diskBytes, int coreCount) {}
+
+  private record Report(ResourceReport resources, long columnLimitBytes, long spareDiskBytes) {}
+
+  private final Map<NodeId, Report> reportsByNode = new HashMap<>();
+  private Map<IndexId, IndexUsage> usagesByIndex = Map.of();
+
+  void putReport(
+      NodeId nodeId, ResourceReport resources, long columnLimitBytes, long spareDiskBytes) {
+    reportsByNode.put(nodeId, new Report(resources, columnLimitBytes, spareDiskBytes));
+  }
+
+  void removeReport(NodeId nodeId) {
+    reportsByNode.remove(nodeId);
+  }
+
+  /** Returns null if no node had reported its resources by the last {@link #updateUsages}. */
+  @Nullable IndexUsage findUsage(IndexId indexId) {
+    return usagesByIndex.get(indexId);
+  }
+
+  void updateUsages(ClusterMap map, long nowNanos) {
+    List<Capacity> capacities = listCapacities(map);
+    if (capacities.isEmpty()) {
+      return;
+    }
+    Table<ShardId, NodeId, ReplicaUsage> replicas = HashBasedTable.create();
+    reportsByNode.forEach(
+        (nodeId, report) ->
+            report
+                .resources()
+                .replicas()
+                .forEach(replica -> replicas.put(replica.shardId(), nodeId, replica)));
+    DataSize totalSize = DataSize.ZERO;
+    boolean isComplete = true;
+    ListMultimap<IndexId, ReplicaUsage> replicasByIndex = ArrayListMultimap.create();
+    Map<IndexId, Double> writerCores = new HashMap<>();
+    for (ShardInfo shard : map.getShards()) {
+      Map<NodeId, ReplicaUsage> copies = replicas.row(shard.id());
+      replicasByIndex.putAll(shard.indexId(), copies.values());
+      List<ReplicaUsage> voters =
+          shard.getVoters().stream()
+              .map(copies::get)
+              .filter(Objects::nonNull)
+              .sorted(Comparator.comparingDouble(ReplicaUsage::writerCores))
+              .toList();
+      if (voters.isEmpty()) {
+        isComplete &= shard.state() == ShardState.CREATING;
+      } else {
+        // The median is neither a replica that catches up nor one that has just opened.
+        ReplicaUsage median = voters.get(voters.size() / 2);
+        totalSize = totalSize.add(median.size());
+        writerCores.merge(shard.indexId(), median.writerCores(), Double::sum);
+      }
+    }
+
+    ResourceDemand demand = computeDemand(totalSize, capacities);
+    int coreCount = (int) computeLowerQuartile(capacities, Capacity::coreCount);
+    Map<IndexId, IndexUsage> usages = new HashMap<>();
+    for (IndexMetadata index : map.getIndices()) {
+      IndexUsage previous = usagesByIndex.get(index.id());
+      LoadHistory loads = previous == null ? new LoadHistory(nowNanos) : previous.loads();
+      LayoutChoice choice = LayoutPlanner.getCurrentChoice(map, index);
+      List<ReplicaUsage> indexReplicas = replicasByIndex.get(index.id());
+      loads.recordLoad(
+          new IndexLoad(
+              indexReplicas.stream().mapToDouble(ReplicaUsage::searchCores).sum(),
+              indexReplicas.stream().mapToDouble(ReplicaUsage::readsPerSecond).sum(),
+              writerCores.getOrDefault(index.id(), 0.0),
+              choice.groupCount(),
+              choice.nodeCount()),
+          nowNanos);
+      usages.put(
+          index.id(),
+          new IndexUsage(demand, coreCount, loads, isComplete && map.getMoves().isEmpty()));
+    }
+    usagesByIndex = usages;
+  }
+
+  private static ResourceDemand computeDemand(DataSize size, List<Capacity> capacities) {
+    return new ResourceDemand(
+            "column memory",
+            (double) size.heapBytes() / computeLowerQuartile(capacities, Capacity::heapBytes))
+        .selectLarger(
+            new ResourceDemand(
+                "page cache",
+                (double) size.searchedFileBytes()
+                    / computeLowerQuartile(capacities, Capacity::pageCacheBytes)))
+        .selectLarger(
+            new ResourceDemand(
+                "disk space for data",
+                (double) size.diskBytes() / computeLowerQuartile(capacities, Capacity::diskBytes)));
+  }
+
+  /** Nodes that advertise one host share its memory and its free disk space equally. */
+  private List<Capacity> listCapacities(ClusterMap map) {
+    List<NodeInfo> nodes =
+        map.getNodes().stream().filter(node -> node.state() == NodeState.ACTIVE).toList();
+    Multiset<String> hosts = HashMultiset.create(nodes.stream().map(NodeInfo::host).toList());
+    List<Capacity> capacities = new ArrayList<>();
+    for (NodeInfo node : nodes) {
+      Report report = reportsByNode.get(node.id());
+      if (report != null) {
+        ResourceReport resources = report.resources();
+        double hostShare = 1.0 / hosts.count(node.host());
+        double usedDiskBytes =
+            (double)
+                resources.replicas().stream()
+                    .mapToLong(replica -> replica.size().diskBytes())
+                    .sum();
+        capacities.add(
+            new Capacity(
+                (double) report.columnLimitBytes(),
+                hostShare * (double) resources.memoryBytes() - (double) resources.maxHeapBytes(),
+                DATA_SHARE_OF_DISK * (usedDiskBytes + hostShare * (double) report.spareDiskBytes()),
+                resources.coreCount()));
+      }
+    }
+    return capacities;
+  }
+
+  /** Returns at least 1. With the minimum, one full disk would change the layout of every node. */
+  private static double computeLowerQuartile(
+      List<Capacity> capacities, ToDoubleFunction<Capacity> getValue) {
+    double[] values = capacities.stream().mapToDouble(getValue).sorted().toArray();
+    return Math.max(1, values[(values.length - 1) / 4]);
+  }
+}

@@ -1,0 +1,26 @@
+package com.kavra.search.cluster.membership;
+
+import com.kavra.search.engine.DataSize;
+import com.kavra.search.model.ShardId;
+import java.util.List;
+
+/**
+ * The hardware of a node, and what its shard replicas use of it.
+ *
+ * @param memoryBytes the memory of its machine or container, which other nodes may share
+ */
+public record ResourceReport(
+    int coreCount, long memoryBytes, long maxHeapBytes, List<ReplicaUsage> replicas) {
+  /**
+   * The size of one replica, and its mean CPU use over the last few seconds.
+   *
+   * @param searchCores the CPU use of search workers
+   * @param writerCores the CPU use of its writer thread, without flushes and merges
+   */
+  public record ReplicaUsage(
+      ShardId shardId,
+      DataSize size,
+      double searchCores,
+      double readsPerSecond,
+      double writerCores) {}
+}
