@@ -10,14 +10,14 @@ to leave a minute between restarts.
 | Option | Outcome |
 |---|---|
 | Synthetic searches on a built-in index | Rejected: they fill no cache, train the compiler on other branches, and delay every start. |
-| Store recent searches on disk | Rejected: keeps users' queries, and delays a start when nobody is searching. |
+| Store recent searches on disk | At first rejected: keeps users' queries, and delays a start when nobody is searching. |
 | Replay sub-requests, as for a move | Leaves the HTTP server and the coordinator cold. |
 | Run the peers' current searches through the node's own HTTP code | Chosen. It costs nothing if the peers are idle, and new nodes skip it unless they get a search replica. |
 
 The first version ran as many searches as a peer serves in 10 to 20 s. That added 6 to 12 s to each restart of the fault
 test, so the count now starts from 200 searches a second.
 
-The write endpoints are not warmed, because a write has effects.
+The write endpoints were not warmed at first, because a write has effects.
 
 ## Result
 

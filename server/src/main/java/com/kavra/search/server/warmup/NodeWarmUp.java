@@ -11,6 +11,7 @@ import com.kavra.search.cluster.search.query.SearchSample;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Router;
 import java.io.Closeable;
 import java.io.IOException;
@@ -160,7 +161,7 @@ public final class NodeWarmUp implements Closeable {
       startupCompletion.countDown();
     }
     if (isClusterBusy) {
-      // Clients reach code that the warm-up cannot, such as the write endpoints.
+      // Clients reach code that the warm-up cannot, such as that of successful writes.
       waitUntil(new CompilerActivity()::pollIdleWindow, MAX_COMPILATION_WAIT);
       health.setCompiling(false);
     }
@@ -182,8 +183,11 @@ public final class NodeWarmUp implements Closeable {
   @CanIgnoreReturnValue
   private Duration runTask(WarmUpTask task) throws InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    try (WarmUpClient client = new WarmUpClient(router, scheduler)) {
-      task.runSearches(new WarmUpRunner(node, client, scheduler.getWorkerCount()));
+    try (WarmUpClient client = new WarmUpClient(router, scheduler, Role.SEARCH);
+        WarmUpWriter writer =
+            new WarmUpWriter(
+                node.getWriteCoordinator()::write, node.getMapSource()::getMap, scheduler)) {
+      task.runSearches(new WarmUpRunner(node, client, writer, scheduler.getWorkerCount()));
       LOGGER.info("Warmed up with {} searches in {}", client.getSentCount(), stopwatch);
     } catch (IOException | ExecutionException e) {
       LOGGER.info("The warm-up ended early: {}", e.toString());

@@ -38,7 +38,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Sends searches through this node's own HTTP code, on a temporary loopback port that accepts only
+ * Sends requests through this node's own HTTP code, on a temporary loopback port that accepts only
  * a random key of this object. Thread-safe.
  */
 final class WarmUpClient implements AutoCloseable {
@@ -51,9 +51,8 @@ final class WarmUpClient implements AutoCloseable {
   private final HttpServer server;
   private final LongAdder sentCount = new LongAdder();
 
-  WarmUpClient(Router router, Scheduler scheduler) throws IOException {
-    ApiKeys keys =
-        new ApiKeys(Map.of(ApiKeys.computeDigest(apiKey), new Caller("warm-up", Role.SEARCH)));
+  WarmUpClient(Router router, Scheduler scheduler, Role role) throws IOException {
+    ApiKeys keys = new ApiKeys(Map.of(ApiKeys.computeDigest(apiKey), new Caller("warm-up", role)));
     HttpServerConfig config =
         HttpServerConfig.of(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -65,20 +64,27 @@ final class WarmUpClient implements AutoCloseable {
   @CanIgnoreReturnValue
   byte[] sendSearch(SearchSample.Search search) throws IOException {
     sentCount.increment();
+    return postRequest(search.indexName(), "_search", search.json());
+  }
+
+  /** Blocks until the request to {@code endpoint} of an index is answered, and returns the body. */
+  @CanIgnoreReturnValue
+  byte[] postRequest(String indexName, String endpoint, byte[] requestBody) throws IOException {
     URI uri =
         URI.create(
-            "http://%s:%d/%s/_search"
+            "http://%s:%d/%s/%s"
                 .formatted(
                     InetAddresses.toUriString(server.getAddress().getAddress()),
                     server.getAddress().getPort(),
-                    URLEncoder.encode(search.indexName(), UTF_8)));
+                    URLEncoder.encode(indexName, UTF_8),
+                    endpoint));
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);
     connection.setRequestProperty("Authorization", "ApiKey " + apiKey);
     connection.setRequestProperty("Content-Type", "application/json");
     connection.setDoOutput(true);
-    connection.getOutputStream().write(search.json());
+    connection.getOutputStream().write(requestBody);
     try (InputStream body =
         connection.getResponseCode() < 400
             ? connection.getInputStream()

@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Runs the searches of one warm-up, from one of three sources. Each method blocks. */
-record WarmUpRunner(ClusterNode node, WarmUpClient client, int workerCount) {
+record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, int workerCount) {
 
   /** From this rate of a node on, its warm-up ends when the compiler is idle, not after a count. */
   static final int BUSY_SEARCHES_PER_SECOND = 1000;
@@ -38,6 +38,7 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, int workerCount) {
   private static final int SECONDS_OF_PEER_LOAD = 15;
 
   private static final int MAX_CONNECTION_COUNT = 8;
+  private static final int SEARCHES_PER_BULK_REQUEST = 50;
   private static final int MIN_SEARCH_COUNT = 100;
   private static final double MIN_SEARCHES_PER_SECOND = 300;
 
@@ -59,7 +60,8 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, int workerCount) {
   /**
    * Runs the peers' current searches. Each sample is new, so that few are answered from a cache.
    */
-  void runPeerSearches(boolean isClusterBusy) throws ExecutionException, InterruptedException {
+  void runPeerSearches(boolean isClusterBusy)
+      throws IOException, ExecutionException, InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     CompilerActivity compiler = new CompilerActivity();
     int searchCount = 0;
@@ -76,11 +78,13 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, int workerCount) {
           : searchCount >= SECONDS_OF_PEER_LOAD * excessRate) {
         return;
       }
+      sendWrites(sample.searches());
     }
   }
 
   /** Repeats the searches of {@code sample}. */
-  void runStoredSearches(SearchSample sample) throws ExecutionException, InterruptedException {
+  void runStoredSearches(SearchSample sample)
+      throws IOException, ExecutionException, InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     CompilerActivity compiler = new CompilerActivity();
     for (List<SearchSample.Search> searches :
@@ -89,6 +93,7 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, int workerCount) {
         return;
       }
       client.sendSearches(searches, computeRate(sample), MAX_CONNECTION_COUNT);
+      sendWrites(searches);
     }
   }
 
@@ -124,6 +129,12 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, int workerCount) {
   private boolean isNodeBusy() {
     return node.getSearchService().getReplay().createSample(SAMPLE_SIZE).searchesPerSecond()
         >= BUSY_SEARCHES_PER_SECOND;
+  }
+
+  private void sendWrites(List<SearchSample.Search> searches) throws IOException {
+    for (int i = 0; i < searches.size(); i += SEARCHES_PER_BULK_REQUEST) {
+      writer.sendUpdates(searches.get(i).indexName());
+    }
   }
 
   private boolean mayContinue(Stopwatch stopwatch, Duration limit) {

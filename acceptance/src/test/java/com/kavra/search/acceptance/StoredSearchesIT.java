@@ -1,0 +1,52 @@
+package com.kavra.search.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cli.local.LocalNode;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.cluster.metadata.StateFile;
+import com.kavra.search.cluster.search.query.SearchSample;
+import com.kavra.search.model.codec.Codec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node without busy peers warms up from its stored searches. */
+final class StoredSearchesIT {
+
+  @Test
+  void warmUpPrecedesHttpAndChangesNoData(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      RestClient client = cluster.getClient(0);
+      client.put("/listings/_doc/1", "{\"title\": \"lamp\"}").requireSuccess();
+      LocalNode node = cluster.getNode(0);
+      node.kill();
+      List<SearchSample.Search> searches =
+          Stream.of("listings", "deleted")
+              .flatMap(
+                  index ->
+                      Collections.nCopies(
+                          50, SearchSample.Search.ofBody(index, "{}".getBytes(UTF_8)))
+                          .stream())
+              .toList();
+      new StateFile<>(
+              node.getDataDirectory().resolve("recent-searches"),
+              Codec.ofRecord(SearchSample.class))
+          .replace(new SearchSample(searches, 2000));
+
+      cluster.getLocalCluster().startNodes(List.of(node));
+
+      assertThat(node.getLogFile())
+          .content()
+          .containsPattern("(?s)Warmed up with [1-9]\\d{2,} searches.*serves HTTP");
+      assertThat(client.get("/listings/_count").requireSuccess().required("count").asInt())
+          .isEqualTo(1);
+      assertThat(client.get("/deleted").status()).isEqualTo(404);
+    }
+  }
+}
