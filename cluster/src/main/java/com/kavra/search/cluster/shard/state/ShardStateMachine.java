@@ -3,32 +3,23 @@ package com.kavra.search.cluster.shard.state;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterators;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.EntryResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.cluster.shard.state.ContentOpener.Content;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
-import com.kavra.search.engine.io.DamagedFileException;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
-import com.kavra.search.model.KavraException;
-import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.CheckpointRequiredException;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.StateMachine;
 import com.kavra.search.replication.StoredCommands;
 import com.kavra.search.replication.files.FileSet;
-import com.kavra.search.replication.files.InsufficientSpaceException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -45,10 +36,10 @@ import org.jspecify.annotations.Nullable;
  * #getEngine}.
  */
 public final class ShardStateMachine implements StateMachine<EntryResult> {
-  private final ShardDirectory directory;
-  private final EngineFactory engineFactory;
   private final Executor writerExecutor;
   private final Executor fileExecutor;
+  private final ReplayPolicy replayPolicy;
+  private final ContentOpener contentOpener;
   private final CheckpointStore checkpoints;
   private final ImportStore imports;
   private final SourcePrefetcher prefetcher;
@@ -62,11 +53,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private long publishedIndex;
   private boolean hasAppliedWithoutFiles;
   private long lastIndexOfPeers = Long.MAX_VALUE;
-  private int lastEngineNumber;
   private boolean isControlStateChanged;
-  private boolean wasReplayedByRelease2;
-  private volatile ReplayLimit replayLimit;
-  private boolean isReplayLimitWaived;
   private CompletableFuture<?> pendingCheckpoint = completedFuture(true);
 
   /** Observes a replica on its writer thread. */
@@ -78,14 +65,6 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     void onControlStateChanged();
   }
 
-  /** Everything that installing a checkpoint replaces. */
-  private record Content(
-      ShardMetadata metadata,
-      ShardEngine engine,
-      Path engineDirectory,
-      WriteApplier writeApplier,
-      CommandApplier commandApplier) {}
-
   private ShardStateMachine(
       ShardDirectory directory,
       StoredCommands storedCommands,
@@ -93,22 +72,27 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       Executor writerExecutor,
       Executor fileExecutor,
       boolean recoversCheckpoint) {
-    this.directory = directory;
-    this.engineFactory = engineFactory;
     this.writerExecutor = writerExecutor;
     this.fileExecutor = fileExecutor;
     prefetcher = new SourcePrefetcher(fileExecutor, this::acquireSnapshot);
     directory.prepareForOpen();
-    replayLimit = ReplayLimit.loadOrCreate(directory, storedCommands);
+    replayPolicy = new ReplayPolicy(directory, storedCommands);
+    contentOpener =
+        new ContentOpener(
+            directory,
+            engineFactory,
+            writerExecutor,
+            this::republishSnapshot,
+            this::takePreparedImport);
     checkpoints =
         new CheckpointStore(directory.getCheckpointsDirectory(), writerExecutor, fileExecutor);
     Path checkpoint = recoversCheckpoint ? checkpoints.findNewestDirectory() : null;
     CheckpointState state =
         checkpoint == null
             ? new CheckpointState(null, new ShardMetadata())
-            : readCheckpointState(checkpoint);
+            : contentOpener.readCheckpointState(checkpoint);
     recoveredGroupState = state.groupState();
-    content = openContent(checkpoint, state.metadata(), /* replacedEngine= */ null);
+    content = contentOpener.openContent(checkpoint, state.metadata(), /* replacedEngine= */ null);
     imports =
         new ImportStore(
             directory.getImportsDirectory(),
@@ -232,32 +216,14 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return current;
   }
 
-  /**
-   * If this replica has committed entries of release 0.2.0, they followed its replay of those of
-   * version 1.
-   */
   @Override
   public boolean prepareReplay(Iterator<byte[]> commands) {
-    if (!replayLimit.hasFollowedRelease2()) {
-      return true;
-    }
-    FeatureVersion nextVersion =
-        Iterators.find(
-            Iterators.transform(commands, ShardEntry::decodeVersion),
-            version -> version != FeatureVersion.V1,
-            FeatureVersion.V1);
-    wasReplayedByRelease2 = nextVersion == FeatureVersion.V2;
-    return nextVersion != FeatureVersion.V1;
+    return replayPolicy.prepareReplay(commands);
   }
 
-  /** A replica that followed release 0.2.0 can continue as it would have under that release. */
   @Override
   public boolean tryWaiveCheckpoint() {
-    if (isReplayLimitWaived || !replayLimit.isWaivable()) {
-      return false;
-    }
-    isReplayLimitWaived = true;
-    return true;
+    return replayPolicy.tryWaiveLimit();
   }
 
   @Override
@@ -270,8 +236,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   @Override
   public EntryResult apply(long index, byte[] command) {
     ShardEntry decoded = ShardEntry.decode(command);
-    if (!replayLimit.allowsEntry(index, decoded.version())
-        && !(isReplayLimitWaived && replayLimit.isWaivable())) {
+    if (!replayPolicy.allowsEntry(index, decoded.version())) {
       if (index <= lastIndexOfPeers) {
         throw new CheckpointRequiredException(
             "the entry has version %d, and this replica did not receive it from that release"
@@ -279,11 +244,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
       }
       hasAppliedWithoutFiles = true;
     }
-    if (decoded.version() == FeatureVersion.V1) {
-      replayLimit = replayLimit.storeForVersion1Entry(directory);
-    }
-    boolean hasVersion2Rules = wasReplayedByRelease2 && decoded.version() == FeatureVersion.V1;
-    return switch (hasVersion2Rules ? decoded.withVersion2Rules() : decoded) {
+    return switch (replayPolicy.prepareEntry(decoded)) {
       case ShardEntry.Writes writes -> content.writeApplier().applyEntry(index, writes);
       case ShardEntry.Command entry -> {
         isControlStateChanged = true;
@@ -374,34 +335,28 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
 
   /** Returns the metadata that a pinned checkpoint holds. Blocks; callable on any thread. */
   public ShardMetadata readCheckpointMetadata(FileSet files) {
-    return readCheckpointState(files.directory()).metadata();
+    return contentOpener.readCheckpointState(files.directory()).metadata();
   }
 
   @Override
   public CompletableFuture<Void> verifyCheckpoint(FileSet files) {
     return CompletableFuture.runAsync(
-        () -> verifyFiles(files.directory(), files.fileNames()), fileExecutor);
-  }
-
-  private void verifyFiles(Path checkpoint, List<String> fileNames) {
-    try {
-      for (String fileName : fileNames) {
-        engineFactory.verifyCheckpointFile(checkpoint, fileName);
-      }
-    } catch (IOException e) {
-      throw new CorruptCheckpointException(checkpoint, e);
-    }
+        () -> contentOpener.verifyFiles(files.directory(), files.fileNames()), fileExecutor);
   }
 
   /** Opens the peer's checkpoint before adopting it, so that a damaged one replaces nothing. */
   @Override
   public CompletableFuture<byte[]> installCheckpoint(Path download) {
     CompletableFuture<byte[]> result =
-        CompletableFuture.supplyAsync(() -> readCheckpointState(download), fileExecutor)
+        CompletableFuture.supplyAsync(
+                () -> contentOpener.readCheckpointState(download), fileExecutor)
             .thenCompose(
                 state ->
                     CompletableFuture.supplyAsync(
-                            () -> openPeerContent(download, state.metadata()), fileExecutor)
+                            () ->
+                                contentOpener.openPeerContent(
+                                    download, state.metadata(), getEngine()),
+                            fileExecutor)
                         .thenComposeAsync(
                             newContent -> adoptCheckpoint(download, newContent), writerExecutor)
                         .thenApply(_ -> requireNonNull(state.groupState())));
@@ -502,7 +457,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
             path ->
                 CompletableFuture.runAsync(
                     () -> {
-                      replayLimit = replayLimit.storeForPeerCheckpoint(directory);
+                      replayPolicy.recordPeerCheckpoint();
                       ShardDirectory.renameDurably(download, path);
                     },
                     fileExecutor))
@@ -524,70 +479,6 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   private CompletableFuture<Void> reloadImports() {
     imports.deleteDecidedExports(getMetadata().getPartitions());
     return imports.prepareAll(getEngine());
-  }
-
-  private CheckpointState readCheckpointState(Path checkpoint) {
-    try {
-      return CheckpointState.decode(engineFactory.readCheckpointState(checkpoint));
-    } catch (IOException e) {
-      throw new CorruptCheckpointException(checkpoint, e);
-    }
-  }
-
-  /**
-   * If the heap cannot hold both contents, the replica is replaced, which frees the old one first.
-   */
-  private Content openPeerContent(Path download, ShardMetadata metadata) {
-    try {
-      return openContent(download, metadata, getEngine());
-    } catch (KavraException e) {
-      throw e.getType() == ErrorType.TOO_LARGE ? new InsufficientSpaceException(e) : e;
-    }
-  }
-
-  /** Runs on the file executor, never twice at once. */
-  private Content openContent(
-      @Nullable Path checkpoint, ShardMetadata metadata, @Nullable ShardEngine replacedEngine) {
-    Path engineDirectory =
-        directory.getEnginesDirectory().resolve(Integer.toString(++lastEngineNumber));
-    try {
-      IndexSchema schema = metadata.getSchema();
-      ShardEngine engine =
-          replacedEngine == null
-              ? engineFactory.open(
-                  engineDirectory, checkpoint, schema, writerExecutor, this::republishSnapshot)
-              : engineFactory.openCopy(
-                  engineDirectory,
-                  requireNonNull(checkpoint),
-                  schema,
-                  writerExecutor,
-                  this::republishSnapshot,
-                  replacedEngine);
-      return new Content(
-          metadata,
-          engine,
-          engineDirectory,
-          new WriteApplier(metadata, engine),
-          new CommandApplier(metadata, engine, this::takePreparedImport));
-    } catch (IOException e) {
-      if (checkpoint != null) {
-        if (!isSystemError(e)) {
-          throw new CorruptCheckpointException(checkpoint, e);
-        }
-        verifyFiles(checkpoint, ShardDirectory.listNames(checkpoint));
-      }
-      throw new UncheckedIOException(e);
-    } catch (DamagedFileException e) {
-      throw new CorruptCheckpointException(requireNonNull(checkpoint), e);
-    }
-  }
-
-  /**
-   * Returns whether the operating system refused a call, as a full disk does despite intact files.
-   */
-  private static boolean isSystemError(IOException failure) {
-    return failure.getClass() == IOException.class
-        || (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException));
   }
 
   private @Nullable PreparedImport takePreparedImport(ExportId export) {
