@@ -62,7 +62,7 @@ final class CheckpointInstaller {
 
   private final GroupContext context;
   private final ReplicatedLog log;
-  private final CheckpointWriter writer;
+  private final CheckpointScheduler writer;
   private final CheckpointDownloader downloader;
   private final Target target;
   private volatile Phase phase = Phase.IDLE;
@@ -82,7 +82,7 @@ final class CheckpointInstaller {
   private long peerCommitIndex;
 
   CheckpointInstaller(
-      GroupContext context, ReplicatedLog log, CheckpointWriter writer, Target target) {
+      GroupContext context, ReplicatedLog log, CheckpointScheduler writer, Target target) {
     this.context = context;
     this.log = log;
     this.writer = writer;

@@ -42,13 +42,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private static final int MAX_PREFETCHED_ENTRY_BYTES = 128 << 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
-  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
-
-  /** How long a replica that has paused for its memory waits for the node to free some. */
-  private static final int MAX_PAUSED_TICK_COUNT = 60;
-
-  /** How long a leader that needs a checkpoint waits for a follower to report one. */
-  private static final int MAX_SOURCELESS_TICK_COUNT = 3;
+  static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
   /** After this many bytes, the replica publishes and lets other tasks run. */
   private static final int MAX_APPLY_RUN_BYTES = 128 << 10;
@@ -61,17 +55,16 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private final BacklogPolicy backlogPolicy;
   private final ReadBarrier barrier;
   private final RecoveryCheck recoveryCheck;
-  private final CheckpointWriter checkpointWriter;
+  private final CheckpointScheduler checkpointScheduler;
   private final CheckpointInstaller checkpointInstaller;
+  private final CheckpointFallback checkpointFallback;
   private final CompletableFuture<Void> closeStart = new CompletableFuture<>();
   private final CompletableFuture<Void> closeCompletion = new CompletableFuture<>();
 
   private @Nullable Throwable failure;
   private volatile GroupStatus status;
   private boolean isReplayPrepared;
-  private int pausedTickCount;
   private boolean hasFollowerReachedMemoryLimit;
-  private int sourcelessTickCount;
 
   GroupReplica(
       GroupContext context,
@@ -97,12 +90,15 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
           case READ_INDEX -> new ReadIndexBarrier(context, log, publishedState);
         };
     recoveryCheck = new RecoveryCheck(context, log, this::announceState);
-    checkpointWriter =
-        new CheckpointWriter(context, log, stateMachine, checkpoint, appliedLog::toCheckpoint);
-    checkpointInstaller = new CheckpointInstaller(context, log, checkpointWriter, this);
+    checkpointScheduler =
+        new CheckpointScheduler(context, log, stateMachine, checkpoint, appliedLog::toCheckpoint);
+    checkpointInstaller = new CheckpointInstaller(context, log, checkpointScheduler, this);
     leadership =
         new Leadership<>(
             context, log, appliedLog, checkpointInstaller::isApplyBlocked, this::stopAfterFailure);
+    checkpointFallback =
+        new CheckpointFallback(
+            context, log, stateMachine, appliedLog, leadership, checkpointInstaller);
     status = createStatus();
   }
 
@@ -215,7 +211,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public CompletableFuture<Void> writeCheckpoint() {
-    return callRunning(() -> checkpointWriter.ensureCheckpoint(appliedLog.getIndex()))
+    return callRunning(() -> checkpointScheduler.ensureCheckpoint(appliedLog.getIndex()))
         .thenAccept(_ -> {});
   }
 
@@ -321,7 +317,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     if (request.committedPosition() != null) {
       log.recordCommittedPosition(request.committedPosition());
     }
-    return callRunning(() -> checkpointWriter.leaseCheckpoint(peer, request.minimumIndex()));
+    return callRunning(() -> checkpointScheduler.leaseCheckpoint(peer, request.minimumIndex()));
   }
 
   /** Returns the result of {@link StateMachine#hasFiles}. Called on any thread. */
@@ -332,19 +328,19 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   /** Called on any thread. */
   void renewCheckpointLease(NodeId peer) {
-    context.executor().execute(() -> checkpointWriter.renewLease(peer));
+    context.executor().execute(() -> checkpointScheduler.renewLease(peer));
   }
 
   /** Called on any thread. */
   void endCheckpointLease(NodeId peer) {
-    context.executor().execute(() -> checkpointWriter.endLease(peer));
+    context.executor().execute(() -> checkpointScheduler.endLease(peer));
   }
 
   /**
    * Stops this replica if {@code peer} is right that its files are damaged. Called on any thread.
    */
   void verifyCheckpoint(NodeId peer) {
-    callRunning(() -> checkpointWriter.verifyCheckpoint(peer))
+    callRunning(() -> checkpointScheduler.verifyCheckpoint(peer))
         .whenCompleteAsync(
             (_, cause) -> {
               if (cause != null
@@ -401,7 +397,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     announceState();
     log.setUnflushedBytes(stateMachine.getUnflushedBytes());
-    checkpointWriter.checkLogSize(appliedLog.getIndex());
+    checkpointScheduler.checkLogSize(appliedLog.getIndex());
   }
 
   @Override
@@ -492,7 +488,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
         break;
       }
       appliedLog.advanceTo(entry);
-      checkpointWriter.recordAppliedEntry(entry);
+      checkpointScheduler.recordAppliedEntry(entry);
       leadership.recordAppliedEntry(entry);
       runBytes += entry.getSizeBytes();
     }
@@ -518,7 +514,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
           isReplayPrepared = true;
         }
         leadership.recordResult(entry, stateMachine.apply(entry.index(), command));
-        checkpointWriter.recordAppliedCommand(command);
+        checkpointScheduler.recordAppliedCommand(command);
       }
       case GroupRecord.Voters record ->
           appliedLog.setVoters(voters.withVoters(record, entry.index()));
@@ -561,7 +557,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       stopAfterFailure(ElectionId.createDivergenceException(context.groupId(), election.term()));
       return;
     }
-    checkpointWriter.recordPeerProgress(progress.node(), progress.appliedIndex());
+    checkpointScheduler.recordPeerProgress(progress.node(), progress.appliedIndex());
 
     // Spares the log's lock in a group that has never reached the limit.
     hasFollowerReachedMemoryLimit |= progress.reachedMemoryLimitBytes() > 0;
@@ -577,7 +573,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     try {
       stateMachine.onTick(context.getMonotonicNanos());
-      checkpointWriter.onTick();
+      checkpointScheduler.onTick();
     } catch (RuntimeException e) {
       stopAfterFailure(e);
       return;
@@ -586,73 +582,14 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     leadership.reportProgress(backlogPolicy, this::isRunning);
     backlogPolicy.probeDiskIfBacklogged();
     log.setUnflushedBytes(stateMachine.getUnflushedBytes());
-    requestCheckpointIfPaused();
+    checkpointFallback.requestCheckpointIfPaused(backlogPolicy.isPausedForMemory());
     context.executor().execute(this::applyCommittedEntries);
     leadership.expireReports();
-    waiveCheckpointIfUnavailable();
+    checkpointFallback.waiveCheckpointIfUnavailable(getPeers());
     checkpointInstaller.onTick();
     leadership.runIfLeader(
         leader ->
             leader.onTick(checkpointInstaller.isApplyBlocked(), stateMachine.isBacklogStalled()));
-  }
-
-  /**
-   * A replica that has paused for its memory cannot reach the later commands that would free it, so
-   * it copies a checkpoint that includes them.
-   */
-  private void requestCheckpointIfPaused() {
-    if (!backlogPolicy.isPausedForMemory() || checkpointInstaller.isApplyBlocked()) {
-      pausedTickCount = 0;
-      return;
-    }
-    long commitIndex = log.getDurableCommitIndex();
-    if (commitIndex > appliedLog.getIndex() && ++pausedTickCount >= MAX_PAUSED_TICK_COUNT) {
-      LOGGER.warn(
-          "The replica of {} lacks the memory to apply entry {}, and requests a later checkpoint",
-          context.groupId(),
-          appliedLog.getIndex() + 1);
-      pausedTickCount = 0;
-      checkpointInstaller.requestForStateMachine(commitIndex);
-    }
-  }
-
-  /**
-   * The ticks add up over terms, since replicas that are blocked at one entry yield to each other.
-   */
-  private void waiveCheckpointIfUnavailable() {
-    if (!checkpointInstaller.hasBlockedEntry()) {
-      sourcelessTickCount = 0;
-    } else if (leadership.isLeader()
-        && leadership.getFollowerProgress().stream()
-            .filter(progress -> getPeers().contains(progress.node()))
-            .allMatch(progress -> progress.appliedIndex() <= appliedLog.getIndex())) {
-      if (++sourcelessTickCount < MAX_SOURCELESS_TICK_COUNT) {
-        getPeers().forEach(this::probeCheckpointSource);
-      } else if (stateMachine.tryWaiveCheckpoint()) {
-        checkpointInstaller.cancelRequestForStateMachine();
-      }
-    }
-  }
-
-  /**
-   * Restarts the count if {@code peer} may yet apply the blocked entry. A peer that replays its log
-   * reports a lower index, or nothing while its executor is busy.
-   */
-  private void probeCheckpointSource(NodeId peer) {
-    context
-        .transport()
-        .send(
-            peer,
-            GroupMessages.BLOCKED_INDEX,
-            context.groupId(),
-            TICK_INTERVAL.multipliedBy(MAX_SOURCELESS_TICK_COUNT))
-        .thenAcceptAsync(
-            blockedIndex -> {
-              if (blockedIndex == 0 || blockedIndex > checkpointInstaller.getBlockedIndex()) {
-                sourcelessTickCount = 0;
-              }
-            },
-            context.executor());
   }
 
   private void updateStatus() {
@@ -688,7 +625,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     leadership.endLeadership(cause);
     recoveryCheck.stop();
     return CompletableFuture.allOf(
-        checkpointWriter.close(), checkpointInstaller.close(), log.close());
+        checkpointScheduler.close(), checkpointInstaller.close(), log.close());
   }
 
   private boolean isRunning() {

@@ -3,7 +3,7 @@ package com.kavra.search.replication.raft;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.raft.RaftMessage.VoteRequest;
 import com.kavra.search.replication.raft.RaftMessage.VoteResponse;
-import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogMetadata;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -25,12 +25,12 @@ final class Candidate implements Role {
   private Candidate(RaftMember member, boolean isPreVote, boolean isTakeOver) {
     this.member = member;
     this.context = member.getContext();
-    LogOutline outline = member.getStore().getOutline();
+    LogMetadata metadata = member.getStore().getMetadata();
     this.request =
         new VoteRequest(
             member.getTerm() + 1,
-            outline.getLastIndex(),
-            outline.getLastTerm(),
+            metadata.getLastIndex(),
+            metadata.getLastTerm(),
             isPreVote,
             isTakeOver);
   }

@@ -8,7 +8,7 @@ import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
 import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
 import com.kavra.search.replication.raft.RaftMessage.MemberKind;
 import com.kavra.search.replication.raft.RaftMessage.TakeOver;
-import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogMetadata;
 import com.kavra.search.replication.raft.storage.LogStore;
 import com.kavra.search.replication.raft.storage.Vote;
 import java.util.List;
@@ -21,7 +21,7 @@ final class Follower implements Role {
   private final RaftMember member;
   private final RaftContext context;
   private final LogStore store;
-  private final LogOutline outline;
+  private final LogMetadata metadata;
   private final @Nullable NodeId leader;
   private final long timeoutNanos;
   private long lastContactNanos;
@@ -39,7 +39,7 @@ final class Follower implements Role {
     this.member = member;
     this.context = member.getContext();
     this.store = member.getStore();
-    this.outline = store.getOutline();
+    this.metadata = store.getMetadata();
     this.leader = leader;
     this.timeoutNanos =
         leader == null ? member.drawVoteTimeoutNanos() : drawStaggeredTimeoutNanos(member, leader);
@@ -115,9 +115,9 @@ final class Follower implements Role {
     long previousIndex = append.previousIndex();
     if (!isMatch(previousIndex, append.previousTerm())) {
       long retryIndex =
-          previousIndex > outline.getLastIndex()
-              ? outline.getLastIndex() + 1
-              : Math.max(outline.getFirstIndexOfTerm(previousIndex), member.getCommitIndex() + 1);
+          previousIndex > metadata.getLastIndex()
+              ? metadata.getLastIndex() + 1
+              : Math.max(metadata.getFirstIndexOfTerm(previousIndex), member.getCommitIndex() + 1);
       sendResponse(previousIndex, retryIndex);
       return;
     }
@@ -130,7 +130,7 @@ final class Follower implements Role {
       if (firstNewIndex <= member.getCommitIndex()) {
         return; // The sender has been deposed, and this member has not heard of its successor yet.
       }
-      if (firstNewIndex <= outline.getLastIndex()) {
+      if (firstNewIndex <= metadata.getLastIndex()) {
         store.truncateFrom(firstNewIndex);
       }
       if (isLearner) {
@@ -207,7 +207,7 @@ final class Follower implements Role {
    * at the commit index is compared: a checkpoint can bring a member news that its leader lacks.
    */
   private boolean isMatch(long index, long term) {
-    return index < member.getCommitIndex() || outline.getTerm(index) == term;
+    return index < member.getCommitIndex() || metadata.getTerm(index) == term;
   }
 
   private List<LogEntry> skipMatchingEntries(List<LogEntry> entries) {
@@ -220,7 +220,7 @@ final class Follower implements Role {
   }
 
   private long getMatchIndex() {
-    return Math.max(outline.getBaseIndex(), Math.min(verifiedIndex, store.getDurableIndex()));
+    return Math.max(metadata.getBaseIndex(), Math.min(verifiedIndex, store.getDurableIndex()));
   }
 
   private void sendResponse(long rejectedIndex, long retryIndex) {
@@ -234,7 +234,7 @@ final class Follower implements Role {
               member.getTerm(),
               round,
               reportedIndex,
-              outline.getTerm(reportedIndex),
+              metadata.getTerm(reportedIndex),
               rejectedIndex,
               retryIndex,
               isAdmitted,

@@ -8,7 +8,7 @@ import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.raft.RaftMessage.AppendResponse;
 import com.kavra.search.replication.raft.RaftMessage.TakeOver;
 import com.kavra.search.replication.raft.storage.DiskSpace;
-import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogMetadata;
 import com.kavra.search.replication.raft.storage.LogStore;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -47,7 +47,7 @@ final class Leader implements Role {
   private final RaftMember member;
   private final RaftContext context;
   private final LogStore store;
-  private final LogOutline outline;
+  private final LogMetadata metadata;
   private final long term;
   private final long firstIndexOfTerm;
   private final Map<NodeId, Replicator> replicators = new TreeMap<>();
@@ -63,10 +63,10 @@ final class Leader implements Role {
     this.member = member;
     this.context = member.getContext();
     this.store = member.getStore();
-    this.outline = store.getOutline();
+    this.metadata = store.getMetadata();
     this.term = member.getTerm();
     this.learners = new LearnerReplicators(member);
-    this.firstIndexOfTerm = outline.getLastIndex() + 1;
+    this.firstIndexOfTerm = metadata.getLastIndex() + 1;
   }
 
   @Override
@@ -110,7 +110,7 @@ final class Leader implements Role {
     if (store.isBacklogged()) {
       throw createRefusal(Reason.BUSY, "is waiting for its disk");
     }
-    appendEntry(new LogEntry.Data(term, outline.getLastIndex() + 1, payload));
+    appendEntry(new LogEntry.Data(term, metadata.getLastIndex() + 1, payload));
   }
 
   /** Returns true also without a majority, which {@link #appendPayload} refuses for that reason. */
@@ -188,7 +188,7 @@ final class Leader implements Role {
   CompletableFuture<Void> changeVoters(List<NodeId> voters) {
     if (voterChange != null
         || transfer != null
-        || outline.getVotersIndex() > member.getCommitIndex()) {
+        || metadata.getVotersIndex() > member.getCommitIndex()) {
       throw createRefusal(Reason.BUSY, "is changing its voters");
     }
     List<NodeId> current = member.getVoters();
@@ -207,7 +207,7 @@ final class Leader implements Role {
       // that lacks it, and yet not stand for election itself.
       removeReplicator(removed.getFirst());
       voterChange = new VoterChange(voters, null, future);
-      appendEntry(new LogEntry.Configuration(term, outline.getLastIndex() + 1, voters));
+      appendEntry(new LogEntry.Configuration(term, metadata.getLastIndex() + 1, voters));
     } else {
       learners.removeLearner(added.getFirst());
       Replicator joiner = new Replicator(member, added.getFirst(), /* isLearner= */ false);
@@ -371,9 +371,9 @@ final class Leader implements Role {
           && change.joiner != null
           && change.joiner.isCaughtUp()
           && !shouldPause(change.joiner)) {
-        appendEntry(new LogEntry.Configuration(term, outline.getLastIndex() + 1, change.voters));
+        appendEntry(new LogEntry.Configuration(term, metadata.getLastIndex() + 1, change.voters));
       }
-    } else if (member.getCommitIndex() >= outline.getVotersIndex()) {
+    } else if (member.getCommitIndex() >= metadata.getVotersIndex()) {
       voterChange = null;
       change.future.complete(null);
     }
@@ -382,7 +382,7 @@ final class Leader implements Role {
   private void advanceTransfer(Replicator replicator) {
     if (transfer != null
         && transfer.target == replicator
-        && replicator.getMatchIndex() == outline.getLastIndex()) {
+        && replicator.getMatchIndex() == metadata.getLastIndex()) {
       context.sendMessage(replicator.getFollower(), new TakeOver(term));
     }
   }

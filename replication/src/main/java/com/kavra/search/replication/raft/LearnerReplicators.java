@@ -28,7 +28,7 @@ final class LearnerReplicators {
         .toList()
         .forEach(this::removeLearner);
     // A former voter must not receive entries while its removal can still be overwritten.
-    if (member.getStore().getOutline().getVotersIndex() > member.getCommitIndex()) {
+    if (member.getStore().getMetadata().getVotersIndex() > member.getCommitIndex()) {
       return;
     }
     for (NodeId node : learners) {

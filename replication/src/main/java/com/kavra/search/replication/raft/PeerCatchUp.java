@@ -4,7 +4,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.raft.RaftMessage.CatchUpRequest;
 import com.kavra.search.replication.raft.RaftMessage.CommittedEntries;
-import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogMetadata;
 import com.kavra.search.replication.raft.storage.LogStore;
 import java.time.Duration;
 import java.util.List;
@@ -26,14 +26,14 @@ final class PeerCatchUp {
   private final RaftMember member;
   private final RaftContext context;
   private final LogStore store;
-  private final LogOutline outline;
+  private final LogMetadata metadata;
   private long nextRequestNanos;
 
   PeerCatchUp(RaftMember member) {
     this.member = member;
     context = member.getContext();
     store = member.getStore();
-    outline = store.getOutline();
+    metadata = store.getMetadata();
     nextRequestNanos = context.getMonotonicNanos();
   }
 
@@ -54,12 +54,12 @@ final class PeerCatchUp {
   void receiveRequest(NodeId sender, CatchUpRequest request) {
     long previousIndex = request.commitIndex();
     if (previousIndex < member.getCommitIndex()
-        && previousIndex >= Math.max(outline.getBaseIndex(), store.getFirstCachedIndex() - 1)) {
+        && previousIndex >= Math.max(metadata.getBaseIndex(), store.getFirstCachedIndex() - 1)) {
       context.sendMessage(
           sender,
           new CommittedEntries(
               member.getTerm(),
-              outline.getTerm(previousIndex),
+              metadata.getTerm(previousIndex),
               store.readFromCache(previousIndex + 1, member.getCommitIndex(), MAX_MESSAGE_BYTES)));
     }
   }
@@ -68,11 +68,11 @@ final class PeerCatchUp {
   void receiveEntries(CommittedEntries message) {
     List<LogEntry> entries = message.entries();
     long previousIndex = entries.getFirst().index() - 1;
-    int storedCount = Math.clamp(outline.getLastIndex() - previousIndex, 0, entries.size());
+    int storedCount = Math.clamp(metadata.getLastIndex() - previousIndex, 0, entries.size());
     long expectedTerm =
         storedCount == 0 ? message.previousTerm() : entries.get(storedCount - 1).term();
     if (entries.getLast().term() != member.getTerm()
-        || outline.getTerm(previousIndex + storedCount) != expectedTerm
+        || metadata.getTerm(previousIndex + storedCount) != expectedTerm
         || store.isBacklogged()
         || !store.admitEntries(entries.subList(storedCount, entries.size()))) {
       return;

@@ -78,8 +78,8 @@ final class RaftLog implements ReplicatedLog {
     long lastIndexOnDisk;
     synchronized (store) {
       long lastIndex =
-          includesUncommitted ? store.getOutline().getLastIndex() : member.getCommitIndex();
-      if (firstIndex > lastIndex || firstIndex <= store.getOutline().getBaseIndex()) {
+          includesUncommitted ? store.getMetadata().getLastIndex() : member.getCommitIndex();
+      if (firstIndex > lastIndex || firstIndex <= store.getMetadata().getBaseIndex()) {
         return List.of();
       }
       if (firstIndex >= store.getFirstCachedIndex()) {
@@ -158,7 +158,7 @@ final class RaftLog implements ReplicatedLog {
   @Override
   public long getFirstIndex() {
     synchronized (store) {
-      return store.getOutline().getBaseIndex() + 1;
+      return store.getMetadata().getBaseIndex() + 1;
     }
   }
 
@@ -187,7 +187,7 @@ final class RaftLog implements ReplicatedLog {
                   .getContext()
                   .random()
                   .nextLong(FORCED_TERM_INCREMENT, 2 * FORCED_TERM_INCREMENT);
-      long index = store.getOutline().getLastIndex() + 1;
+      long index = store.getMetadata().getLastIndex() + 1;
       List<LogEntry> entries = new ArrayList<>();
       entries.add(new LogEntry.Configuration(term, index, List.of(localNode)));
       for (byte[] payload : createPayloads.apply(index + 1)) {

@@ -46,7 +46,7 @@ final class RaftMember implements LogStore.Listener {
   private final RaftContext context;
   private final LogStore store;
   private final LogListener listener;
-  private final StallDetector stallDetector;
+  private final LogStallDetector stallDetector;
   private final PeerCatchUp peerCatchUp;
   private final ElectionGuard electionGuard;
   private final Executor catchUpExecutor;
@@ -73,7 +73,7 @@ final class RaftMember implements LogStore.Listener {
     this.listener = listener;
     this.catchUpExecutor = MoreExecutors.newSequentialExecutor(context.diskExecutor());
     this.startNanos = context.getMonotonicNanos();
-    this.stallDetector = new StallDetector(store, listener);
+    this.stallDetector = new LogStallDetector(store, listener);
     this.peerCatchUp = new PeerCatchUp(this);
     this.electionGuard = new ElectionGuard(this);
     this.lastTransferNanos = startNanos - MIN_TRANSFER_INTERVAL_NANOS;
@@ -127,7 +127,7 @@ final class RaftMember implements LogStore.Listener {
   }
 
   LogPosition getLastPosition() {
-    return new LogPosition(store.getOutline().getLastTerm(), store.getOutline().getLastIndex());
+    return new LogPosition(store.getMetadata().getLastTerm(), store.getMetadata().getLastIndex());
   }
 
   long getCommitIndex() {
@@ -135,7 +135,7 @@ final class RaftMember implements LogStore.Listener {
   }
 
   List<NodeId> getVoters() {
-    return store.getOutline().getVoters();
+    return store.getMetadata().getVoters();
   }
 
   @Nullable NodeId getLeaderNode() {
@@ -199,7 +199,7 @@ final class RaftMember implements LogStore.Listener {
 
   /** Returns whether this is the first voter of a new group, which need not wait for a timeout. */
   boolean isFoundingLeader() {
-    return store.getOutline().getLastIndex() == 0
+    return store.getMetadata().getLastIndex() == 0
         && getVoters().indexOf(context.getLocalNode()) == 0
         && context.getMonotonicNanos() - startNanos < context.getElectionTimeoutNanos();
   }
@@ -325,7 +325,7 @@ final class RaftMember implements LogStore.Listener {
   /** Commits up to {@code position} if the log has that entry. A leader learns it by itself. */
   void recordCommittedPosition(LogPosition position) {
     if (!(role instanceof Leader)
-        && store.getOutline().getTerm(position.index()) == position.term()) {
+        && store.getMetadata().getTerm(position.index()) == position.term()) {
       advanceCommitIndex(position.index());
     }
   }
@@ -431,7 +431,7 @@ final class RaftMember implements LogStore.Listener {
     if (checkpoint.term() > getTerm()) {
       followUnknownLeader(checkpoint.term());
     }
-    if (store.getOutline().getTerm(checkpoint.index()) != checkpoint.term()) {
+    if (store.getMetadata().getTerm(checkpoint.index()) != checkpoint.term()) {
       if (!(role instanceof Follower)) {
         changeRole(new Follower(this, null), null);
       }
@@ -447,7 +447,7 @@ final class RaftMember implements LogStore.Listener {
     context
         .timerExecutor()
         .schedule(
-            Duration.ofNanos(context.getNanosUntilNextMultiple(StallDetector.CHECK_INTERVAL)),
+            Duration.ofNanos(context.getNanosUntilNextMultiple(LogStallDetector.CHECK_INTERVAL)),
             () -> runIfActive(this::checkHealthPeriodically));
   }
 

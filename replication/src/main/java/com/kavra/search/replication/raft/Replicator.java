@@ -8,7 +8,7 @@ import com.kavra.search.replication.raft.RaftMessage.CheckpointNotice;
 import com.kavra.search.replication.raft.RaftMessage.LeaderHeader;
 import com.kavra.search.replication.raft.RaftMessage.MemberKind;
 import com.kavra.search.replication.raft.storage.DiskSpace;
-import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogMetadata;
 import com.kavra.search.replication.raft.storage.LogStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,7 +38,7 @@ final class Replicator {
   private final RaftMember member;
   private final RaftContext context;
   private final LogStore store;
-  private final LogOutline outline;
+  private final LogMetadata metadata;
   private final NodeId follower;
   private final boolean isLearner;
   private final long term;
@@ -71,7 +71,7 @@ final class Replicator {
     this.member = member;
     this.context = member.getContext();
     this.store = member.getStore();
-    this.outline = store.getOutline();
+    this.metadata = store.getMetadata();
     this.follower = follower;
     this.linkQuality = new LinkQuality(context.settings().heartbeatInterval());
     this.term = member.getTerm();
@@ -129,7 +129,7 @@ final class Replicator {
 
   /** Returns whether the follower may vote, and is at most one window behind. */
   boolean isCaughtUp() {
-    return isAdmitted && !isProbing && nextIndex > outline.getLastIndex();
+    return isAdmitted && !isProbing && nextIndex > metadata.getLastIndex();
   }
 
   boolean isFitToLead() {
@@ -138,7 +138,7 @@ final class Replicator {
 
   /** Returns true also for a follower that has not answered yet. */
   boolean canCatchUpFromLog() {
-    return nextIndex > outline.getBaseIndex();
+    return nextIndex > metadata.getBaseIndex();
   }
 
   void stop() {
@@ -153,9 +153,9 @@ final class Replicator {
   void sendHeartbeat(long round) {
     sentRound = round;
     if (!canCatchUpFromLog()) {
-      long baseIndex = outline.getBaseIndex();
+      long baseIndex = metadata.getBaseIndex();
       context.sendMessage(
-          follower, new CheckpointNotice(createHeader(), baseIndex, outline.getTerm(baseIndex)));
+          follower, new CheckpointNotice(createHeader(), baseIndex, metadata.getTerm(baseIndex)));
     } else {
       sendAppend(List.of(), true);
     }
@@ -189,8 +189,8 @@ final class Replicator {
     isFitToLead = response.isFitToLead();
     diskSpace = response.diskSpace();
     lastResponseNanos = lastContactNanos;
-    if (response.matchIndex() < outline.getBaseIndex()
-        || response.matchTerm() == outline.getTerm(response.matchIndex())) {
+    if (response.matchIndex() < metadata.getBaseIndex()
+        || response.matchTerm() == metadata.getTerm(response.matchIndex())) {
       matchIndex = Math.max(matchIndex, response.matchIndex());
     }
     while (!window.isEmpty() && window.element().lastIndex <= matchIndex) {
@@ -217,7 +217,7 @@ final class Replicator {
 
   /** A learner gets an entry together with its commit index, which halves its messages. */
   private long getLastSendableIndex() {
-    return isLearner ? member.getCommitIndex() : outline.getLastIndex();
+    return isLearner ? member.getCommitIndex() : metadata.getLastIndex();
   }
 
   /** The follower can use a commit index only up to the entries that it has been sent. */
@@ -239,7 +239,7 @@ final class Replicator {
         new Append(
             createHeader(),
             previousIndex,
-            outline.getTerm(previousIndex),
+            metadata.getTerm(previousIndex),
             member.getCommitIndex(),
             isHeartbeat,
             entries));

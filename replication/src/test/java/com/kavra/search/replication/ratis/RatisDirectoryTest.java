@@ -15,7 +15,7 @@ import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.raft.storage.LogMemory;
-import com.kavra.search.replication.raft.storage.LogOutline;
+import com.kavra.search.replication.raft.storage.LogMetadata;
 import com.kavra.search.replication.raft.storage.LogStore;
 import com.kavra.search.replication.raft.storage.StorageSettings;
 import com.kavra.search.replication.raft.storage.Vote;
@@ -179,9 +179,9 @@ final class RatisDirectoryTest {
             directory, List.of(), checkpoint, 0, SETTINGS, new LogMemory(1 << 20), diskTasks::add);
     store.close();
     diskTasks.forEach(Runnable::run);
-    LogOutline outline = store.getOutline();
+    LogMetadata metadata = store.getMetadata();
     return new MigratedLog(
-        outline.getBaseIndex(), outline.getLastIndex(), store.getVote(), outline.getVoters());
+        metadata.getBaseIndex(), metadata.getLastIndex(), store.getVote(), metadata.getVoters());
   }
 
   private static MigratedLog createExpectedLog(long baseIndex, long lastIndex) {

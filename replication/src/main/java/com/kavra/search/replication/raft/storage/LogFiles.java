@@ -19,9 +19,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log's directory: a vote file and one or more {@link Segment}s. Every change is ordered so that
- * a crash at any point leaves a state that {@link #recover} accepts, and that a missing file does
- * not.
+ * A log's directory: a vote file and one or more {@link LogSegment}s. Every change is ordered so
+ * that a crash at any point leaves a state that {@link #recover} accepts, and that a missing file
+ * does not.
  *
  * <p>Thread-safe. Every method blocks.
  */
@@ -34,7 +34,7 @@ final class LogFiles implements Closeable {
   private final Path directory;
   private final int segmentBytes;
   private final FileStore fileStore;
-  private final List<Segment> segments = new ArrayList<>();
+  private final List<LogSegment> segments = new ArrayList<>();
 
   LogFiles(Path directory, int segmentBytes) throws IOException {
     DurableFiles.createDirectories(directory);
@@ -43,18 +43,18 @@ final class LogFiles implements Closeable {
     this.fileStore = Files.getFileStore(directory);
   }
 
-  /** Opens the stored log or creates an empty one, fills {@code outline}, and returns the vote. */
-  synchronized Vote recover(LogOutline outline, LogCheckpoint checkpoint, Vote initialVote)
+  /** Opens the stored log or creates an empty one, fills {@code metadata}, and returns the vote. */
+  synchronized Vote recover(LogMetadata metadata, LogCheckpoint checkpoint, Vote initialVote)
       throws IOException {
     for (Path file : DurableFiles.listDirectory(directory)) {
-      if (file.toString().endsWith(Segment.FILE_SUFFIX)) {
-        recoverSegment(file, outline, checkpoint);
+      if (file.toString().endsWith(LogSegment.FILE_SUFFIX)) {
+        recoverSegment(file, metadata, checkpoint);
       }
     }
     deleteDiscardedFiles();
     Path voteFile = directory.resolve(VOTE_FILE_NAME);
     if (!Files.exists(voteFile)) {
-      if (outline.getLastIndex() > 0 || checkpoint.index() > 0) {
+      if (metadata.getLastIndex() > 0 || checkpoint.index() > 0) {
         throw new CorruptLogException(voteFile + " is missing");
       }
       reset(LogCheckpoint.EMPTY);
@@ -63,7 +63,7 @@ final class LogFiles implements Closeable {
     }
     if (segments.isEmpty()
         || segments.getLast().hasSuccessor()
-        || outline.getBaseIndex() > checkpoint.index()) {
+        || metadata.getBaseIndex() > checkpoint.index()) {
       throw new CorruptLogException("a segment is missing from " + directory);
     }
     DurableFiles.syncDirectory(directory);
@@ -100,10 +100,10 @@ final class LogFiles implements Closeable {
 
   /** Ends the last segment, whose last entry has {@code previousTerm}, unless it is empty. */
   synchronized void startSegment(long previousTerm) throws IOException {
-    Segment last = segments.getLast();
+    LogSegment last = segments.getLast();
     if (last.getNextIndex() > last.getFirstIndex()) {
       last.sync();
-      segments.add(Segment.create(directory, last.getNextIndex(), previousTerm));
+      segments.add(LogSegment.create(directory, last.getNextIndex(), previousTerm));
       last.seal(/* withSuccessor= */ true);
     }
   }
@@ -152,7 +152,7 @@ final class LogFiles implements Closeable {
         segments.removeLast().close();
       }
     }
-    segments.add(Segment.create(directory, firstIndex, checkpoint.term()));
+    segments.add(LogSegment.create(directory, firstIndex, checkpoint.term()));
     discardBefore(firstIndex);
     deleteDiscardedFiles();
   }
@@ -160,18 +160,18 @@ final class LogFiles implements Closeable {
   /** Returns entries from {@code firstIndex}, or none if that one has been discarded. */
   synchronized List<LogEntry> read(long firstIndex, long lastIndex, int maxBytes)
       throws IOException {
-    Segment segment = findSegment(firstIndex);
+    LogSegment segment = findSegment(firstIndex);
     return segment == null ? List.of() : segment.read(firstIndex, lastIndex, maxBytes);
   }
 
   /** Returns the size of the records that {@link #read} would read. */
   synchronized int measureRead(long firstIndex, long lastIndex, int maxBytes) {
-    Segment segment = findSegment(firstIndex);
+    LogSegment segment = findSegment(firstIndex);
     return segment == null ? 0 : segment.measureRead(firstIndex, lastIndex, maxBytes);
   }
 
   synchronized long getSizeBytes() {
-    return segments.stream().mapToLong(Segment::getLength).sum();
+    return segments.stream().mapToLong(LogSegment::getLength).sum();
   }
 
   long getFreeBytes() throws IOException {
@@ -190,8 +190,8 @@ final class LogFiles implements Closeable {
     }
   }
 
-  private @Nullable Segment findSegment(long index) {
-    for (Segment segment : segments) {
+  private @Nullable LogSegment findSegment(long index) {
+    for (LogSegment segment : segments) {
       if (segment.getFirstIndex() <= index && index < segment.getNextIndex()) {
         return segment;
       }
@@ -199,20 +199,20 @@ final class LogFiles implements Closeable {
     return null;
   }
 
-  private void recoverSegment(Path file, LogOutline outline, LogCheckpoint checkpoint)
+  private void recoverSegment(Path file, LogMetadata metadata, LogCheckpoint checkpoint)
       throws IOException {
-    Segment segment = Segment.open(file);
+    LogSegment segment = LogSegment.open(file);
     segments.add(segment);
     long previousIndex = segment.getFirstIndex() - 1;
-    if (previousIndex != outline.getLastIndex()
-        || segment.getPreviousTerm() != outline.getLastTerm()) {
+    if (previousIndex != metadata.getLastIndex()
+        || segment.getPreviousTerm() != metadata.getLastTerm()) {
       // Earlier segments are left over from a truncation or reset that a crash interrupted.
       if (previousIndex > checkpoint.index()) {
         throw new CorruptLogException("the segment before " + file + " is missing");
       }
       discardBefore(segment.getFirstIndex());
-      outline.reset(new LogCheckpoint(segment.getPreviousTerm(), previousIndex, List.of()));
+      metadata.reset(new LogCheckpoint(segment.getPreviousTerm(), previousIndex, List.of()));
     }
-    segment.recoverRecords(outline::addEntry);
+    segment.recoverRecords(metadata::addEntry);
   }
 }

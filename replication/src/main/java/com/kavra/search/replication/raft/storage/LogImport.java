@@ -26,7 +26,7 @@ public final class LogImport implements Closeable {
   public LogImport(Path directory, LogPosition base, StorageSettings settings) throws IOException {
     checkArgument(!isComplete(directory), "%s already holds a log", directory);
     for (Path file : DurableFiles.listDirectory(directory)) {
-      if (file.toString().endsWith(Segment.FILE_SUFFIX)) {
+      if (file.toString().endsWith(LogSegment.FILE_SUFFIX)) {
         Files.delete(file);
       }
     }

@@ -49,7 +49,7 @@ public final class LogStore {
   }
 
   private final LogFiles files;
-  private final LogOutline outline;
+  private final LogMetadata metadata;
   private final EntryCache cache;
   private final LogMemory memory;
   private final StorageSettings settings;
@@ -86,20 +86,20 @@ public final class LogStore {
 
   private LogStore(
       LogFiles files,
-      LogOutline outline,
+      LogMetadata metadata,
       Vote vote,
       StorageSettings settings,
       LogMemory memory,
       Executor diskExecutor) {
     this.files = files;
-    this.outline = outline;
+    this.metadata = metadata;
     this.memory = memory;
-    this.cache = new EntryCache(settings.cacheBytes(), memory, outline.getLastIndex() + 1);
+    this.cache = new EntryCache(settings.cacheBytes(), memory, metadata.getLastIndex() + 1);
     this.settings = settings;
     this.diskExecutor = diskExecutor;
     this.vote = vote;
     this.durableVote = vote;
-    this.durableIndex = outline.getLastIndex();
+    this.durableIndex = metadata.getLastIndex();
   }
 
   /** Recovers or creates a log that continues from {@code checkpoint}. Blocks. */
@@ -114,24 +114,24 @@ public final class LogStore {
       throws IOException {
     LogFiles files = new LogFiles(directory, settings.segmentBytes());
     try {
-      LogOutline outline = new LogOutline();
-      Vote vote = files.recover(outline, checkpoint, new Vote(0, null, !foundingVoters.isEmpty()));
-      if (outline.getTerm(checkpoint.index()) != checkpoint.term()) {
+      LogMetadata metadata = new LogMetadata();
+      Vote vote = files.recover(metadata, checkpoint, new Vote(0, null, !foundingVoters.isEmpty()));
+      if (metadata.getTerm(checkpoint.index()) != checkpoint.term()) {
         files.reset(checkpoint);
-        outline.reset(checkpoint);
+        metadata.reset(checkpoint);
       }
-      if (outline.getLastIndex() < minimumIndex) {
+      if (metadata.getLastIndex() < minimumIndex) {
         throw new CorruptLogException(
             "the log in %s ends at entry %d, but this node had stored entry %d"
-                .formatted(directory, outline.getLastIndex(), minimumIndex));
+                .formatted(directory, metadata.getLastIndex(), minimumIndex));
       }
-      outline.recordCommittedVoters(
+      metadata.recordCommittedVoters(
           checkpoint.index(), checkpoint.index() == 0 ? foundingVoters : checkpoint.voters());
-      if (vote.term() < outline.getLastTerm()) {
-        vote = vote.withTerm(outline.getLastTerm(), null);
+      if (vote.term() < metadata.getLastTerm()) {
+        vote = vote.withTerm(metadata.getLastTerm(), null);
         files.writeVote(vote);
       }
-      return new LogStore(files, outline, vote, settings, memory, diskExecutor);
+      return new LogStore(files, metadata, vote, settings, memory, diskExecutor);
     } catch (IOException | RuntimeException e) {
       files.close();
       throw e;
@@ -141,8 +141,8 @@ public final class LogStore {
   /** Returns the position before the first stored entry, without opening the log. Blocks. */
   public static LogPosition readBasePosition(Path directory) throws IOException {
     for (Path file : DurableFiles.listDirectory(directory)) {
-      if (file.toString().endsWith(Segment.FILE_SUFFIX)) {
-        try (Segment first = Segment.open(file)) {
+      if (file.toString().endsWith(LogSegment.FILE_SUFFIX)) {
+        try (LogSegment first = LogSegment.open(file)) {
           return new LogPosition(first.getPreviousTerm(), first.getFirstIndex() - 1);
         }
       }
@@ -153,8 +153,8 @@ public final class LogStore {
   /** Returns the last entry that {@code filter} accepts, of a log that is not open. Blocks. */
   public static void forEachEntry(Path directory, Consumer<LogEntry> consumer) throws IOException {
     for (Path file : DurableFiles.listDirectory(directory)) {
-      if (file.toString().endsWith(Segment.FILE_SUFFIX)) {
-        try (Segment segment = Segment.open(file)) {
+      if (file.toString().endsWith(LogSegment.FILE_SUFFIX)) {
+        try (LogSegment segment = LogSegment.open(file)) {
           segment.recoverRecords(consumer);
         }
       }
@@ -166,8 +166,8 @@ public final class LogStore {
     listener = storageListener;
   }
 
-  public LogOutline getOutline() {
-    return outline;
+  public LogMetadata getMetadata() {
+    return metadata;
   }
 
   public Vote getVote() {
@@ -186,7 +186,7 @@ public final class LogStore {
   public boolean isBacklogged() {
     return cache.getSizeBytes()
             > Math.min(MAX_UNSYNCED_BYTES + settings.cacheBytes(), memory.getUnsyncedShareBytes())
-        && durableIndex < outline.getLastIndex();
+        && durableIndex < metadata.getLastIndex();
   }
 
   /**
@@ -281,9 +281,9 @@ public final class LogStore {
    * #startWriting}.
    */
   public void appendDeferred(List<LogEntry> entries) {
-    long previousTerm = outline.getLastTerm();
+    long previousTerm = metadata.getLastTerm();
     for (LogEntry entry : entries) {
-      outline.addEntry(entry);
+      metadata.addEntry(entry);
       cache.addEntry(entry);
       deferredBytes += entry.getSizeBytes();
       remainingCatchUpBytes -= entry.getSizeBytes();
@@ -311,15 +311,15 @@ public final class LogStore {
 
   /** Puts the entries after the last one in a new file. */
   public void startSegment() {
-    long previousTerm = outline.getLastTerm();
+    long previousTerm = metadata.getLastTerm();
     enqueueOperation(() -> files.startSegment(previousTerm));
     // The previous file may hold only discarded entries.
-    discardFilesBefore(outline.getBaseIndex() + 1);
+    discardFilesBefore(metadata.getBaseIndex() + 1);
   }
 
   /** Removes the uncommitted entries from {@code index} on. */
   public void truncateFrom(long index) {
-    outline.truncateFrom(index);
+    metadata.truncateFrom(index);
     cache.truncateFrom(index);
     durableIndex = Math.min(durableIndex, index - 1);
     syncingIndex = Math.min(syncingIndex, index - 1);
@@ -328,8 +328,8 @@ public final class LogStore {
 
   /** Discards the entries before {@code index}, which a durable checkpoint covers. */
   public void discardBefore(long index) {
-    if (index - 1 > outline.getBaseIndex()) {
-      outline.discardBefore(index);
+    if (index - 1 > metadata.getBaseIndex()) {
+      metadata.discardBefore(index);
       discardFilesBefore(index);
     }
   }
@@ -345,7 +345,7 @@ public final class LogStore {
 
   /** Discards every entry, and continues after the durable {@code checkpoint}. */
   public void reset(LogCheckpoint checkpoint) {
-    outline.reset(checkpoint);
+    metadata.reset(checkpoint);
     cache.clear(checkpoint.index() + 1);
     durableIndex = checkpoint.index();
     syncingIndex = Math.min(syncingIndex, checkpoint.index());
@@ -440,7 +440,7 @@ public final class LogStore {
       operations = queuedOperations;
       queuedOperations = new ArrayList<>();
       isBatchDue = false;
-      syncingIndex = outline.getLastIndex();
+      syncingIndex = metadata.getLastIndex();
       batchVote = vote;
     }
     try {

@@ -22,7 +22,7 @@ final class LogMemoryTest {
   void logsThatExceedTheHeapAreRecoveredConcurrently(@TempDir Path directory) throws Exception {
     for (int number = 0; number < LOG_COUNT; number++) {
       try (LogFiles files = new LogFiles(directory.resolve("log-" + number), 16 << 20)) {
-        files.recover(new LogOutline(), LogCheckpoint.EMPTY, VOTE);
+        files.recover(new LogMetadata(), LogCheckpoint.EMPTY, VOTE);
         files.append(List.of(createEntry(1, 4 << 20), createEntry(2, 4 << 20)), 0);
       }
     }
@@ -35,9 +35,9 @@ final class LogMemoryTest {
           LOG_COUNT,
           number -> {
             try (LogFiles files = new LogFiles(Path.of(arguments[0], "log-" + number), 16 << 20)) {
-              LogOutline outline = new LogOutline();
-              files.recover(outline, LogCheckpoint.EMPTY, VOTE);
-              assertThat(outline.getLastIndex()).isEqualTo(2);
+              LogMetadata metadata = new LogMetadata();
+              files.recover(metadata, LogCheckpoint.EMPTY, VOTE);
+              assertThat(metadata.getLastIndex()).isEqualTo(2);
             }
           });
     }

@@ -145,7 +145,7 @@ final class LogStoreTest implements LogStore.Listener {
     appendEntries(2, 1);
     reopen(checkpoint);
 
-    assertThat(store.getOutline().getBaseIndex()).isEqualTo(index);
+    assertThat(store.getMetadata().getBaseIndex()).isEqualTo(index);
     assertThat(readTerms(index + 1)).containsExactly(2L);
   }
 
@@ -160,7 +160,7 @@ final class LogStoreTest implements LogStore.Listener {
       appendEntries(1, 1);
     }
     long durableIndex = store.getDurableIndex();
-    assertThat(durableIndex).isLessThan(store.getOutline().getLastIndex());
+    assertThat(durableIndex).isLessThan(store.getMetadata().getLastIndex());
 
     Files.delete(filler);
     reopen(LogCheckpoint.EMPTY);
@@ -220,7 +220,7 @@ final class LogStoreTest implements LogStore.Listener {
   /** Syncs after each entry. */
   private void appendEntries(long term, int count) {
     for (int i = 0; i < count; i++) {
-      store.append(List.of(createEntry(term, store.getOutline().getLastIndex() + 1)));
+      store.append(List.of(createEntry(term, store.getMetadata().getLastIndex() + 1)));
       runDiskTasks();
     }
   }
@@ -233,7 +233,7 @@ final class LogStoreTest implements LogStore.Listener {
 
   private List<Long> readTerms(long firstIndex) {
     List<Long> terms = new ArrayList<>();
-    for (long index = firstIndex; index <= store.getOutline().getLastIndex(); index++) {
+    for (long index = firstIndex; index <= store.getMetadata().getLastIndex(); index++) {
       LogEntry.Data entry = (LogEntry.Data) store.readFromDisk(index, index, 1).getFirst();
       assertThat(entry.payload()).isEqualTo(createEntry(entry.term(), index).payload());
       terms.add(entry.term());

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * The index range, terms and configurations of a log, without its payloads. The log holds the
  * entries after the base index, up to the last index. Not thread-safe.
  */
-public final class LogOutline {
+public final class LogMetadata {
   /** The term of an index outside the log. */
   public static final long NO_TERM = -1;
 
@@ -22,7 +22,7 @@ public final class LogOutline {
   private long baseIndex;
   private long lastIndex;
 
-  LogOutline() {}
+  LogMetadata() {}
 
   public long getBaseIndex() {
     return baseIndex;

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Not thread-safe.
  */
-final class Segment implements Closeable {
+final class LogSegment implements Closeable {
   static final String FILE_SUFFIX = ".log";
 
   private static final int MAGIC = 0x474F4C4B; // "KLOG"
@@ -74,7 +74,7 @@ final class Segment implements Closeable {
   private long allocatedLength = HEADER_BYTES;
   private boolean hasSuccessor;
 
-  private Segment(Path file, long firstIndex, long previousTerm) throws IOException {
+  private LogSegment(Path file, long firstIndex, long previousTerm) throws IOException {
     this.file = file;
     this.channel = FileChannel.open(file, READ, WRITE);
     this.firstIndex = firstIndex;
@@ -82,15 +82,15 @@ final class Segment implements Closeable {
   }
 
   /** Durably creates an empty segment, replacing any with the same first index. */
-  static Segment create(Path directory, long firstIndex, long previousTerm) throws IOException {
+  static LogSegment create(Path directory, long firstIndex, long previousTerm) throws IOException {
     String digits = Long.toString(firstIndex);
     Path file = directory.resolve("0".repeat(20 - digits.length()) + digits + FILE_SUFFIX);
     DurableFiles.writeAtomically(file, encodeHeader(firstIndex, previousTerm, HEADER_BYTES, false));
-    return new Segment(file, firstIndex, previousTerm);
+    return new LogSegment(file, firstIndex, previousTerm);
   }
 
   /** Reads the header of a stored segment. {@link #recoverRecords} must follow. */
-  static Segment open(Path file) throws IOException {
+  static LogSegment open(Path file) throws IOException {
     byte[] bytes;
     try (InputStream input = Files.newInputStream(file)) {
       bytes = input.readNBytes(HEADER_BYTES);
@@ -98,7 +98,7 @@ final class Segment implements Closeable {
       throw new UnreadableLogException(file, e);
     }
     BinaryReader header = Checksums.openBlock(file, MAGIC, bytes, HEADER_BYTES);
-    Segment segment = new Segment(file, header.readLong(), header.readLong());
+    LogSegment segment = new LogSegment(file, header.readLong(), header.readLong());
     segment.syncedLength = header.readInt();
     segment.hasSuccessor = header.readBoolean();
     return segment;

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>Operations on the state machine's checkpoints run one at a time, in order. Confined to the
  * group's executor.
  */
-final class CheckpointWriter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
+final class CheckpointScheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointScheduler.class);
   private static final long LEASE_NANOS = Duration.ofSeconds(20).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -81,7 +81,7 @@ final class CheckpointWriter {
   private OptionalLong deferralStartNanos = OptionalLong.empty();
   private boolean isClosed;
 
-  CheckpointWriter(
+  CheckpointScheduler(
       GroupContext context,
       ReplicatedLog log,
       StateMachine<?> stateMachine,

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>Time is counted in checks and not read from a clock, so a pause of the whole process is no
  * stall. Guarded by the member's lock.
  */
-final class StallDetector {
+final class LogStallDetector {
   static final Duration CHECK_INTERVAL = Duration.ofMillis(800);
 
   private static final int CHECKS_UNTIL_STALLED = 2;
@@ -29,7 +29,7 @@ final class StallDetector {
   private int listenerWaitCheckCount;
   private long checksSinceStall = CHECKS_UNTIL_RELIABLE;
 
-  StallDetector(LogStore store, LogListener listener) {
+  LogStallDetector(LogStore store, LogListener listener) {
     this.store = store;
     this.listener = listener;
   }
