@@ -56,3 +56,10 @@ The tests use invented fingerprints, and no second JDK.
 | The same with 5 nodes, 737 s | 632,555 writes (245,177 refused, 11,873 unknown), 63,322 reads and 648 moves: no violation. 5,530 writes and searches through ready nodes: no failure. |
 
 Latency during a roll at half of peak load has not been measured.
+
+## The roll as a benchmark
+
+`--scenario rolling-upgrade` has run once, as a functional check: five nodes and the load generator on three overloaded cores, with
+20,000 listings and 50 searches a second. All 15 restarts and the finalization completed with no wrong answer. 58 searches timed out in the
+first 5 s, on cold nodes of 0.3.0 before any restart, and no request failed later. The phases' p99 of 61 to 778 ms for searches and
+171 to 639 ms for writes says nothing about the limit of 50 ms at half of the peak, which is unmeasured.
