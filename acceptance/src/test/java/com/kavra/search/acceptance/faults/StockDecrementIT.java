@@ -99,7 +99,8 @@ final class StockDecrementIT {
     cluster.waitUntilGreen();
     JsonNode status = cluster.getClient(0).get("/_kavra/cluster").requireSuccess();
     int owner = status.at("/indices/0/generations/0/shards_by_slot/0").asInt();
-    String leaderName = status.get("shards").get(random.nextInt(2)).get("leader").asString();
+    String leaderName =
+        status.at("/indices/0/shards").get(random.nextInt(2)).get("leader").asString();
     LocalNode leader =
         cluster.getLocalCluster().getNodes().stream()
             .filter(node -> node.getName().equals(leaderName))

@@ -1,5 +1,6 @@
 package com.kavra.search.model.script;
 
+import com.google.common.collect.ImmutableSet;
 import com.kavra.search.model.script.ScriptTokens.Token;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class TreeBuilder {
   static final int MAX_NODE_COUNT = 4096;
   static final int MAX_DEPTH = 100;
+
+  /** Painless has these for other types too, so beside a {@code def} it checks no operand. */
+  private static final ImmutableSet<Opcode> OVERLOADED_OPERATORS =
+      ImmutableSet.of(Opcode.ADD, Opcode.BITWISE_AND, Opcode.BITWISE_OR, Opcode.BITWISE_XOR);
 
   /** A node with its static type, and the number of levels that it has. */
   record Subtree(ScriptNode node, ScriptType type, int height) {}
@@ -225,11 +230,11 @@ final class TreeBuilder {
               ScriptType.LONG;
           default -> ScriptType.DEF;
         };
-    boolean mayConcatenate =
-        opcode == Opcode.ADD
+    boolean isCheckedAtRunTime =
+        OVERLOADED_OPERATORS.contains(opcode)
             && operands.stream().anyMatch(operand -> operand.type == ScriptType.DEF);
     for (Subtree operand : opcode == Opcode.CONDITIONAL ? operands.subList(0, 1) : operands) {
-      if (!mayConcatenate && !expected.isConvertibleFrom(operand.type, opcode == Opcode.CAST)) {
+      if (!isCheckedAtRunTime && !expected.isConvertibleFrom(operand.type, opcode == Opcode.CAST)) {
         throw tokens.createError(
             operand.node.offset(), "expected [" + expected + "], got [" + operand.type + "]");
       }
