@@ -60,3 +60,8 @@ met.** `ScriptResolver` took 18%. Untried: storing a program once for each batch
 
 The static checks then refused 10 of 15,000 new scripts that OpenSearch runs, all with a bitwise operator between a `float` or `double` and a `def`
 in a branch that does not run. With that check moved to run time, none differs; 151 are left out, and 969 get 400.
+
+## Exactly once
+
+In `StockDecrementIT`, 64 clients sold a stock of 100,000 on three nodes, during ten moves that each had a leader killed. 99,864 decrements were
+acknowledged, each with a different remaining stock. 205 had an unknown outcome, and 136 of those had applied. The stock ended at 0, at version 100,001.
