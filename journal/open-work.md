@@ -37,6 +37,12 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - [Copied segments lose their huge pages](node-benchmark.md#open).
 - `kavra bench small` has not been compared with OpenSearch again. The figures of the README and of `performance.md` are from 0.2.0.
 
+## Growth
+
+- `bin/bench-growth` [missed by far](copies-or-partitions.md#the-first-measurement-missed-by-far), and was not repeated after the cost model was corrected.
+- A split takes copies from the old groups before their partitions have moved. Warm-up searches count as load.
+- A search replica that does not fit a small node is not replaced. 160 and 320 real processes have not run with this planner.
+
 ## Upgrades
 
 - Latency during a roll at half of peak load is unmeasured.
@@ -63,7 +69,7 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 ## Not started
 
 - The `storefront` benchmark, cheaper facets and deep pages, and `kavra bench features` beside OpenSearch.
-- A planner that chooses between copies and partitions, three round trips for a search, and the run on 40 machines.
+- Three round trips for a search, and the run on 40 machines.
 - One model for admission, slow nodes and batch writes, and one memory account.
 - Update scripts, by-query jobs, live reindexing and the connectors' requests.
 - Geo fields, point in time, S3 repositories, further ranking functions, facets and analyzers.

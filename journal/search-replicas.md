@@ -18,7 +18,7 @@ and reports progress once a second. These three were not measured apart. It is a
 
 ## The default layout
 
-The choice below is now off by default, and its upper bound is `cluster.max_group_mb`. [growth.md](growth.md) has the later runs.
+[copies-or-partitions.md](copies-or-partitions.md) replaces the choice below. [growth.md](growth.md) has the later runs.
 
 | Option | Outcome |
 |---|---|

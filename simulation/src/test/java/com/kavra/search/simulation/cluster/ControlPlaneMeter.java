@@ -62,8 +62,12 @@ public final class ControlPlaneMeter {
           public SerialExecutor createExecutor(String name) {
             SerialExecutor executor = resources.executors().createExecutor(name);
             return name.equals("control")
-                ? new InterceptingExecutor(
-                    executor, task -> timeTask(resources.transport().getLocalNodeId(), task))
+                ? new InterceptingExecutor(executor) {
+                  @Override
+                  protected void runTask(Runnable task) {
+                    timeTask(resources.transport().getLocalNodeId(), task);
+                  }
+                }
                 : executor;
           }
 

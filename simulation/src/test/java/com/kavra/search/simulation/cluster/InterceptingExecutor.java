@@ -3,19 +3,25 @@ package com.kavra.search.simulation.cluster;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.SerialExecutor.ScheduledTask;
 import java.time.Duration;
-import java.util.function.Consumer;
 
-/** An executor that leaves it to {@code taskRunner} to run each task when it is due. */
-public record InterceptingExecutor(SerialExecutor delegate, Consumer<Runnable> taskRunner)
-    implements SerialExecutor {
+/** An executor that leaves it to {@link #runTask} to run each task when it is due. */
+public abstract class InterceptingExecutor implements SerialExecutor {
+  private final SerialExecutor delegate;
+
+  protected InterceptingExecutor(SerialExecutor delegate) {
+    this.delegate = delegate;
+  }
+
+  protected abstract void runTask(Runnable task);
+
   @Override
   public void execute(Runnable task) {
-    delegate.execute(() -> taskRunner.accept(task));
+    delegate.execute(() -> runTask(task));
   }
 
   @Override
   public ScheduledTask schedule(Duration delay, Runnable task) {
-    return delegate.schedule(delay, () -> taskRunner.accept(task));
+    return delegate.schedule(delay, () -> runTask(task));
   }
 
   @Override

@@ -1,0 +1,81 @@
+package com.kavra.search.cluster.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.membership.NodeDescription;
+import com.kavra.search.cluster.membership.ResourceReport;
+import com.kavra.search.cluster.planner.ResourceDemand;
+import com.kavra.search.engine.DataSize;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Eight nodes, each with 1,000 bytes of memory, of which 100 are heap. One holds the only shard.
+ */
+final class UsageTrackerTest {
+  @ParameterizedTest
+  @CsvSource({
+    // Hosts, heap, searched files, all files, spare disk of the last node
+    "8, 25, 0, 0, 3000, column memory, 0.5",
+    "8, 25, 1800, 0, 3000, page cache, 2",
+    "4, 25, 1800, 0, 3000, page cache, 4.5",
+    "8, 25, 0, 4000, 3000, disk space for data, 2",
+    "8, 25, 0, 4000, 0, disk space for data, 2",
+    "4, 25, 0, 4000, 3000, disk space for data, 4"
+  })
+  void demandIsThatOfTheScarcestResource(
+      int hostCount,
+      long heapBytes,
+      long searchedFileBytes,
+      long diskBytes,
+      long lastSpareDiskBytes,
+      String expectedResource,
+      double expectedGroupCount) {
+    IndexId indexId = new IndexId(1);
+    ShardId shardId = new ShardId(0);
+    List<NodeId> voters = List.of(new NodeId(1));
+    List<MapChange> changes = new ArrayList<>();
+    UsageTracker tracker = new UsageTracker();
+    var replica =
+        new ResourceReport.ReplicaUsage(
+            shardId, new DataSize(heapBytes, searchedFileBytes, diskBytes), 0, 0, 0);
+    for (int number = 1; number <= 8; number++) {
+      NodeId nodeId = new NodeId(number);
+      changes.add(
+          new MapChange.PutNode(
+              new NodeDescription(
+                      "node-" + number, "zone", "host-" + number % hostCount, number, number)
+                  .toNodeInfo(nodeId)));
+      tracker.putReport(
+          nodeId,
+          new ResourceReport(1, 1000, 100, number == 1 ? List.of(replica) : List.of()),
+          /* columnLimitBytes= */ 50,
+          number == 8 ? lastSpareDiskBytes : 3000);
+    }
+    changes.add(
+        new MapChange.PutIndex(
+            IndexMetadata.create(indexId, "listings", 0, IndexSettings.DEFAULTS, Mapping.EMPTY)));
+    changes.add(
+        new MapChange.PutShard(
+            new ShardInfo(
+                shardId, indexId, ShardState.ACTIVE, GroupMembership.create(voters), voters)));
+
+    tracker.updateUsages(ClusterMap.EMPTY.applyChanges(changes), 0);
+
+    assertThat(tracker.findUsage(indexId).dataDemand())
+        .isEqualTo(new ResourceDemand(expectedResource, expectedGroupCount));
+  }
+}

@@ -1,0 +1,61 @@
+# Copies or partitions
+
+## Problem
+
+Added nodes received partitions, so four times the nodes served 1.6 times the searches. `cluster.max_group_mb` gave copies instead, but only
+when set, and by JSON size. [cluster.md](../docs/operations/cluster.md#copies-or-partitions) has the rules that replace it.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is decided | The copy count: one lost node of 156 would take a copy from each of 13 groups | The group count. Group sizes differ by one. |
+| Where | Derived from the shards: unequal zones make replica sets overlap | In the map, with its reason |
+| Size | Files on disk: after a split the sources still hold what they gave away, which would cause the next split | The live share of each segment |
+| Capacity | The smallest node: one full disk would regroup 160 nodes | The lower quartile |
+| Sources in the page cache | Required: 1 KB listings would need about 35 shards | Not required |
+| Load | The present one, which oscillates daily; the highest CPU use, which is a bulk load or a warm-up | The load at the week's highest search rate |
+| Merging groups | When nodes join, which is when the cluster is busiest | After a day of history, below half load |
+
+A new controller has no history, and so makes no change for load in its first day. `LayoutPolicyTest` runs 60 days with nightly batch jobs, new
+controllers, and true cost exponents from 0.2 to 0.9. No run returns to an earlier layout.
+
+## The first measurement missed by far
+
+`bin/bench-growth`, one run on 32 AMD EPYC cores: 2M listings, nodes of 2 cores and 3 GB, two updates a search. It ran before the correction below.
+
+| | Searches a second | CPU of a search, µs | Of which workers |
+|---|---|---|---|
+| 3 nodes before growth, fixed rate | 8,000 | 604 | |
+| Two of four independent clusters, best 8 s step | 9,542 and 8,484 | 539 and 606 | About 280 |
+| One of the four, with 17,680 updates a second | 6,748 | 789 | |
+| 12 nodes, best 8 s step | 8,840 | 1,255 | |
+| 12 nodes, 300 s; p99 17 ms, writes 28 ms | 7,514 | 1,516 | 640 |
+
+- The 12 nodes used only 11 of 24 cores at those rates. The rate search began on cold nodes, missed at 9,375, and never tried higher again.
+- During growth at 4,000 a second, search p99 was 340 ms and some searches got 429. The generator's own lag was 75 ms.
+- The other clusters' rates and the planner's reason were cut from the output. The disks held 8.4 GB, against 6.0 for three copies, so **the planner had spread the partitions**.
+
+The probable cause is the model, which counted only worker time for searches. Workers did take 2.3 times as long, near the assumed square root of four.
+But the rest of a search, without its updates, also grew, by about 120 µs for each sub-request. The model now adds that, and
+`IndexLoadTest` holds it to this run. A small disk, shared by 12 nodes, is the other possible cause. **The corrected planner was not measured at this size.**
+
+A writer thread took 13 µs an update in a small, overloaded run. With that figure the old model chooses three or four groups for the run above, and the new one
+keeps one. In the small run itself, with three updates a search, the new one chose three. The factor of 3 from writer time to the whole cost of a write
+is an estimate from the storage benchmark.
+
+## What copies can give
+
+A copy takes about 20 µs an update ([search-replicas.md](search-replicas.md#results)). With two updates a search, 12 copies add 360 µs to the 600 of three.
+So by estimate one cluster reaches about 60% of four independent ones that each apply a quarter of the updates, and no number of groups does much better.
+Reaching 90% needs under 4 µs an update on a search replica, which means shipping segments. With a fixed update rate, as at full size, this limit does not arise.
+
+## 1,000 nodes
+
+[capacity.md](../docs/operations/capacity.md#the-control-plane) has the figures. The guess that statistics gossip connects all pairs was wrong: it goes only to the first shard's copies.
+
+One cost was quadratic on every node. Each join was a map update, and each update copied the table of nodes; applying updates took 1,894 profile samples, and
+the planner 348. The updates of one poll are now applied as one. The mean node's control time during growth to 1,000 fell from 44 ms, with the profiler on, to 23 ms; at 500 it fell from 22 to 19.
+
+Still growing faster than the nodes: the controller sends every join to every node; its idle time grows 2.3 times for each doubling, cause unknown;
+and under traffic each coordinator connects to every node that it searches.
