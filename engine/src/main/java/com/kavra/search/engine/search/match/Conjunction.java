@@ -160,22 +160,18 @@ public final class Conjunction extends Matcher {
   }
 
   @Override
-  public List<SegmentTerm> listCoveringTerms() {
-    List<SegmentTerm> rarest = List.of();
-    long minDocumentCount = Long.MAX_VALUE;
-    for (Matcher clause : clauses) {
-      List<SegmentTerm> terms = clause.listCoveringTerms();
-      long documentCount = 0;
-      for (SegmentTerm term : terms) {
-        documentCount += term.getDocumentCount();
-      }
-      if (!terms.isEmpty() && documentCount < minDocumentCount) {
-        rarest = terms;
-        minDocumentCount = documentCount;
-      }
-    }
-    return rarest;
-  }
+  public List<CoveringTerm> listCoveringTerms() {
+ List<CoveringTerm> rarest = List.of();
+ int lead = 0;
+ long minDocumentCount = Long.MAX_VALUE;
+ for (int i = 0; i < clauses.length; i++) {
+  List<CoveringTerm> terms = clauses[i].listCoveringTerms();
+  long documentCount = 0;
+  for (CoveringTerm covering : terms) { documentCount += covering.term().getDocumentCount(); }
+  if (!terms.isEmpty() && documentCount < minDocumentCount) { rarest = terms; lead = i; minDocumentCount = documentCount; } }
+ Matcher[] others = clauses.clone();
+ others[lead] = ALL;
+ return CoveringTerm.restrictAll(rarest, intersect(others)); }
 
   /** Assumes that the clauses are independent. */
   @Override

@@ -73,13 +73,12 @@ public final class Disjunction extends Matcher {
   }
 
   @Override
-  public List<SegmentTerm> listCoveringTerms() {
+  public List<CoveringTerm> listCoveringTerms() {
     return listCoveringTerms(clauses, clauses.length);
   }
 
   /** Returns the covering terms of the union of the first {@code count} of {@code matchers}. */
-  static List<SegmentTerm> listCoveringTerms(Matcher[] matchers, int count) {
-    List<SegmentTerm> terms = new ArrayList<>();
+  static List<CoveringTerm> listCoveringTerms(Matcher[] matchers, int count) { List<CoveringTerm> terms = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       if (!terms.addAll(matchers[i].listCoveringTerms())) {
         return List.of();

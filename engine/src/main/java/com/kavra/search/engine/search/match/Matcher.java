@@ -1,5 +1,8 @@
 package com.kavra.search.engine.search.match;
 
+import java.util.Collections;
+import java.util.Comparator;
+
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
@@ -79,11 +82,11 @@ public abstract class Matcher {
   }
 
   /**
-   * Returns rare terms of which every match has at least one, or none if no such terms are known.
-   */
-  public List<SegmentTerm> listCoveringTerms() {
-    return listRequiredTerms();
-  }
+   * Returns parts with rare terms whose union is the matches, or none if no such parts are known. */
+public List<CoveringTerm> listCoveringTerms() {
+ SegmentTerm ownTerm = getTerm();
+ List<SegmentTerm> terms = listRequiredTerms();
+ return terms.isEmpty() ? List.of() : List.of(new CoveringTerm(Collections.min(terms, Comparator.comparingInt(SegmentTerm::getDocumentCount)), ownTerm == null ? this : ALL)); }
 
   /** Returns whether a probe is a cache miss, which a ranking spares the documents that lose. */
   public boolean isLateFilter() {

@@ -108,8 +108,7 @@ public final class WeightedUnion extends Matcher {
   }
 
   @Override
-  public List<SegmentTerm> listCoveringTerms() {
-    return Disjunction.listCoveringTerms(matchers, leadCount);
+  public List<CoveringTerm> listCoveringTerms() { return CoveringTerm.restrictAll(Disjunction.listCoveringTerms(matchers, leadCount), this);
   }
 
   @Override

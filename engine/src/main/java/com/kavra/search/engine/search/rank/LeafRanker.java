@@ -135,23 +135,18 @@ public final class LeafRanker {
     int[] documents = scratch.borrowInts();
     int count = Math.min(currentTier.remaining(), Scratch.BATCH_SIZE);
     currentTier.get(documents, 0, count);
-    if (tierCandidates != null) {
+    if (tierSources.get(tierSourceIndex).listsOnlyHits()) { rankHits(documents, count, scratch); } else if (tierCandidates != null) {
       rankCandidates(
           tierCandidates,
           documents,
           tierCandidates.matcher().retain(documents, count, scratch),
-          scratch);
-      scratch.release(documents);
-      return false;
-    }
-    count = earlyFilter.retain(documents, count, scratch);
+          scratch); } else { count = earlyFilter.retain(documents, count, scratch);
     float[] scores = scratch.borrowFloats();
     if (scorer != null) {
       scorer.score(documents, count, scores, scratch);
     }
     collectScored(documents, count, scores, lateFilter, scratch);
-    scratch.release(scores);
-    scratch.release(documents);
+    scratch.release(scores); } scratch.release(documents);
     return false;
   }
 

@@ -23,7 +23,10 @@ public interface TierSource {
   /** Returns whether no document outside the tiers taken can be among the first hits. */
   boolean isRankingComplete();
 
-  /** Returns whether the threshold, as a matcher, would reject most of the next tier unscored. */
+  /** Returns whether every document of a tier passes the ranker's filter. */
+default boolean listsOnlyHits() { return false; }
+
+/** Returns whether the threshold, as a matcher, would reject most of the next tier unscored. */
   default boolean isMostlyUncompetitive() {
     return false;
   }
