@@ -9,7 +9,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  */
 public record GeoPoint(double latitude, double longitude) {
   public static final int DECIMAL_COUNT = 7;
-  private static final double UNITS_PER_DEGREE = 1e7;
+  public static final double UNITS_PER_DEGREE = 1e7;
   private static final long EQUATOR_UNITS = 900_000_000;
   private static final long PRIME_MERIDIAN_UNITS = 1_800_000_000;
   private static final long LONGITUDE_BITS = 0x5555555555555555L;

@@ -25,6 +25,12 @@ public final class EncodedRegion {
   private final long west;
   private final long east;
 
+  // The inner ellipse of a circle.
+  private final long centerLatitude;
+  private final long centerLongitude;
+  private final double maxLongitudeScale;
+  private final double innerRadius;
+
   private final long[] cellMinimums;
   private final long[] cellMaximums;
 
@@ -49,6 +55,20 @@ public final class EncodedRegion {
     this.north = bounds.northEast().getLatitudeUnits();
     this.west = bounds.southWest().getLongitudeUnits();
     this.east = bounds.northEast().getLongitudeUnits();
+    GeoRegion.Circle circle =
+        region instanceof GeoRegion.Circle own ? own : new GeoRegion.Circle(bounds.southWest(), 0);
+    this.centerLatitude = circle.center().getLatitudeUnits();
+    this.centerLongitude = circle.center().getLongitudeUnits();
+    this.maxLongitudeScale =
+        Math.cos(
+            Math.toRadians(
+                Math.max(
+                    bounds.southWest().latitude(), Math.min(0, bounds.northEast().latitude()))));
+    this.innerRadius =
+        Math.toDegrees(
+                Math.max(0, circle.radiusMeters() - RADIUS_MARGIN_METERS)
+                    / GeoUtils.EARTH_MEAN_RADIUS_METERS)
+            * GeoPoint.UNITS_PER_DEGREE;
     long width = west <= east ? east - west : east - west + MAX_LONGITUDE_UNITS;
     int cellShift =
         Long.SIZE - Long.numberOfLeadingZeros(Math.max(width, north - south) / MAX_CELLS_PER_SIDE);
@@ -66,8 +86,19 @@ public final class EncodedRegion {
             ? (longitude - west) | (east - longitude)
             : (longitude - west) & (east - longitude);
     return ((latitude - south) | (north - latitude) | outsideLongitudes) >= 0
-        && !(region instanceof GeoRegion.Circle circle
-            && Distances.computeMeters(circle.center(), encoded) > circle.radiusMeters());
+        && (!(region instanceof GeoRegion.Circle circle)
+            || isInInnerEllipse(latitude, longitude)
+            || Distances.computeMeters(circle.center(), encoded) <= circle.radiusMeters());
+  }
+
+  /**
+   * No distance exceeds the length of the straight line on a map, if that is scaled at the box's
+   * longest parallel.
+   */
+  private boolean isInInnerEllipse(long latitude, long longitude) {
+    double y = (double) (latitude - centerLatitude);
+    double x = (double) (longitude - centerLongitude) * maxLongitudeScale;
+    return x * x + y * y < innerRadius * innerRadius;
   }
 
   /**

@@ -156,16 +156,17 @@ public final class ColumnMatcher extends Matcher {
     return new ProbeMatcher(0.1f, PROBE_NANOS) {
       @Override
       public int retain(int[] documents, int count, Scratch scratch) {
+        return retainByFlags(documents, count, scratch);
+      }
+
+      @Override
+      void flagMatches(int[] documents, int count, int[] flags, Scratch scratch) {
         long[] points = scratch.borrowLongs();
         column.gather(documents, count, points);
-        int keptCount = 0;
         for (int i = 0; i < count; i++) {
-          if (points[i] != NumericColumn.ABSENT && region.containsPoint(points[i])) {
-            documents[keptCount++] = documents[i];
-          }
+          flags[i] = points[i] != NumericColumn.ABSENT && region.containsPoint(points[i]) ? 1 : 0;
         }
         scratch.release(points);
-        return keptCount;
       }
     };
   }
