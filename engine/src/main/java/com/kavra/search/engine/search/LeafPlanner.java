@@ -229,7 +229,7 @@ final class LeafPlanner {
         && collector instanceof TopHits) {
       sources.add(ties);
     }
-    return new ScorePruning(scorer, collector, sources);
+    return new ScorePruning(scorer, collector, filter.getDensity(), sources);
   }
 
   private Pruning chooseElementPruning(

@@ -161,17 +161,25 @@ public final class Conjunction extends Matcher {
 
   @Override
   public List<CoveringTerm> listCoveringTerms() {
- List<CoveringTerm> rarest = List.of();
- int lead = 0;
- long minDocumentCount = Long.MAX_VALUE;
- for (int i = 0; i < clauses.length; i++) {
-  List<CoveringTerm> terms = clauses[i].listCoveringTerms();
-  long documentCount = 0;
-  for (CoveringTerm covering : terms) { documentCount += covering.term().getDocumentCount(); }
-  if (!terms.isEmpty() && documentCount < minDocumentCount) { rarest = terms; lead = i; minDocumentCount = documentCount; } }
- Matcher[] others = clauses.clone();
- others[lead] = ALL;
- return CoveringTerm.restrictAll(rarest, intersect(others)); }
+    List<CoveringTerm> rarest = List.of();
+    int lead = 0;
+    long minDocumentCount = Long.MAX_VALUE;
+    for (int i = 0; i < clauses.length; i++) {
+      List<CoveringTerm> terms = clauses[i].listCoveringTerms();
+      long documentCount = 0;
+      for (CoveringTerm covering : terms) {
+        documentCount += covering.term().getDocumentCount();
+      }
+      if (!terms.isEmpty() && documentCount < minDocumentCount) {
+        rarest = terms;
+        lead = i;
+        minDocumentCount = documentCount;
+      }
+    }
+    Matcher[] others = clauses.clone();
+    others[lead] = ALL;
+    return CoveringTerm.restrictAll(rarest, intersect(others));
+  }
 
   /** Assumes that the clauses are independent. */
   @Override

@@ -4,7 +4,6 @@ import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.Window;
-import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -78,7 +77,8 @@ public final class Disjunction extends Matcher {
   }
 
   /** Returns the covering terms of the union of the first {@code count} of {@code matchers}. */
-  static List<CoveringTerm> listCoveringTerms(Matcher[] matchers, int count) { List<CoveringTerm> terms = new ArrayList<>();
+  static List<CoveringTerm> listCoveringTerms(Matcher[] matchers, int count) {
+    List<CoveringTerm> terms = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       if (!terms.addAll(matchers[i].listCoveringTerms())) {
         return List.of();

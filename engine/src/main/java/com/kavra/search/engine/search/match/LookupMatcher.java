@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * matches. Not thread-safe.
  */
 final class LookupMatcher extends Matcher {
+  /** Listing, sorting and verifying a candidate costs as much as this many probes of the column. */
+  private static final float LOOKUP_COST_FACTOR = 4;
+
   private final Matcher scan;
   private final ValueIndex.Lookup lookup;
   private final int maxDocument;
@@ -32,7 +35,7 @@ final class LookupMatcher extends Matcher {
 
   @Override
   Matcher adaptToLead(float leadDensity) {
-    return candidates == null && leadDensity < getDensity() ? scan : this;
+    return candidates == null && leadDensity < LOOKUP_COST_FACTOR * getDensity() ? scan : this;
   }
 
   @Override

@@ -1,8 +1,5 @@
 package com.kavra.search.engine.search.match;
 
-import java.util.Collections;
-import java.util.Comparator;
-
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
@@ -12,6 +9,8 @@ import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
 import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -82,11 +81,18 @@ public abstract class Matcher {
   }
 
   /**
-   * Returns parts with rare terms whose union is the matches, or none if no such parts are known. */
-public List<CoveringTerm> listCoveringTerms() {
- SegmentTerm ownTerm = getTerm();
- List<SegmentTerm> terms = listRequiredTerms();
- return terms.isEmpty() ? List.of() : List.of(new CoveringTerm(Collections.min(terms, Comparator.comparingInt(SegmentTerm::getDocumentCount)), ownTerm == null ? this : ALL)); }
+   * Returns parts with rare terms whose union is the matches, or none if no such parts are known.
+   */
+  public List<CoveringTerm> listCoveringTerms() {
+    SegmentTerm ownTerm = getTerm();
+    List<SegmentTerm> terms = listRequiredTerms();
+    return terms.isEmpty()
+        ? List.of()
+        : List.of(
+            new CoveringTerm(
+                Collections.min(terms, Comparator.comparingInt(SegmentTerm::getDocumentCount)),
+                ownTerm == null ? this : ALL));
+  }
 
   /** Returns whether a probe is a cache miss, which a ranking spares the documents that lose. */
   public boolean isLateFilter() {

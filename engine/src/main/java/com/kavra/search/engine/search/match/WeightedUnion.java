@@ -6,7 +6,6 @@ import com.kavra.search.engine.batch.LossCounter;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.Window;
-import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -108,7 +107,8 @@ public final class WeightedUnion extends Matcher {
   }
 
   @Override
-  public List<CoveringTerm> listCoveringTerms() { return CoveringTerm.restrictAll(Disjunction.listCoveringTerms(matchers, leadCount), this);
+  public List<CoveringTerm> listCoveringTerms() {
+    return CoveringTerm.restrictAll(Disjunction.listCoveringTerms(matchers, leadCount), this);
   }
 
   @Override

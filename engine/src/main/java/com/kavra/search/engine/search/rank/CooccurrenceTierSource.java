@@ -48,6 +48,11 @@ final class CooccurrenceTierSource implements TierSource {
   private final Queue<ScoreSum> leads = new ArrayDeque<>();
   private final HitCollector collector;
 
+  /** The documents to evaluate until the page is full, if the filter is independent of the text. */
+  private final float expectedCount;
+
+  private final float documentNanos;
+
   /**
    * For each candidate of {@link #scan}, the bits of its bound above its position. Ascending
    * between scans.
@@ -64,15 +69,23 @@ final class CooccurrenceTierSource implements TierSource {
   private int rangeSize = FIRST_RANGE_SIZE;
   private int tierSize;
   private int evaluatedCount;
-  private int nextCostCheck = FIRST_COST_CHECK;
+  private int nextCostCheck;
 
-  private CooccurrenceTierSource(HitCollector collector) {
+  private CooccurrenceTierSource(HitCollector collector, float filterDensity, float documentNanos) {
+    this.expectedCount = collector.getLimit() / filterDensity;
+    this.documentNanos = documentNanos;
+    this.nextCostCheck =
+        filterDensity > LeafRanker.SELECTIVE_FILTER_DENSITY ? FIRST_COST_CHECK : -1;
     this.collector = collector;
   }
 
   /** Returns the source for the matches of {@code scorer}, or null if no index serves them. */
-  static @Nullable TierSource create(Scorer scorer, HitCollector collector) {
-    CooccurrenceTierSource source = new CooccurrenceTierSource(collector);
+  static @Nullable TierSource create(Scorer scorer, HitCollector collector, float filterDensity) {
+    CooccurrenceTierSource source =
+        new CooccurrenceTierSource(
+            collector,
+            filterDensity,
+            Math.max(DOCUMENT_NANOS, 4 * scorer.getMatcher().getProbeNanos()));
     for (ScoreSum sum : scorer.listScoreSums()) {
       if (sum.summands().size() > MAX_TERM_COUNT) {
         return null;
@@ -90,8 +103,8 @@ final class CooccurrenceTierSource implements TierSource {
   @Override
   public @Nullable IntBuffer takeTier(DoubleSupplier scanCost) {
     if (evaluatedCount > nextCostCheck) {
-      nextCostCheck = 2 * evaluatedCount;
-      hasGivenUp = evaluatedCount * DOCUMENT_NANOS > scanCost.getAsDouble();
+      nextCostCheck = Math.max(FIRST_RANGE_SIZE, 2 * evaluatedCount);
+      hasGivenUp = Math.max(evaluatedCount, expectedCount) * documentNanos > scanCost.getAsDouble();
     }
     if (hasGivenUp) {
       return null;

@@ -22,6 +22,12 @@ public final class LeafRanker {
   /** The cost of computing one document's key. */
   public static final float KEY_NANOS = 20;
 
+  /**
+   * Under a filter that keeps at most this share, the threshold rises too slowly to spare its
+   * probes.
+   */
+  static final float SELECTIVE_FILTER_DENSITY = 0.08f;
+
   private static final int FIRST_PART_SIZE = 64;
   private static final IntBuffer NO_TIER = IntBuffer.allocate(0);
 
@@ -70,11 +76,9 @@ public final class LeafRanker {
     this.maxDocument = maxDocument;
     boolean defersFilters = pruning.defersFilters();
     this.lateFilter =
-        defersFilters ? Conjunction.selectClauses(filter, Matcher::isLateFilter) : Matcher.ALL;
+        defersFilters ? Conjunction.selectClauses(filter, LeafRanker::isDeferred) : Matcher.ALL;
     this.earlyFilter =
-        defersFilters
-            ? Conjunction.selectClauses(filter, clause -> !clause.isLateFilter())
-            : filter;
+        defersFilters ? Conjunction.selectClauses(filter, clause -> !isDeferred(clause)) : filter;
     this.tierSources = pruning.createTierSources();
     this.wholeLeaf = new StepCursor(maxDocument);
   }
@@ -135,18 +139,24 @@ public final class LeafRanker {
     int[] documents = scratch.borrowInts();
     int count = Math.min(currentTier.remaining(), Scratch.BATCH_SIZE);
     currentTier.get(documents, 0, count);
-    if (tierSources.get(tierSourceIndex).listsOnlyHits()) { rankHits(documents, count, scratch); } else if (tierCandidates != null) {
+    if (tierSources.get(tierSourceIndex).listsOnlyHits()) {
+      rankHits(documents, count, scratch);
+    } else if (tierCandidates != null) {
       rankCandidates(
           tierCandidates,
           documents,
           tierCandidates.matcher().retain(documents, count, scratch),
-          scratch); } else { count = earlyFilter.retain(documents, count, scratch);
-    float[] scores = scratch.borrowFloats();
-    if (scorer != null) {
-      scorer.score(documents, count, scores, scratch);
+          scratch);
+    } else {
+      count = earlyFilter.retain(documents, count, scratch);
+      float[] scores = scratch.borrowFloats();
+      if (scorer != null) {
+        scorer.score(documents, count, scores, scratch);
+      }
+      collectScored(documents, count, scores, lateFilter, scratch);
+      scratch.release(scores);
     }
-    collectScored(documents, count, scores, lateFilter, scratch);
-    scratch.release(scores); } scratch.release(documents);
+    scratch.release(documents);
     return false;
   }
 
@@ -158,6 +168,10 @@ public final class LeafRanker {
   /** Ranks a batch of documents that are known to be hits. */
   public void rankHits(int[] documents, int count, Scratch scratch) {
     rankBatch(scorer, documents, count, Matcher.ALL, scratch);
+  }
+
+  private static boolean isDeferred(Matcher clause) {
+    return clause.isLateFilter() && clause.getDensity() > SELECTIVE_FILTER_DENSITY;
   }
 
   private float estimateRankingNanos() {

@@ -1,12 +1,10 @@
 package com.kavra.search.engine.search.rank;
 
-import com.kavra.search.engine.search.match.CoveringTerm;
-
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.SortedPrefix;
+import com.kavra.search.engine.search.match.CoveringTerm;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.sort.HitCollector;
-import com.kavra.search.engine.search.terms.SegmentTerm;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
@@ -37,9 +35,10 @@ final class PrefixTierSource implements TierSource {
   private final List<SortedPrefix.Cursor> cursors = new ArrayList<>();
   private List<CoveringTerm> terms = List.of();
 
-/** For each term, the documents that were read for the next tier. */ private final List<IntArrayList> documentsByTerm = new ArrayList<>();
+  /** For each term, the documents that were read for the next tier. */
+  private final List<IntArrayList> documentsByTerm = new ArrayList<>();
 
-private final IntArrayList tier = new IntArrayList();
+  private final IntArrayList tier = new IntArrayList();
   private int maxDocumentCount;
   private int takenCount;
 
@@ -56,28 +55,41 @@ private final IntArrayList tier = new IntArrayList();
     }
     int minSize = Math.min(Scratch.BATCH_SIZE / 2, Math.max(collector.getLimit(), takenCount / 2));
     int readCount = 0;
-for (SortedPrefix.Cursor cursor = findFirstCursor(); readCount < minSize && cursor.hasMore() && cursor.getNextKey() <= order.getLastKey(collector); cursor = findFirstCursor()) {
- IntArrayList documents = documentsByTerm.get(cursors.indexOf(cursor));
- readCount -= documents.size();
- cursor.readBucket(documents);
- readCount += documents.size(); }
-takenCount += readCount;
-tier.clear();
-for (int i = 0; i < terms.size(); i++) { moveHitsToTier(documentsByTerm.get(i), terms.get(i).condition()); }
-return readCount == 0 ? null : IntBuffer.wrap(tier.elements(), 0, tier.size()); }
+    for (SortedPrefix.Cursor cursor = findFirstCursor();
+        readCount < minSize
+            && cursor.hasMore()
+            && cursor.getNextKey() <= order.getLastKey(collector);
+        cursor = findFirstCursor()) {
+      IntArrayList documents = documentsByTerm.get(cursors.indexOf(cursor));
+      readCount -= documents.size();
+      cursor.readBucket(documents);
+      readCount += documents.size();
+    }
+    takenCount += readCount;
+    tier.clear();
+    for (int i = 0; i < terms.size(); i++) {
+      moveHitsToTier(documentsByTerm.get(i), terms.get(i).condition());
+    }
+    return readCount == 0 ? null : IntBuffer.wrap(tier.elements(), 0, tier.size());
+  }
 
-@Override public boolean listsOnlyHits() { return true; }
+  @Override
+  public boolean listsOnlyHits() {
+    return true;
+  }
 
-/** The documents are known to have their term, whose probe would be the costliest. */
-private void moveHitsToTier(IntArrayList documents, Matcher condition) {
- Scratch scratch = Scratch.getForThread();
- int[] batch = scratch.borrowInts();
- for (int start = 0; start < documents.size(); start += Scratch.BATCH_SIZE) {
-  int count = Math.min(Scratch.BATCH_SIZE, documents.size() - start);
-  documents.getElements(start, batch, 0, count);
-  tier.addElements(tier.size(), batch, 0, condition.retain(batch, count, scratch)); }
- scratch.release(batch);
- documents.clear(); }
+  /** The documents are known to have their term, whose probe would be the costliest. */
+  private void moveHitsToTier(IntArrayList documents, Matcher condition) {
+    Scratch scratch = Scratch.getForThread();
+    int[] batch = scratch.borrowInts();
+    for (int start = 0; start < documents.size(); start += Scratch.BATCH_SIZE) {
+      int count = Math.min(Scratch.BATCH_SIZE, documents.size() - start);
+      documents.getElements(start, batch, 0, count);
+      tier.addElements(tier.size(), batch, 0, condition.retain(batch, count, scratch));
+    }
+    scratch.release(batch);
+    documents.clear();
+  }
 
   @Override
   public boolean isRankingComplete() {
@@ -99,13 +111,16 @@ private void moveHitsToTier(IntArrayList documents, Matcher condition) {
     }
     for (CoveringTerm covering : terms) {
       SortedPrefix.Cursor cursor =
-          covering.term().findSortedPrefix(
-              order.column(),
-              order.sort().isDescending(),
-              Math.min(scanNanos / 2, MAX_BUILD_NANOS));
+          covering
+              .term()
+              .findSortedPrefix(
+                  order.column(),
+                  order.sort().isDescending(),
+                  Math.min(scanNanos / 2, MAX_BUILD_NANOS));
       if (cursor != null) {
         cursor.skipBelow(order.getFirstKey(collector));
-        cursors.add(cursor); documentsByTerm.add(new IntArrayList());
+        cursors.add(cursor);
+        documentsByTerm.add(new IntArrayList());
       }
     }
     if (cursors.size() < terms.size()) {

@@ -21,6 +21,7 @@ public final class ScorePruning implements Pruning {
   private final Scorer scorer;
 
   private final HitCollector collector;
+  private final float filterDensity;
   private final List<TierSource> firstSources;
 
   /** The terms of the field whose lengths order the blocks. */
@@ -29,7 +30,9 @@ public final class ScorePruning implements Pruning {
   private List<LengthStratum> strata = LengthStratum.UNKNOWN_LENGTHS;
 
   /** {@code firstSources} are taken before the tiers of terms. */
-  public ScorePruning(Scorer scorer, HitCollector collector, List<TierSource> firstSources) {
+  public ScorePruning(
+      Scorer scorer, HitCollector collector, float filterDensity, List<TierSource> firstSources) {
+    this.filterDensity = filterDensity;
     this.scorer = scorer;
 
     this.collector = collector;
@@ -46,7 +49,7 @@ public final class ScorePruning implements Pruning {
   @Override
   public List<TierSource> createTierSources() {
     List<TierSource> sources = new ArrayList<>(firstSources);
-    TierSource cooccurrences = CooccurrenceTierSource.create(scorer, collector);
+    TierSource cooccurrences = CooccurrenceTierSource.create(scorer, collector, filterDensity);
     if (cooccurrences != null) {
       sources.add(cooccurrences);
     }

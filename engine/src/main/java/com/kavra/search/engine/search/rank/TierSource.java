@@ -24,9 +24,11 @@ public interface TierSource {
   boolean isRankingComplete();
 
   /** Returns whether every document of a tier passes the ranker's filter. */
-default boolean listsOnlyHits() { return false; }
+  default boolean listsOnlyHits() {
+    return false;
+  }
 
-/** Returns whether the threshold, as a matcher, would reject most of the next tier unscored. */
+  /** Returns whether the threshold, as a matcher, would reject most of the next tier unscored. */
   default boolean isMostlyUncompetitive() {
     return false;
   }
