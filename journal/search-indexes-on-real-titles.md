@@ -37,3 +37,17 @@ at 100, which rules the lookup out, they were no faster.
 The tests caught 11 of 14 one-line bugs. `EqualScoresTest` and `correlatedWordsMatchMoreOftenThanEstimated` now catch two more: a tie key
 taken from a hit with a lower score, and an unsorted list in `CooccurrenceMatcher`. `CooccurrenceSearchTest` still misses `>=` for `>` in
 `PrefixTierSource.isRankingComplete`, which needs a prefix that ends exactly at the threshold.
+
+## The selective filter
+
+Profiles of the filtered shapes found three causes. A lookup listed its 9,000 candidates although the text had barely more matches. The co-occurrence tiers
+scored 2,048 documents before they first compared their cost with a scan. And each of those was scored before the filter, which is right only if the threshold rises.
+
+A lookup now needs a lead four times as dense, and a filter that keeps at most 8% is applied before scoring and makes the tiers compare costs at once.
+The machine was too busy for times, which varied twofold between runs. Relative to the statistics step, whose work is the same, three shapes together
+went from about 1.7 times the time of 0.3.0 to 1.3. Phrases with `collapse` compare positions in the tiers, for their frequencies and in the count, and are unchanged.
+
+The documents of a term's sorted prefix are no longer probed for that term. In a profile at 150M listings, probes by unions were 7% of the leaf search.
+At 20M, sorted searches fell from 0.716 to 0.703 times the others, which is within the noise.
+
+The random searches also met a race in `SharedBuilds`, once in 50,000: a build that finished between two reads of its state failed the waiting search. No test forces that order.

@@ -48,7 +48,7 @@ final class RepeatedSearchTest {
        "stock": {"type": "integer"}, "sizes": {"type": "long"}, "rating": {"type": "float"},
        "active": {"type": "boolean"}, "created": {"type": "date"},
        "cost": {"type": "scaled_float", "scaling_factor": 100}, "sales": {"type": "rank_feature"},
-       "offers": {"type": "nested", "properties": {
+       "at": {"type": "geo_point"}, "offers": {"type": "nested", "properties": {
          "note": {"type": "text"}, "count": {"type": "integer"}}}%s}""";
 
   /**
@@ -68,6 +68,8 @@ final class RepeatedSearchTest {
       {"regexp": {"brand": "$.*"}}
       {"boosting": {"positive": {"match": {"title": "$"}}, "negative": {"match": {"body": "$"}}, "negative_boost": 0.5}}
       {"rank_feature": {"field": "sales"}}
+      {"bool": {"must": {"match": {"title": "$"}}, "filter": {"geo_distance": {"at": [1, 2], "distance": "<5|100>km"}}}}
+      {"match": {"title": "$"}}, "sort": {"_geo_distance": {"at": [1, 2]}}
       {"nested": {"path": "offers", "query": {"match": {"offers.note": "$ $"}}}}
       {"nested": {"path": "offers", "query": {"match_phrase": {"offers.note": "$ $"}}}}
       {"nested": {"path": "offers", "query": {"range": {"offers.count": {"lt": 2}}}}}
@@ -220,6 +222,7 @@ final class RepeatedSearchTest {
 
   private ObjectNode generateDocument() {
     ObjectNode document = values.generateDocument().put("sales", random.nextInt(1, 1000));
+    document.putArray("at").add(random.nextDouble(3)).add(random.nextDouble(3));
     for (int i = random.nextInt(3); i > 0; i--) {
       document
           .withArrayProperty("offers")
