@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Network, replication and shard writer threads, which are not managed here, never queue
  *       behind a search and outrank it in the kernel.
- *   <li>Simple searches, on one of the {@link SearchWorkers} for each core. {@link DemotionPolicy}
- *       moves those that only look cheap to the next class.
+ *   <li>Simple searches, on one of the {@link SearchWorkers} for each core. Those that only look
+ *       cheap move to the next class.
  *   <li>Expensive searches, as {@link ExpensiveWorkMode} and {@link ExpensiveQueue} describe. They
  *       keep about a tenth of a contended core.
  *   <li>Indexing, merging and moves, on threads that keep about a quarter of a contended core. The
@@ -119,18 +119,13 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public boolean toleratesColdStartDelay() {
-    return searchWorkers.toleratesColdStartDelay();
+  public boolean shouldShedLoad(int shape) {
+    return searchWorkers.shouldShedLoad(shape);
   }
 
   @Override
-  public boolean toleratesSurge() {
-    return searchWorkers.toleratesSurge();
-  }
-
-  @Override
-  public long getCompilationNanos() {
-    return TaskClock.SYSTEM.getCompilationNanos();
+  public boolean isWarmingUp() {
+    return searchWorkers.isWarmingUp();
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>No flow is empty. Not thread-safe.
  */
 final class DemotedTasks {
-  /**
-   * Leaves a task time to run before its deadline, so that overload ends in a 429, not a timeout.
-   */
-  static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+  /** Before this wait, the estimate of the backlog is too uncertain to reject a search. */
+  static final long MIN_EVICTION_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   /**
    * The tasks of this many searches, which one {@code _msearch} may run at once, may exceed the
@@ -56,15 +53,18 @@ final class DemotedTasks {
   }
 
   /**
-   * Removes and returns the oldest task of the largest flow, if the capacity is exceeded or that
-   * task has waited too long behind other searches of its shape. There must be a task.
+   * Removes and returns the oldest task of the largest flow, if the capacity is exceeded or if
+   * beside other searches that task would miss its deadline. There must be a task.
+   *
+   * @param backlogNanos the expected time until all expensive tasks have finished
    */
-  @Nullable TaskEntry evictTask(long nowNanos) {
+  @Nullable TaskEntry evictTask(long backlogNanos, long nowNanos) {
     MinMaxPriorityQueue<TaskEntry> largestFlow = selectFlow(flow -> -flow.size());
     TaskEntry oldest = Collections.min(largestFlow, TaskEntry.BY_AGE);
     boolean isOverdue =
-        nowNanos - oldest.getSubmitNanos() > MAX_WAIT_NANOS
-            && hasMoreSearchesThan(largestFlow.stream(), 1);
+        nowNanos - oldest.getSubmitNanos() > MIN_EVICTION_WAIT_NANOS
+            && nowNanos + backlogNanos - oldest.getDeadlineNanos() > 0
+            && hasMoreSearchesThan(1);
     if (!isOverdue && !isOverCapacity()) {
       return null;
     }
@@ -101,13 +101,17 @@ final class DemotedTasks {
 
   private boolean isOverCapacity() {
     return size > capacity
-        && hasMoreSearchesThan(
-            flowsByShape.values().stream().flatMap(Collection::stream),
-            Math.min(capacity, MAX_SEARCH_COUNT_OVER_CAPACITY));
+        && hasMoreSearchesThan(Math.min(capacity, MAX_SEARCH_COUNT_OVER_CAPACITY));
   }
 
-  private static boolean hasMoreSearchesThan(Stream<TaskEntry> tasks, int searchCount) {
-    return tasks.map(TaskEntry::getSearchKey).distinct().skip(searchCount).findAny().isPresent();
+  private boolean hasMoreSearchesThan(int searchCount) {
+    return flowsByShape.values().stream()
+        .flatMap(Collection::stream)
+        .map(TaskEntry::getSearchKey)
+        .distinct()
+        .skip(searchCount)
+        .findAny()
+        .isPresent();
   }
 
   private MinMaxPriorityQueue<TaskEntry> selectFlow(

@@ -3,6 +3,7 @@ package com.kavra.search.scheduler;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ final class ExpensiveQueue {
 
   private static final long INITIAL_COMPLETION_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final long EVICTION_CHECK_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
   private final int admittedCapacity;
 
   /** The time between two successful tasks, while there are tasks. */
@@ -47,13 +50,18 @@ final class ExpensiveQueue {
   private int runningCount;
 
   @GuardedBy("this")
-  private final PriorityQueue<TaskEntry> admitted = new PriorityQueue<>(TaskEntry.BY_AGE);
+  private final PriorityQueue<TaskEntry> admitted =
+      new PriorityQueue<>(
+          Comparator.comparing(TaskEntry::hasEnded).reversed().thenComparing(TaskEntry.BY_AGE));
 
   @GuardedBy("this")
   private final DemotedTasks demoted;
 
   @GuardedBy("this")
   private boolean demotedTurn;
+
+  @GuardedBy("this")
+  private long lastEvictionCheckNanos;
 
   private volatile int size;
 
@@ -84,7 +92,7 @@ final class ExpensiveQueue {
   synchronized @Nullable TaskEntry addDemoted(TaskEntry entry, long nowNanos) {
     startIntervalIfIdle(nowNanos);
     demoted.addTask(entry);
-    TaskEntry evicted = demoted.evictTask(nowNanos);
+    TaskEntry evicted = demoted.evictTask(estimateBacklogNanos(nowNanos), nowNanos);
     updateSize();
     return evicted;
   }
@@ -122,6 +130,7 @@ final class ExpensiveQueue {
       admitted.add(turn.entry());
     } else {
       demoted.addTask(turn.entry());
+      evictOverdueTask(nowNanos);
     }
     updateSize();
     return true;
@@ -151,14 +160,35 @@ final class ExpensiveQueue {
   @GuardedBy("this")
   private boolean isWaitTooLong(long nowNanos) {
     TaskEntry oldest = admitted.peek();
-    // The interval in progress is a lower bound of the next sample.
-    long intervalNanos =
-        Math.max(
-            completionIntervalNanos.getMean(),
-            (nowNanos - intervalStartNanos) / Math.max(1, runningCount));
     return oldest != null
         && nowNanos - oldest.getSubmitNanos() > TOLERATED_BURST_NANOS
-        && admitted.size() * intervalNanos > MAX_EXPECTED_WAIT_NANOS;
+        && admitted.size() * estimateIntervalNanos(nowNanos) > MAX_EXPECTED_WAIT_NANOS;
+  }
+
+  @GuardedBy("this")
+  private long estimateBacklogNanos(long nowNanos) {
+    return (admitted.size() + demoted.getSize()) * estimateIntervalNanos(nowNanos);
+  }
+
+  @GuardedBy("this")
+  private long estimateIntervalNanos(long nowNanos) {
+    // The interval in progress is a lower bound of the next sample.
+    return Math.max(
+        completionIntervalNanos.getMean(),
+        (nowNanos - intervalStartNanos) / Math.max(1, runningCount));
+  }
+
+  /** The evicted task stays queued, and its next turn reports the 429. */
+  @GuardedBy("this")
+  private void evictOverdueTask(long nowNanos) {
+    if (Math.abs(nowNanos - lastEvictionCheckNanos) >= EVICTION_CHECK_INTERVAL_NANOS) {
+      lastEvictionCheckNanos = nowNanos;
+      TaskEntry evicted = demoted.evictTask(estimateBacklogNanos(nowNanos), nowNanos);
+      if (evicted != null) {
+        evicted.endAsBusy("the node's expensive searches cannot all finish within their timeouts");
+        admitted.add(evicted);
+      }
+    }
   }
 
   @GuardedBy("this")

@@ -18,37 +18,30 @@ public interface Scheduler {
   void submit(SearchTask task, SearchClass searchClass, int affinityKey);
 
   /**
-   * Returns whether a new simple search should be rejected. The check is the caller's, so that it
-   * comes before any work, and so that the later phases of an accepted search are not rejected.
+   * Counts the arrival of a simple search of {@code shape}, and returns whether to reject it. The
+   * check is the caller's, so that it comes before any work, and so that the later phases of an
+   * accepted search are not rejected.
    */
+  default boolean shouldShedLoad(int shape) {
+    return shouldShedLoad();
+  }
+
+  /** Returns whether to reject a search before parsing it, because even the cheapest would be. */
   default boolean shouldShedLoad() {
     return false;
   }
 
-  /** Returns whether {@link #shouldShedLoad} has returned true within the last second. */
+  /** Returns whether the cheapest searches have been rejected within the last second. */
   default boolean isSheddingLoad() {
     return false;
   }
 
   /**
-   * Returns whether to admit a search despite a long delay, because the process is still compiling
-   * the code of its first searches. The first call starts the limited time for which that holds.
+   * Returns whether the JIT compiler is busy. Code is then several times slower than it will be, so
+   * a queue will drain by itself.
    */
-  default boolean toleratesColdStartDelay() {
+  default boolean isWarmingUp() {
     return false;
-  }
-
-  /**
-   * Returns whether a surge of requests is no sign of overload, because a flood is being deferred
-   * or the process is cold.
-   */
-  default boolean toleratesSurge() {
-    return false;
-  }
-
-  /** Returns the total time of the process's JIT compilations. */
-  default long getCompilationNanos() {
-    return 0;
   }
 
   /** Returns how long a simple task would wait for a worker if it were submitted now. */

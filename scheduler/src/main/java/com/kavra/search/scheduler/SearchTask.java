@@ -1,6 +1,7 @@
 package com.kavra.search.scheduler;
 
 import com.kavra.search.scheduler.memory.MemoryAccount;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +31,16 @@ public interface SearchTask {
   void abort(Throwable cause);
 
   /**
-   * Returns a hash that is equal for searches that differ only in their values. Called from any
-   * thread, and only when some task has run long. It takes microseconds.
+   * Returns a hash that is equal for searches that differ only in their values. The scheduler
+   * expects them to need equal CPU time. May be called from any thread.
    */
   default int computeShape() {
     return 0;
   }
 
-  /**
-   * Returns whether the task visits so many documents that a long run is not due to uncompiled
-   * code.
-   */
-  default boolean hasHighCostEstimate() {
-    return false;
+  /** Returns the time from the submission of the task to the deadline of its search. */
+  default long getTimeoutNanos() {
+    return TimeUnit.SECONDS.toNanos(25);
   }
 
   /**

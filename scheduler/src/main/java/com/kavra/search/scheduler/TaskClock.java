@@ -3,6 +3,7 @@ package com.kavra.search.scheduler;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** The times by which tasks are scheduled. */
@@ -35,4 +36,9 @@ interface TaskClock {
 
   /** Returns the elapsed time of all JIT compilations that have finished. */
   long getCompilationNanos();
+
+  /** Returns true at random, for one in {@code period} calls. */
+  default boolean shouldSample(int period) {
+    return ThreadLocalRandom.current().nextInt(period) == 0;
+  }
 }

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,12 @@ final class TaskEntry implements TimeSlice {
   /** Oldest first. */
   static final Comparator<TaskEntry> BY_AGE =
       (first, second) -> Long.signum(first.submitNanos - second.submitNanos);
+
+  static final Comparator<TaskEntry> BY_RANK =
+      (first, second) -> Long.signum(first.getRankNanos() - second.getRankNanos());
+
+  /** After this wait every task is measured, so that a shape that has become costly shows soon. */
+  private static final long MEASURED_WAIT_NANOS = CostQueue.TARGET_DELAY.toNanos();
 
   /**
    * Reading a thread's CPU time is a system call, and most tasks have a single slice. So one first
@@ -36,11 +41,12 @@ final class TaskEntry implements TimeSlice {
   private final long submitNanos;
   private ClassMetrics metrics;
   private long sliceEndNanos;
-  private long cpuNanos;
-  private long measuredCpuNanos;
-  private @Nullable Integer shape;
-  private boolean isMeasurementRequested;
+  private volatile long cpuNanos;
   private boolean started;
+  private @Nullable ShapeCost shapeCost;
+  private @Nullable Integer shape;
+  private boolean isFullyMeasured;
+  private volatile boolean isDeferred;
   private boolean ended;
   private @Nullable CompletableFuture<?> awaitedEvent;
   private boolean isExpensive;
@@ -60,33 +66,35 @@ final class TaskEntry implements TimeSlice {
    * Returns the CPU time of the slice.
    */
   long runSlice(long startNanos, long sliceNanos) {
-    if (endIfCancelled()) {
+    if (ended || endIfCancelled()) {
       return 0;
     }
     sliceEndNanos = startNanos + sliceNanos;
-    boolean isMeasured = started || isMeasurementRequested;
     if (!started) {
       started = true;
-      metrics.queueDelay().recordDuration(startNanos - submitNanos);
+      long waitNanos = startNanos - submitNanos;
+      metrics.queueDelay().recordDuration(waitNanos);
+      isFullyMeasured =
+          shapeCost == null || shapeCost.hasFewSamples() || waitNanos > MEASURED_WAIT_NANOS;
+      if (!isFullyMeasured) {
+        return runSampledSlice(startNanos, sliceNanos);
+      }
     }
-    if (isMeasured) {
-      long sliceCpuNanos = measureSlice();
-      addCpuTime(sliceCpuNanos);
-      measuredCpuNanos += sliceCpuNanos;
-      return sliceCpuNanos;
-    }
-    if (ThreadLocalRandom.current().nextInt(CPU_SAMPLING_PERIOD) == 0) {
-      metrics.cpuNanos().add(CPU_SAMPLING_PERIOD * measureSlice());
-    } else {
-      callTask();
-    }
-    cpuNanos = Math.min(clock.getMonotonicNanos() - startNanos, sliceNanos);
-    return cpuNanos;
+    long sliceCpuNanos = measureSlice();
+    addCpuTime(sliceCpuNanos);
+    return sliceCpuNanos;
   }
 
-  /** Makes the first slice return its CPU time, and not its elapsed time. */
-  void requestMeasurement() {
-    isMeasurementRequested = true;
+  private long runSampledSlice(long startNanos, long sliceNanos) {
+    isFullyMeasured = clock.shouldSample(CPU_SAMPLING_PERIOD);
+    if (isFullyMeasured) {
+      cpuNanos = measureSlice();
+      metrics.cpuNanos().add(CPU_SAMPLING_PERIOD * cpuNanos);
+    } else {
+      callTask();
+      cpuNanos = Math.min(clock.getMonotonicNanos() - startNanos, sliceNanos);
+    }
+    return cpuNanos;
   }
 
   /** Uses CPU time, since elapsed time would demote whatever ran during a pause or a preemption. */
@@ -111,7 +119,8 @@ final class TaskEntry implements TimeSlice {
   }
 
   void addCpuTime(long nanos) {
-    cpuNanos += nanos;
+    long totalNanos = cpuNanos + nanos;
+    cpuNanos = totalNanos;
     metrics.cpuNanos().add(nanos);
   }
 
@@ -127,9 +136,14 @@ final class TaskEntry implements TimeSlice {
 
   /** Ends the task with a 429, and tells it so. */
   void rejectAsBusy(String reason) {
+    endAsBusy(reason);
+    deliverOutcome();
+  }
+
+  /** Ends the task with a 429, which {@link #deliverOutcome} reports. */
+  void endAsBusy(String reason) {
     metrics.rejectedTasks().increment();
     endWithFailure(new KavraException(ErrorType.BUSY, reason));
-    deliverOutcome();
   }
 
   /** Charges the task's later slices to {@code lowerClassMetrics}. */
@@ -138,8 +152,12 @@ final class TaskEntry implements TimeSlice {
     metrics = lowerClassMetrics;
   }
 
+  /** Counts a queued task that a cheaper one overtakes. For any thread. */
   void recordDeferral() {
-    metrics.deferredTasks().increment();
+    if (!isDeferred) {
+      isDeferred = true;
+      metrics.deferredTasks().increment();
+    }
   }
 
   /** Tells the task how it ended. */
@@ -219,8 +237,25 @@ final class TaskEntry implements TimeSlice {
     return task.isFollowUp();
   }
 
-  boolean hasHighCostEstimate() {
-    return task.hasHighCostEstimate();
+  /** Returns the cost of the shape of a task that was submitted as simple. */
+  ShapeCost getShapeCost() {
+    return requireNonNull(shapeCost);
+  }
+
+  void setShapeCost(ShapeCost cost) {
+    shapeCost = cost;
+  }
+
+  long getDeadlineNanos() {
+    return submitNanos + task.getTimeoutNanos();
+  }
+
+  /**
+   * Returns the time by which the task is ordered: its submission, delayed by the CPU time that it
+   * has used. For any thread.
+   */
+  long getRankNanos() {
+    return submitNanos + cpuNanos;
   }
 
   long getSubmitNanos() {
@@ -231,9 +266,9 @@ final class TaskEntry implements TimeSlice {
     return cpuNanos;
   }
 
-  /** Like {@link #getCpuNanos}, without a first slice of which only the elapsed time is known. */
-  long getMeasuredCpuNanos() {
-    return measuredCpuNanos;
+  /** Returns false if {@link #getCpuNanos} includes the elapsed time of the first slice. */
+  boolean isFullyMeasured() {
+    return isFullyMeasured;
   }
 
   private void endWithFailure(Throwable cause) {

@@ -1,18 +1,15 @@
 package com.kavra.search.scheduler;
 
 import java.time.Duration;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Worker threads that each have a queue, and steal from the others when theirs is empty. A thread
- * starts when it is first needed and parks when there is no work. Thread-safe.
+ * Worker threads that run the steps of one {@link Work}. A thread starts when it is first needed
+ * and parks when there is no work. Thread-safe.
  *
  * <p>No wake-up is lost: a producer publishes its work and then looks for a parked worker, while a
  * worker announces that it parks and then looks for work, so one of them sees the other.
@@ -45,8 +42,7 @@ final class WorkerPool implements AutoCloseable {
   private final KernelPriority priority;
   private final Work work;
   private final OverrunMonitor monitor;
-  private final Queue<TaskEntry> followUps = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger queuedCount = new AtomicInteger();
+
   private final AtomicInteger awakeCount = new AtomicInteger();
   private volatile boolean closed;
 
@@ -69,33 +65,15 @@ final class WorkerPool implements AutoCloseable {
   }
 
   /**
-   * Queues {@code entry} for the worker with which it has affinity. Wakes a worker unless those
-   * that are awake have at most {@code toleratedBacklog} queued tasks each.
+   * Called after {@code entry} was queued as one of {@code queuedCount} tasks. Wakes a worker
+   * unless those that are awake have at most {@code toleratedBacklog} tasks each.
    */
-  void enqueue(TaskEntry entry, long toleratedBacklog) {
+  void signalTask(TaskEntry entry, int queuedCount, long toleratedBacklog) {
     int homeIndex = Math.floorMod(entry.getAffinityKey(), workers.length);
-    queuedCount.incrementAndGet();
-    (entry.isFollowUp() ? followUps : workers[homeIndex].queue).add(entry);
     monitor.wakeIfStepIsLong(workers[homeIndex].thread, entry.getSubmitNanos());
-    if (queuedCount.get() > toleratedBacklog * awakeCount.get()) {
+    if (queuedCount > toleratedBacklog * awakeCount.get()) {
       wakeWorker(homeIndex);
     }
-  }
-
-  /**
-   * Takes the oldest follow-up, else the oldest task of the worker's own queue, else steals one.
-   */
-  @Nullable TaskEntry poll(int workerIndex) {
-    TaskEntry entry = followUps.poll();
-    for (int distance = 0;
-        entry == null && distance < workers.length && queuedCount.get() > 0;
-        distance++) {
-      entry = getWorker(workerIndex + distance).queue.poll();
-    }
-    if (entry != null) {
-      queuedCount.decrementAndGet();
-    }
-    return entry;
   }
 
   /** Wakes or starts one worker, as near to {@code preferredIndex} as possible, if any is idle. */
@@ -119,10 +97,6 @@ final class WorkerPool implements AutoCloseable {
     }
   }
 
-  int getQueuedCount() {
-    return queuedCount.get();
-  }
-
   /** Makes every worker exit after its current step. Queued tasks are dropped. */
   @Override
   public void close() {
@@ -139,7 +113,7 @@ final class WorkerPool implements AutoCloseable {
   private final class Worker implements OverrunMonitor.MonitoredWorker {
     private final int index;
     private volatile WorkerThread thread;
-    private final Queue<TaskEntry> queue = new ConcurrentLinkedQueue<>();
+
     private final AtomicReference<State> state = new AtomicReference<>(State.NOT_STARTED);
 
     Worker(int index, String threadName) {

@@ -82,12 +82,11 @@ class ExpensiveQueueTest {
   }
 
   @Test
-  void evictsAnOverdueSearchOnlyIfOthersHaveItsShape() {
-    long lateNanos = 2 * DemotedTasks.MAX_WAIT_NANOS;
-    TaskEntry first = createDemotedEntry(FLOOD_SHAPE, 10);
-    assertThat(queue.addDemoted(first, lateNanos)).isNull();
+  void keepsAnOldSearchThatCanFinishBeforeItsTimeout() {
+    long lateNanos = 2 * DemotedTasks.MIN_EVICTION_WAIT_NANOS;
 
-    assertThat(queue.addDemoted(createDemotedEntry(FLOOD_SHAPE, 10), lateNanos)).isSameAs(first);
+    assertThat(queue.addDemoted(createDemotedEntry(FLOOD_SHAPE, 10), lateNanos)).isNull();
+    assertThat(queue.addDemoted(createDemotedEntry(FLOOD_SHAPE, 10), lateNanos)).isNull();
   }
 
   @Test
@@ -113,9 +112,9 @@ class ExpensiveQueueTest {
   }
 
   @Test
-  void evictsAnOverdueTaskOnlyIfAnotherSearchHasItsShape() {
-    long lateNanos = 2 * DemotedTasks.MAX_WAIT_NANOS;
+  void evictsATaskThatWouldMissItsDeadlineOnlyBesideAnotherSearch() {
     TaskEntry first = createShardEntry(1);
+    long lateNanos = first.getDeadlineNanos() - MILLISECOND;
     assertThat(queue.addDemoted(first, lateNanos)).isNull();
     assertThat(queue.addDemoted(createShardEntry(1), lateNanos)).isNull();
 

@@ -15,7 +15,7 @@ final class FakeTask implements SearchTask {
   int shape;
   boolean isFollowUp;
   Object searchKey = this;
-  volatile boolean hasHighCostEstimate = true;
+
   private final Predicate<TimeSlice> sliceBody;
 
   FakeTask(Predicate<TimeSlice> sliceBody) {
@@ -65,11 +65,6 @@ final class FakeTask implements SearchTask {
   @Override
   public void abort(Throwable cause) {
     outcome.completeExceptionally(cause);
-  }
-
-  @Override
-  public boolean hasHighCostEstimate() {
-    return hasHighCostEstimate;
   }
 
   @Override

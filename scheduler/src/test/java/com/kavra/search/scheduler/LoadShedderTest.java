@@ -3,10 +3,7 @@ package com.kavra.search.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadShedderTest {
   private static final long MILLISECOND = 1_000_000;
@@ -39,36 +36,27 @@ class LoadShedderTest {
     assertThat(shedder.shouldReject(LONG_DELAY, 5_500 * MILLISECOND)).isTrue();
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 100, 1000", "2000, 100, 7000", "60000, 100, 21000", "60000, 6001, 1000"})
-  void compilationExtendsTheIntervalWithinLimits(
-      long compilationMillis, long delayMillis, long expectedMillis) {
-    AtomicLong nowNanos = new AtomicLong();
-    LoadShedder compilingShedder =
-        new LoadShedder(
-            Duration.ofMillis(20),
-            () -> Math.min(nowNanos.get(), compilationMillis * MILLISECOND),
-            0);
-
-    while (!compilingShedder.shouldReject(delayMillis * MILLISECOND, nowNanos.get())) {
-      // After 4 s the clients send the requests that the queue has held back.
-      nowNanos.addAndGet(nowNanos.get() < 4000 * MILLISECOND ? MILLISECOND : MILLISECOND / 4);
+  @Test
+  void warmUpToleratesALongQueueUntilItEnds() {
+    for (long millis = 0; millis < 10_000; millis++) {
+      assertThat(
+              shedder.shouldReject(20 * LONG_DELAY, /* isWarmingUp= */ true, millis * MILLISECOND))
+          .isFalse();
     }
 
-    assertThat(nowNanos).hasValue(expectedMillis * MILLISECOND);
+    assertThat(shedder.shouldReject(LONG_DELAY, 10_000 * MILLISECOND)).isTrue();
   }
 
   @Test
-  void compilationDoesNotExtendTheIntervalAfterASurge() {
-    AtomicLong nowNanos = new AtomicLong();
-    LoadShedder compilingShedder = new LoadShedder(Duration.ofMillis(20), nowNanos::get, 0);
-
-    while (!compilingShedder.shouldReject(
-        nowNanos.get() < 15_000 * MILLISECOND ? 0 : LONG_DELAY, nowNanos.get())) {
-      nowNanos.addAndGet(nowNanos.get() < 5000 * MILLISECOND ? MILLISECOND : MILLISECOND / 4);
+  void warmUpToleratesASurgeUntilItHasQueuedASecondOfWork() {
+    long nowNanos = 0;
+    for (;
+        nowNanos < 5500 * MILLISECOND;
+        nowNanos += nowNanos < 5000 * MILLISECOND ? MILLISECOND : MILLISECOND / 4) {
+      assertThat(shedder.shouldReject(LONG_DELAY, /* isWarmingUp= */ true, nowNanos)).isFalse();
     }
 
-    assertThat(nowNanos).hasValue(16_000 * MILLISECOND);
+    assertThat(shedder.shouldReject(11 * LONG_DELAY, /* isWarmingUp= */ true, nowNanos)).isTrue();
   }
 
   @Test

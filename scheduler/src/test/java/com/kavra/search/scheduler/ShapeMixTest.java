@@ -14,13 +14,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Generated mixes of light and costly shapes on the search workers, in simulated time (P4). */
 final class ShapeMixTest {
   private static final Duration PHASE_DURATION = Duration.ofSeconds(4);
 
-  /** Ends the {@link ColdStartAllowance}. */
   private static final int WARM_UP_SEARCH_COUNT = 8192;
 
   private static final Traffic LIGHT =
@@ -153,8 +151,6 @@ final class ShapeMixTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "until its code is compiled, a process queues more searches than it serves in 6 s")
   void coldProcessAcceptsSearchesThatLaterNeedHalfOfTheCpu() {
     try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
       workers.setCompiling(true);
@@ -166,7 +162,6 @@ final class ShapeMixTest {
   }
 
   @Test
-  @ExpectedToFail("after 15 s, a shape that is still uncompiled is deferred with the flood")
   void lightSearchesThatStayUncompiledAreNotRefusedBesideAFlood() {
     Traffic light =
         new Traffic(1, /* meanMillis= */ 0.25, /* logDeviation= */ 0.1, /* cpuShare= */ 0.0125);
@@ -191,8 +186,8 @@ final class ShapeMixTest {
       workers.runTraffic(List.of(light), PHASE_DURATION);
       workers.runTraffic(List.of(light, costly), Duration.ofSeconds(3));
 
-      assertThat(workers.getMaxDeferredCount()).isGreaterThan(2000);
-      assertThat(workers.getDeferredCount()).isLessThan(100);
+      assertThat(workers.getMaxQueuedCount()).isGreaterThan(2000);
+      assertThat(workers.getQueuedCount()).isLessThan(100);
     }
   }
 
@@ -206,14 +201,11 @@ final class ShapeMixTest {
       workers.runFor(Duration.ofSeconds(30));
 
       assertThat(workers.countCompletions(List.of(COSTLY))).isEqualTo(shardCount);
-      assertThat(workers.getMaxDeferredCount()).isGreaterThan(shardCount / 2);
+      assertThat(workers.getMaxQueuedCount()).isGreaterThan(shardCount / 2);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "up to 8 searches of distinct shapes share the CPU until their timeout",
-      withExceptions = AssertionError.class)
   void searchesOverManyShardsThatCannotAllFinishAreRefusedBeforeTheirTimeout() {
     List<Traffic> searches =
         IntStream.rangeClosed(1, 4)
@@ -242,7 +234,7 @@ final class ShapeMixTest {
 
       assertThat(workers.countRefusals(List.of(LIGHT))).isZero();
       assertThat(workers.countRefusals(List.of(COSTLY))).isPositive();
-      assertThat(workers.getDeferredCount()).isLessThan(200);
+      assertThat(workers.getQueuedCount()).isLessThan(200);
     }
   }
 
@@ -266,7 +258,7 @@ final class ShapeMixTest {
   /** Like the main job, each shape is mostly short, and has a tail of several slices. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
-  void ordinaryTrafficWithPausesIsNeitherDeferredNorRefused(int seed) {
+  void ordinaryTrafficWithPausesIsNeitherDelayedFurtherNorRefused(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     int shapeCount = random.nextInt(8, 60);
     List<Traffic> ordinary = new ArrayList<>();
@@ -283,7 +275,9 @@ final class ShapeMixTest {
       }
 
       assertThat(workers.countRefusals(ordinary)).isZero();
-      assertThat(workers.getMaxDeferredCount()).isZero();
+      assertThat(workers.computeP99Millis(ordinary))
+          .as("at most the longest pause")
+          .isLessThan(100);
     }
   }
 

@@ -1,17 +1,22 @@
 package com.kavra.search.scheduler;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.math.Quantiles;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /**
  * Runs the steps of {@link SearchWorkers} on the calling thread, with a simulated clock. A demoted
- * task leaves the simulation, since it would use only spare CPU time.
+ * task runs from an {@link ExpensiveQueue} whenever a worker is idle.
  */
 final class SimulatedWorkers implements TaskClock, AutoCloseable {
   /** A task checks its slice after this much work. */
@@ -25,11 +30,14 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   record Traffic(int shape, double meanMillis, double logDeviation, double cpuShare) {}
 
   private final RandomGenerator random;
+  private final RandomGenerator sampler = new SplittableRandom(1);
   private final SearchWorkers workers;
   private final long[] stepEndNanos;
   private final ClassMetrics metrics = new ClassMetrics();
   private final Multiset<Traffic> refusals = HashMultiset.create();
   private final Multiset<Traffic> completions = HashMultiset.create();
+  private final ListMultimap<Traffic, Long> latenciesNanos = ArrayListMultimap.create();
+  private final ExpensiveQueue expensiveQueue;
   private WorkerPool.Work work;
   private long nowNanos;
   private long cpuNanos;
@@ -38,15 +46,16 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   private long compilationNanos;
   private boolean isCompiling;
   private ToDoubleFunction<Traffic> slowdown = _ -> 1;
-  private int maxDeferredCount;
+  private int maxQueuedCount;
 
   SimulatedWorkers(int workerCount, RandomGenerator random) {
     this.random = random;
     stepEndNanos = new long[workerCount];
+    expensiveQueue = new ExpensiveQueue(512, 32 * workerCount);
     workers =
         new SearchWorkers(
             workerCount,
-            TaskEntry::deliverOutcome,
+            this::demoteTask,
             this::takeOverWork,
             new OverrunMonitor(workerCount, () -> null),
             this);
@@ -73,12 +82,16 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     }
   }
 
-  /** Submits the tasks of one admitted search, one in each {@code interval}. Each is counted. */
+  /** Submits the tasks of one search, one in each {@code interval}. Each is counted. */
   void submitShardTasks(Traffic traffic, int shardCount, Duration interval) {
-    Object searchKey = new Object();
+    if (workers.shouldShedLoad(traffic.shape)) {
+      refusals.add(traffic, shardCount);
+      return;
+    }
+    CompletableFuture<Void> searchFailure = new CompletableFuture<>();
     for (int i = 0; i < shardCount; i++) {
       runFor(interval);
-      if (!workers.offerTask(createEntry(traffic, searchKey))) {
+      if (!workers.offerTask(createEntry(traffic, searchFailure))) {
         refusals.add(traffic);
       }
     }
@@ -115,17 +128,43 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     return mix.stream().mapToInt(refusals::count).sum();
   }
 
-  /** Counts the searches that have finished or were demoted. */
   int countCompletions(List<Traffic> mix) {
     return mix.stream().mapToInt(completions::count).sum();
   }
 
-  int getDeferredCount() {
-    return workers.getDeferredCount();
+  /** Returns the p99 of the completed searches of {@code mix}, or NaN if there is none. */
+  double computeP99Millis(List<Traffic> mix) {
+    List<Long> samples = mix.stream().map(latenciesNanos::get).flatMap(List::stream).toList();
+    return samples.isEmpty()
+        ? Double.NaN
+        : Quantiles.percentiles().index(99).compute(samples) / 1e6;
   }
 
-  int getMaxDeferredCount() {
-    return maxDeferredCount;
+  long countCompletionsWithin(List<Traffic> mix, Duration latency) {
+    return mix.stream()
+        .map(latenciesNanos::get)
+        .flatMap(List::stream)
+        .filter(nanos -> nanos <= latency.toNanos())
+        .count();
+  }
+
+  void clearResults() {
+    refusals.clear();
+    completions.clear();
+    latenciesNanos.clear();
+  }
+
+  int getQueuedCount() {
+    return workers.getQueuedCount();
+  }
+
+  int getMaxQueuedCount() {
+    return maxQueuedCount;
+  }
+
+  @Override
+  public boolean shouldSample(int period) {
+    return sampler.nextInt(period) == 0;
   }
 
   @Override
@@ -154,7 +193,14 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
       if (work.isAvailable(workerIndex)) {
         work.runStep(workerIndex);
         stepEndNanos[workerIndex] = nowNanos;
-        maxDeferredCount = Math.max(maxDeferredCount, workers.getDeferredCount());
+        maxQueuedCount = Math.max(maxQueuedCount, workers.getQueuedCount());
+      } else if (expensiveQueue.getSize() > 0) {
+        ExpensiveQueue.Turn turn = expensiveQueue.poll();
+        turn.entry().runSlice(nowNanos, Math.min(ExpensiveQueue.SLICE_NANOS, endNanos - nowNanos));
+        if (!expensiveQueue.finishTurn(turn, nowNanos)) {
+          turn.entry().deliverOutcome();
+        }
+        stepEndNanos[workerIndex] = nowNanos;
       } else {
         stepEndNanos[workerIndex] = endNanos;
       }
@@ -162,14 +208,22 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     nowNanos = endNanos;
   }
 
+  private void demoteTask(TaskEntry entry) {
+    TaskEntry evicted = expensiveQueue.addDemoted(entry, nowNanos);
+    if (evicted != null) {
+      evicted.rejectAsBusy("evicted");
+    }
+  }
+
   private void submitSearch(Traffic traffic) {
-    TaskEntry entry = createEntry(traffic, new Object());
-    if (workers.shouldShedLoad() || !workers.offerTask(entry)) {
+    TaskEntry entry = createEntry(traffic, new CompletableFuture<>());
+    if (workers.shouldShedLoad(traffic.shape) || !workers.offerTask(entry)) {
       refusals.add(traffic);
     }
   }
 
-  private TaskEntry createEntry(Traffic traffic, Object searchKey) {
+  /** The tasks of one search share {@code searchFailure}, by which a refusal cancels them. */
+  private TaskEntry createEntry(Traffic traffic, CompletableFuture<Void> searchFailure) {
     double logFactor =
         random.nextGaussian(-traffic.logDeviation * traffic.logDeviation / 2, traffic.logDeviation);
     long[] remainingNanos = {(long) (traffic.meanMillis * 1e6 * StrictMath.exp(logFactor))};
@@ -188,10 +242,19 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
               return remainingNanos[0] <= 0;
             });
     task.shape = traffic.shape;
-    task.searchKey = searchKey;
-    task.hasHighCostEstimate = traffic.meanMillis >= 2;
+    task.searchKey = searchFailure;
+    searchFailure.thenRun(() -> task.cancelled = true);
+    long submitNanos = nowNanos;
     task.outcome.whenComplete(
-        (_, failure) -> (failure == null ? completions : refusals).add(traffic));
+        (_, failure) -> {
+          if (failure == null) {
+            completions.add(traffic);
+            latenciesNanos.put(traffic, nowNanos - submitNanos);
+          } else {
+            refusals.add(traffic);
+            searchFailure.complete(null);
+          }
+        });
     return new TaskEntry(task, 0, metrics, nowNanos, this);
   }
 

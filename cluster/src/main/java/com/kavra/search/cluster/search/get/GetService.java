@@ -14,6 +14,7 @@ import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.cluster.search.serving.ActiveRead;
 import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.search.serving.ReadHandler;
 import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.model.KavraException;
@@ -63,7 +64,7 @@ public final class GetService {
   public GetService(ReadDispatcher dispatcher, ReadServer server, RetentionCheck retentionCheck) {
     this.retentionCheck = retentionCheck;
     this.dispatcher = dispatcher;
-    server.register(GET, GetService::serveGet);
+    server.register(GET, new GetHandler());
   }
 
   /** Returns one result for each request, in order. The future does not fail. */
@@ -190,11 +191,17 @@ public final class GetService {
             index.schema().mapping().getOptions().getSourceFilter());
   }
 
-  private static CompletableFuture<List<DocumentState>> serveGet(
-      ActiveRead read, List<String> ids) {
-    read.setShapeFunction(() -> Integer.highestOneBit(ids.size()));
-    return read.submitTaskForEachView(
-            SearchClass.SIMPLE, viewIndex -> new LookupTask(read.getViews().get(viewIndex), ids))
-        .thenApply(documents -> documents.stream().flatMap(List::stream).toList());
+  private static final class GetHandler implements ReadHandler<List<String>, List<DocumentState>> {
+    @Override
+    public int computeShape(List<String> ids) {
+      return Integer.highestOneBit(ids.size());
+    }
+
+    @Override
+    public CompletableFuture<List<DocumentState>> executeRead(ActiveRead read, List<String> ids) {
+      return read.submitTaskForEachView(
+              SearchClass.SIMPLE, viewIndex -> new LookupTask(read.getViews().get(viewIndex), ids))
+          .thenApply(documents -> documents.stream().flatMap(List::stream).toList());
+    }
   }
 }

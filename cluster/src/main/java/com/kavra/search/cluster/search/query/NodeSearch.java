@@ -60,8 +60,7 @@ final class NodeSearch {
 
   /** Runs the query, and fetches the documents that its limits ask for. */
   CompletableFuture<QueryReply> runQuery() {
-    read.setShapeFunction(() -> SearchShape.computeShape(request.json(), request.costClass()));
-    read.setHighCostEstimate(request.costClass() >= SearchedIndex.MIN_HIGH_COST_CLASS);
+
     List<ShardView> views = read.getViews();
     if (views.size() == 1) {
       return read.submitTask(views.getFirst(), request.searchClass(), this::startQueryAndFetch);

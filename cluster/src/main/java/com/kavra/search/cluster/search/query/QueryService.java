@@ -185,5 +185,10 @@ public final class QueryService {
     public boolean isSheddable(QueryRequest request) {
       return request.searchClass() == SearchClass.SIMPLE;
     }
+
+    @Override
+    public int computeShape(QueryRequest request) {
+      return SearchShape.computeShape(request.json(), request.costClass());
+    }
   }
 }

@@ -1,10 +1,5 @@
 package com.kavra.search.cluster.search.query;
 
-import com.kavra.search.model.codec.Json;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-
 /** Groups searches that one template of an application produces, for fair queueing. */
 final class SearchShape {
   private static final int MAX_HASHED_BYTES = 8192;
@@ -14,17 +9,24 @@ final class SearchShape {
   /**
    * Hashes the first keys of a valid search body, which name its query types and fields, and no
    * value. {@code costClass} separates the costly values of a template from its ordinary ones.
+   * Every sub-request is hashed on an I/O thread, so this uses no parser.
    */
   static int computeShape(byte[] json, int costClass) {
     int hash = costClass;
-    try (JsonParser parser = Json.DERIVED_FACTORY.createParser(ObjectReadContext.empty(), json)) {
-      for (JsonToken token = parser.nextToken();
-          token != null && parser.currentLocation().getByteOffset() < MAX_HASHED_BYTES;
-          token = parser.nextToken()) {
-        if (token == JsonToken.PROPERTY_NAME) {
-          hash = 31 * hash + parser.currentName().hashCode();
-        }
+    int stringHash = 0;
+    boolean isInString = false;
+    boolean isEscaped = false;
+    for (int i = 0; i < Math.min(json.length, MAX_HASHED_BYTES); i++) {
+      byte character = json[i];
+      if (character == '"' && !isEscaped) {
+        isInString = !isInString;
+        stringHash = isInString ? 0 : stringHash;
+      } else if (isInString) {
+        stringHash = 31 * stringHash + character;
+      } else if (character == ':') {
+        hash = 31 * hash + stringHash;
       }
+      isEscaped = character == '\\' && !isEscaped;
     }
     return hash;
   }

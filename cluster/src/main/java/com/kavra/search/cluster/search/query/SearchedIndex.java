@@ -29,9 +29,6 @@ public record SearchedIndex(
   /** Visiting this many documents takes a small part of a time slice. */
   private static final long COST_CLASS_UNIT = 1 << 14;
 
-  /** The cost class of 65,536 documents. */
-  static final int MIN_HIGH_COST_CLASS = 2;
-
   static int countShards(List<SearchedIndex> indices) {
     int shardCount = 0;
     for (SearchedIndex index : indices) {

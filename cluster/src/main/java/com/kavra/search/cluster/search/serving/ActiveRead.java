@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +49,8 @@ public final class ActiveRead {
   private volatile boolean coverComplete;
   private volatile long barrierNanos;
   private volatile int lastFinishedViewIndex;
-  private volatile IntSupplier shapeFunction = () -> 0;
-  private volatile boolean hasHighCostEstimate;
+  private volatile boolean hasFinishedPhase;
+  private final int shape;
   private final long deadlineNanos;
   private volatile long expiryNanos;
   private volatile boolean hasAllViews;
@@ -66,7 +65,9 @@ public final class ActiveRead {
       SerialExecutor clock,
       long searchId,
       IndexId indexId,
+      int shape,
       long timeoutNanos) {
+    this.shape = shape;
     this.clock = clock;
     this.arrivalNanos = clock.getMonotonicNanos();
     this.scheduler = scheduler;
@@ -118,16 +119,6 @@ public final class ActiveRead {
     memoryAccount.release(Math.max(0, memoryAccount.getReservedBytes() - retainedBytes));
   }
 
-  /** Sets the {@linkplain SearchTask#computeShape shape} of the read's tasks. */
-  public void setShapeFunction(IntSupplier newShapeFunction) {
-    shapeFunction = newShapeFunction;
-  }
-
-  /** Sets {@link SearchTask#hasHighCostEstimate} for the read's tasks. */
-  public void setHighCostEstimate(boolean isHigh) {
-    hasHighCostEstimate = isHigh;
-  }
-
   /** Runs the task that {@code taskFactory} creates, on the worker that {@code view} prefers. */
   public <T> CompletableFuture<T> submitTask(
       ShardView view, SearchClass searchClass, Supplier<ResumableTask<T>> taskFactory) {
@@ -149,7 +140,7 @@ public final class ActiveRead {
           submitTask(views.get(i), searchClass, () -> taskFactory.apply(viewIndex))
               .whenComplete((_, _) -> lastFinishedViewIndex = viewIndex));
     }
-    return Futures.collectAll(results);
+    return Futures.collectAll(results).whenComplete((_, _) -> hasFinishedPhase = true);
   }
 
   long getSearchId() {
@@ -225,6 +216,7 @@ public final class ActiveRead {
   private final class Task<T> implements SearchTask {
     private final Supplier<ResumableTask<T>> taskFactory;
     private final boolean isSimple;
+    private final boolean isFollowUp = pin != null || hasFinishedPhase;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final long submitNanos = clock.getMonotonicNanos();
     private @Nullable ResumableTask<T> task;
@@ -272,7 +264,7 @@ public final class ActiveRead {
 
     @Override
     public int computeShape() {
-      return shapeFunction.getAsInt();
+      return shape;
     }
 
     @Override
@@ -282,12 +274,12 @@ public final class ActiveRead {
 
     @Override
     public boolean isFollowUp() {
-      return pin != null;
+      return isFollowUp;
     }
 
     @Override
-    public boolean hasHighCostEstimate() {
-      return hasHighCostEstimate;
+    public long getTimeoutNanos() {
+      return deadlineNanos - submitNanos;
     }
 
     @Override

@@ -15,4 +15,12 @@ public interface ReadHandler<Q, R> {
   default boolean isSheddable(Q body) {
     return true;
   }
+
+  /**
+   * Returns the {@linkplain com.kavra.search.scheduler.SearchTask#computeShape shape} of the read's
+   * tasks.
+   */
+  default int computeShape(Q body) {
+    return 0;
+  }
 }

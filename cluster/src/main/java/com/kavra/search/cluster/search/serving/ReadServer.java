@@ -123,8 +123,11 @@ public final class ReadServer {
 
   /** Returns whether this node has too many simple searches to accept another. */
   public boolean shouldReject(boolean toleratesQueueing) {
-    return scheduler.shouldShedLoad()
-        && !areWorkersStalled()
+    return scheduler.shouldShedLoad() && mayReject(toleratesQueueing);
+  }
+
+  private boolean mayReject(boolean toleratesQueueing) {
+    return !areWorkersStalled()
         && (!toleratesQueueing
             || scheduler.estimateQueueDelayNanos()
                 > ReadMessages.MAX_TOLERATED_QUEUE_DELAY.toNanos());
@@ -152,8 +155,11 @@ public final class ReadServer {
     // A search sends one request for each index, and its earlier ones may have filled the queue.
     boolean isSheddable =
         handler.isSheddable(request.body()) && !openSearchIds.contains(request.searchId());
+    int shape = 31 * handler.computeShape(request.body()) + request.indexId().hashCode();
     if (reads.size() >= MAX_READ_COUNT
-        || (isSheddable && shouldReject(request.toleratesQueueing()))) {
+        || (isSheddable
+            && scheduler.shouldShedLoad(shape)
+            && mayReject(request.toleratesQueueing()))) {
       return CompletableFuture.completedFuture(createEmptyResponse(Status.OVERLOADED, List.of()));
     }
     ActiveRead read =
@@ -163,6 +169,7 @@ public final class ReadServer {
             executor,
             request.searchId(),
             request.indexId(),
+            shape,
             TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()));
     ReadKey key = new ReadKey(sender, request.requestId());
     openSearchIds.add(request.searchId());

@@ -93,7 +93,7 @@ final class StatisticsReads {
     this.scheduler = scheduler;
     this.backgroundExecutor = scheduler.getBackgroundExecutor();
     this.executor = executor;
-    server.register(COUNT_KEYS, this::serveCountKeys);
+    server.register(COUNT_KEYS, new CountKeysHandler());
     server.register(SUMMARIZE, new SummarizeHandler());
     server.register(READ_PROGRESS, new ProgressHandler());
   }
@@ -178,19 +178,26 @@ final class StatisticsReads {
         });
   }
 
-  private CompletableFuture<CountTable> serveCountKeys(ActiveRead read, List<StatisticsKey> keys) {
-    read.setShapeFunction(() -> keys.stream().mapToInt(key -> key.kind().name().hashCode()).sum());
-    return read.submitTaskForEachView(
-            SearchClass.SIMPLE,
-            viewIndex -> {
-              ShardView view = read.getViews().get(viewIndex);
-              return searcher.startStatistics(
-                  keys, view.snapshot().engine(), view.getPartitionFilter());
-            })
-        .thenCompose(
-            tables ->
-                read.submitTask(
-                    read.getViews().getFirst(), SearchClass.SIMPLE, () -> new TableSum(tables)));
+  private final class CountKeysHandler implements ReadHandler<List<StatisticsKey>, CountTable> {
+    @Override
+    public int computeShape(List<StatisticsKey> keys) {
+      return keys.stream().mapToInt(key -> key.kind().name().hashCode()).sum();
+    }
+
+    @Override
+    public CompletableFuture<CountTable> executeRead(ActiveRead read, List<StatisticsKey> keys) {
+      return read.submitTaskForEachView(
+              SearchClass.SIMPLE,
+              viewIndex -> {
+                ShardView view = read.getViews().get(viewIndex);
+                return searcher.startStatistics(
+                    keys, view.snapshot().engine(), view.getPartitionFilter());
+              })
+          .thenCompose(
+              tables ->
+                  read.submitTask(
+                      read.getViews().getFirst(), SearchClass.SIMPLE, () -> new TableSum(tables)));
+    }
   }
 
   private static final class ProgressHandler

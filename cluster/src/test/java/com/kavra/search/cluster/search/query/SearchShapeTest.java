@@ -11,6 +11,7 @@ class SearchShapeTest {
     int shape = computeShape("{'query':{'match':{'title':'red'}}}");
 
     assertThat(computeShape("{'query': {'match': {'title': 'blue shoe'}}}")).isEqualTo(shape);
+    assertThat(computeShape("{'query':{'match':{'title':'a\\': \\\\'}}}")).isEqualTo(shape);
     assertThat(computeShape("{'query':{'match_phrase':{'title':'red'}}}")).isNotEqualTo(shape);
     assertThat(computeShape("{'query':{'match':{'description':'red'}}}")).isNotEqualTo(shape);
   }

@@ -26,7 +26,7 @@ final class EventLoopLoad {
 
   EventLoopLoad(Scheduler scheduler, long nowNanos) {
     this.scheduler = scheduler;
-    loadShedder = new LoadShedder(TARGET_DELAY, scheduler::getCompilationNanos, nowNanos);
+    loadShedder = new LoadShedder(TARGET_DELAY, nowNanos);
   }
 
   /** Called before the loop polls its sockets. */
@@ -57,7 +57,6 @@ final class EventLoopLoad {
     long currentIterationNanos =
         requestCount < MIN_OVERLOAD_REQUEST_COUNT ? 0 : nowNanos - firstRequestNanos;
     long delayNanos = previousIterationNanos / 2 + currentIterationNanos;
-    return loadShedder.shouldReject(
-        delayNanos, delayNanos > 0 && scheduler.toleratesSurge(), nowNanos);
+    return loadShedder.shouldReject(delayNanos, scheduler.isWarmingUp(), nowNanos);
   }
 }

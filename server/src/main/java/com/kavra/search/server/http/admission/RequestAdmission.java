@@ -50,7 +50,7 @@ public final class RequestAdmission {
                       head.bodyLength(), isLoopOverloaded || isSheddingReads(nowNanos), nowNanos);
           case SEARCH ->
               !route.isMonitoring()
-                  && ((isLoopOverloaded && !scheduler.toleratesColdStartDelay())
+                  && (isLoopOverloaded
                       || (eventLoopLoad.isBatchFull() && scheduler.isSheddingLoad()));
           default -> false;
         };

@@ -1,15 +1,11 @@
 package com.kavra.search.server.http.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.search.SearchCoordinator;
-import com.kavra.search.scheduler.CoreScheduler;
-import com.kavra.search.scheduler.ExpensiveWorkMode;
 import com.kavra.search.scheduler.Scheduler;
-import com.kavra.search.scheduler.SchedulerConfig;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import com.kavra.search.server.http.AccessPolicy;
 import com.kavra.search.server.http.HttpServerConfig;
@@ -79,32 +75,12 @@ class RequestAdmissionTest {
         Reflection.newProxy(
             Scheduler.class,
             (_, method, _) ->
-                method.getName().equals("getCompilationNanos")
-                    ? nowNanos
+                method.getName().equals("isWarmingUp")
+                    ? Boolean.TRUE
                     : method.invoke(IDLE_SCHEDULER));
     eventLoopLoad = new EventLoopLoad(scheduler, nowNanos);
 
     assertThat(countRefusedRequests(1000, SECOND / 10)).isZero();
-  }
-
-  @Test
-  void slowEventLoopOfAColdProcessAdmitsSearches() {
-    RequestHead head = createHead("/listings/_search");
-    // Ends in a long iteration of an overloaded loop, at the present time.
-    nowNanos = System.nanoTime() - 3 * SECOND;
-    EventLoopLoad load = new EventLoopLoad(IDLE_SCHEDULER, nowNanos);
-    try (CoreScheduler scheduler =
-        CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
-      RequestAdmission admission =
-          new RequestAdmission(scheduler, new LargeWriteExecutor(1), new ResponseCounts());
-      boolean isOverloaded = false;
-      for (; nowNanos - System.nanoTime() < 0; nowNanos += SECOND / 100) {
-        isOverloaded = load.recordRequest(nowNanos);
-      }
-
-      assertThatNoException().isThrownBy(() -> admission.checkRequest(head, load));
-      assertThat(isOverloaded).isTrue();
-    }
   }
 
   private static RequestHead createHead(String uri) {

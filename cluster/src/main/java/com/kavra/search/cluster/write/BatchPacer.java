@@ -1,0 +1,113 @@
+package com.kavra.search.cluster.write;
+
+import com.kavra.search.scheduler.SearchLoad;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+
+/**
+ * Gives batch writes the capacity that searches and ordinary writes leave. A replica must apply
+ * what is committed, before any search, so the only time to delay a write is before it is sent.
+ * While the node serves searches, the large requests take turns to send small chunks at the {@link
+ * BatchRate}. Their clients see slower responses, and no error. See journal/admission.md.
+ *
+ * <p>Confined to the coordinator's executor.
+ */
+final class BatchPacer {
+  /**
+   * By {@link PendingWrite#estimateSizeBytes}. The bulk helpers of clients send 500 items or more.
+   */
+  static final long MIN_BATCH_BYTES = 120 << 10;
+
+  /** Below the 10 s after which the Python client times out. */
+  private static final long MAX_PACING_NANOS = Duration.ofSeconds(8).toNanos();
+
+  /** A chunk is applied in one step, for which searches and other writes wait. */
+  private static final double CHUNK_SECONDS = 0.02;
+
+  private static final long MIN_CHUNK_BYTES = 16 << 10;
+
+  /**
+   * A request that waits to send its next chunk.
+   *
+   * @param endNanos the time by which all of {@code remainingBytes} are sent, whatever the load
+   * @param chunkSender sends a chunk of at most the given size, and returns its size
+   */
+  record Request(long remainingBytes, long endNanos, LongUnaryOperator chunkSender) {}
+
+  private final SerialExecutor executor;
+  private final Supplier<SearchLoad> searchLoad;
+  private final BatchRate rate;
+  private final Queue<Request> requests = new ArrayDeque<>();
+  private long nextChunkNanos;
+  private boolean isSendScheduled;
+
+  BatchPacer(SerialExecutor executor, Supplier<SearchLoad> searchLoad) {
+    this.executor = executor;
+    this.searchLoad = searchLoad;
+    nextChunkNanos = executor.getMonotonicNanos();
+    rate = new BatchRate(nextChunkNanos);
+  }
+
+  /** Returns for how long a request with {@code timeout} may be paced. */
+  static long computePacingNanos(Duration timeout) {
+    return Math.min(MAX_PACING_NANOS, timeout.toNanos() / 3);
+  }
+
+  void addRequest(Request request) {
+    requests.add(request);
+    sendDueChunks();
+  }
+
+  /** Records that all shards have answered a chunk that was sent at {@code startNanos}. */
+  void recordChunkEnd(long startNanos) {
+    SearchLoad load = searchLoad.get();
+    if (load != SearchLoad.IDLE) {
+      long nowNanos = executor.getMonotonicNanos();
+      rate.recordChunk(nowNanos - startNanos, load == SearchLoad.CONGESTED, nowNanos);
+    }
+  }
+
+  private void sendDueChunks() {
+    while (!requests.isEmpty()) {
+      long nowNanos = executor.getMonotonicNanos();
+      if (searchLoad.get() == SearchLoad.IDLE || nowNanos - requests.element().endNanos >= 0) {
+        var _ = requests.remove().chunkSender.applyAsLong(Long.MAX_VALUE);
+      } else if (nowNanos - nextChunkNanos >= 0) {
+        double bytesPerSecond = computeBytesPerSecond(nowNanos);
+        long maxBytes = Math.max(MIN_CHUNK_BYTES, (long) (bytesPerSecond * CHUNK_SECONDS));
+        long sentBytes = requests.remove().chunkSender.applyAsLong(maxBytes);
+        // One large document is applied in one step at any rate.
+        nextChunkNanos =
+            nowNanos + (long) (1e9 * (double) Math.min(sentBytes, maxBytes) / bytesPerSecond);
+      } else {
+        scheduleSend(Duration.ofNanos(nextChunkNanos - nowNanos));
+        return;
+      }
+    }
+  }
+
+  private void scheduleSend(Duration delay) {
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      executor.schedule(
+          delay,
+          () -> {
+            isSendScheduled = false;
+            sendDueChunks();
+          });
+    }
+  }
+
+  private double computeBytesPerSecond(long nowNanos) {
+    double requiredBytesPerSecond = 0;
+    for (Request request : requests) {
+      requiredBytesPerSecond +=
+          1e9 * (double) request.remainingBytes / (double) Math.max(1, request.endNanos - nowNanos);
+    }
+    return Math.max(requiredBytesPerSecond, rate.getBytesPerSecond(nowNanos));
+  }
+}
