@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe.
  */
 final class SearchWorkers implements AutoCloseable {
-  /** Selects a candidate of journal/admission.md. */
-  private static final String POLICY = System.getProperty("scheduler.policy", "");
 
   private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -28,7 +26,7 @@ final class SearchWorkers implements AutoCloseable {
   private static final long CONGESTED_WAIT_NANOS = CostQueue.TARGET_DELAY.toNanos();
 
   /** The time of the cheapest level for each unit of time of the oldest tasks. */
-  private static final int CHEAPEST_LEVEL_WEIGHT = POLICY.equals("weight-4") ? 4 : 9;
+  private static final int CHEAPEST_LEVEL_WEIGHT = 9;
 
   /** A longer step was paused or has lost its worker, and is charged for this long. */
   private static final long MAX_STEP_NANOS = Duration.ofMillis(10).toNanos();
@@ -190,7 +188,7 @@ final class SearchWorkers implements AutoCloseable {
       if (oldestQueue == null) {
         return;
       }
-      if (!isCongested(oldestQueue, nowNanos) && !POLICY.equals("always-weighted")) {
+      if (!isCongested(oldestQueue, nowNanos)) {
         cheapestCreditNanos = 0;
         runTask(oldestQueue.pollFirst(), oldestQueue, nowNanos);
       } else {
@@ -203,7 +201,7 @@ final class SearchWorkers implements AutoCloseable {
       CostQueue cheapestQueue = levels.findCheapestQueue();
       if (overdue != null) {
         overdue.rejectAsBusy("the node has more searches of this cost than it can serve");
-      } else if ((cheapestCreditNanos <= 0 && !POLICY.equals("strict")) || POLICY.equals("fifo")) {
+      } else if (cheapestCreditNanos <= 0) {
         cheapestCreditNanos +=
             CHEAPEST_LEVEL_WEIGHT * runTask(oldestQueue.pollFirst(), oldestQueue, nowNanos);
       } else if (cheapestQueue != null) {
@@ -211,10 +209,7 @@ final class SearchWorkers implements AutoCloseable {
         if (oldest != null && !cheapestQueue.equals(oldestQueue)) {
           oldest.recordDeferral();
         }
-        TaskEntry entry =
-            POLICY.equals("no-lifo")
-                ? cheapestQueue.pollFirst()
-                : cheapestQueue.pollSkippingBacklog(nowNanos);
+        TaskEntry entry = cheapestQueue.pollSkippingBacklog(nowNanos);
         cheapestCreditNanos -= runTask(entry, cheapestQueue, nowNanos);
       }
     }
