@@ -38,6 +38,8 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private final int workerCount;
   private final ClassMetrics simpleMetrics = new ClassMetrics();
   private final ClassMetrics expensiveMetrics = new ClassMetrics();
+  private final SearchLoadSampler loadSampler =
+      new SearchLoadSampler(simpleMetrics.queueDelay(), System.nanoTime());
   private final OverrunMonitor overrunMonitor;
   private final MemoryBudget memoryBudget =
       MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory(), SharedHeap.PROCESS);
@@ -121,6 +123,11 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   @Override
   public boolean shouldShedLoad(int shape) {
     return searchWorkers.shouldShedLoad(shape);
+  }
+
+  @Override
+  public SearchLoad getSearchLoad() {
+    return loadSampler.getLoad(System.nanoTime());
   }
 
   @Override

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * <p>A new thread inherits its creator's priority and may not raise it, so a thread must never
  * start one of a higher priority.
  */
-enum KernelPriority {
+public enum KernelPriority {
   /** Weight 1,024: the network, replication and shard writer threads. */
   NORMAL(0),
 
@@ -60,7 +60,7 @@ enum KernelPriority {
   /**
    * Returns a factory of daemon threads of this priority, named {@code namePrefix} and a number.
    */
-  ThreadFactory createThreadFactory(String namePrefix) {
+  public ThreadFactory createThreadFactory(String namePrefix) {
     AtomicInteger nextNumber = new AtomicInteger();
     return body ->
         Thread.ofPlatform()

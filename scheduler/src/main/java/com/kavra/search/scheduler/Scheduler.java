@@ -44,6 +44,11 @@ public interface Scheduler {
     return false;
   }
 
+  /** Returns how simple searches have fared in the last tenth of a second. */
+  default SearchLoad getSearchLoad() {
+    return SearchLoad.IDLE;
+  }
+
   /** Returns how long a simple task would wait for a worker if it were submitted now. */
   default long estimateQueueDelayNanos() {
     return 0;

@@ -117,7 +117,7 @@ class CoreSchedulerTest {
       List<FakeTask> accepted = new ArrayList<>();
       FakeTask task = new FakeTask(_ -> gate.join());
       scheduler.submit(task, searchClass, 0);
-      while (!task.outcome.isDone() && accepted.size() < 20_000) {
+      while (!task.outcome.isDone() && accepted.size() < 40_000) {
         accepted.add(task);
         task = new FakeTask(_ -> gate.join());
         scheduler.submit(task, searchClass, 0);

@@ -143,7 +143,8 @@ public final class ClusterNode {
             resources.executors().createExecutor("slow-write-coordinator"),
             createRandom.get(),
             settings.write(),
-            settings.shard().sessionIdleTimeout());
+            settings.shard().sessionIdleTimeout(),
+            resources.scheduler()::getSearchLoad);
     warmUpSource = new WarmUpSource(environment, mapSource, shardService, searchService);
     health =
         new NodeHealth(

@@ -5,6 +5,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a few requests wait for {@link WriteAdmission}. The concurrent requests of one loader exceed
@@ -41,8 +42,15 @@ final class AdmissionQueue {
     return result.whenComplete((_, _) -> waitingPermits.release());
   }
 
-  boolean isFull() {
-    return waitingPermits.availablePermits() == 0;
+  WriteAdmission getAdmission() {
+    return admission;
+  }
+
+  /** Returns the 429 that a request would get without waiting, or null. */
+  @Nullable KavraException findRefusal() {
+    return waitingPermits.availablePermits() == 0
+        ? admission.findRefusal(executor.getMonotonicNanos())
+        : null;
   }
 
   private void pollAdmission(long sizeBytes, long deadlineNanos, CompletableFuture<Void> result) {

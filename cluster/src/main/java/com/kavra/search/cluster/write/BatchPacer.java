@@ -30,6 +30,9 @@ final class BatchPacer {
 
   private static final long MIN_CHUNK_BYTES = 16 << 10;
 
+  /** Bounds the pause after one large document. */
+  private static final double MAX_PAUSE_SECONDS = 0.25;
+
   /**
    * A request that waits to send its next chunk.
    *
@@ -80,9 +83,8 @@ final class BatchPacer {
         double bytesPerSecond = computeBytesPerSecond(nowNanos);
         long maxBytes = Math.max(MIN_CHUNK_BYTES, (long) (bytesPerSecond * CHUNK_SECONDS));
         long sentBytes = requests.remove().chunkSender.applyAsLong(maxBytes);
-        // One large document is applied in one step at any rate.
         nextChunkNanos =
-            nowNanos + (long) (1e9 * (double) Math.min(sentBytes, maxBytes) / bytesPerSecond);
+            nowNanos + (long) (1e9 * Math.min(MAX_PAUSE_SECONDS, sentBytes / bytesPerSecond));
       } else {
         scheduleSend(Duration.ofNanos(nextChunkNanos - nowNanos));
         return;

@@ -28,14 +28,14 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
   private static final int MAX_POSTPONEMENT_COUNT = 16;
 
   /** Returns the next chunk of the {@code writes} without an outcome, as one list for each name. */
-  Collection<List<PendingWrite>> selectChunk(List<PendingWrite> writes) {
+  Collection<List<PendingWrite>> selectChunk(List<PendingWrite> writes, long allowedBytes) {
     List<PendingWrite> candidates = new ArrayList<>();
     boolean hasOneName = true;
     long chunkBytes = 0;
     for (PendingWrite write : writes) {
       if (write.outcome == null) {
         chunkBytes += PendingWrite.estimateSizeBytes(write.request);
-        if (chunkBytes > maxChunkBytes && !candidates.isEmpty()) {
+        if (chunkBytes > Math.min(maxChunkBytes, allowedBytes) && !candidates.isEmpty()) {
           break;
         }
         write.isInChunk = true;

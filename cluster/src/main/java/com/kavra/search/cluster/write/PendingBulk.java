@@ -37,7 +37,10 @@ final class PendingBulk {
    * @param groupConsumer receives one group for each index or alias name of a chunk
    */
   record Context(
-      ChunkSelector chunkSelector, Consumer<WriteGroup> groupConsumer, SerialExecutor executor) {}
+      ChunkSelector chunkSelector,
+      Consumer<WriteGroup> groupConsumer,
+      BatchPacer pacer,
+      SerialExecutor executor) {}
 
   /** The number of mapping changes that a request takes before it does work to avoid more. */
   static final int PARTIAL_CHANGE_THRESHOLD = 16;
@@ -53,6 +56,12 @@ final class PendingBulk {
   private @Nullable Map<IndexId, InferenceContext> laterChunkScans;
   private int firstUnfinishedPosition;
   private int unfinishedCount;
+
+  /** The size of the unsent writes of a batch request. */
+  private long unsentBytes;
+
+  private boolean isPaced;
+  private long chunkStartNanos;
   private int partialChangeCount;
   private long returnedSourceBytes;
   private long orderingDeadlineNanos;
@@ -134,8 +143,25 @@ final class PendingBulk {
     return progress;
   }
 
+  /** Makes the chunks of this request of {@code sizeBytes} wait for the {@link BatchPacer}. */
+  void enablePacing(long sizeBytes) {
+    isPaced = true;
+    unsentBytes = sizeBytes;
+  }
+
   /** Hands over the next writes that validation has not failed, or completes the result. */
   void startNextChunk() {
+    if (isPaced) {
+      long endNanos = deadlineNanos - timeout.toNanos() + BatchPacer.computePacingNanos(timeout);
+      context.pacer().addRequest(new BatchPacer.Request(unsentBytes, endNanos, this::sendChunk));
+    } else {
+      sendChunk(Long.MAX_VALUE);
+    }
+  }
+
+  /** Returns the size of the chunk. */
+  private long sendChunk(long maxBytes) {
+    long chunkBytes = 0;
     List<PendingWrite> remaining = getRemainingWrites();
     if (remaining.isEmpty()) {
       completeResult();
@@ -145,10 +171,19 @@ final class PendingBulk {
       failRemainingWrites(
           ErrorType.UNAVAILABLE.createException("no shard accepted the write within the timeout"));
     } else {
-      Collection<List<PendingWrite>> groups = context.chunkSelector().selectChunk(remaining);
-      groups.forEach(group -> unfinishedCount += group.size());
+      Collection<List<PendingWrite>> groups =
+          context.chunkSelector().selectChunk(remaining, maxBytes);
+      for (List<PendingWrite> group : groups) {
+        unfinishedCount += group.size();
+        for (PendingWrite write : group) {
+          chunkBytes += PendingWrite.estimateSizeBytes(write.request);
+        }
+      }
+      unsentBytes -= chunkBytes;
+      chunkStartNanos = context.executor().getMonotonicNanos();
       groups.forEach(group -> context.groupConsumer().accept(new WriteGroup(this, group)));
     }
+    return chunkBytes;
   }
 
   /** Records that {@code count} more writes of the current chunk have their outcome. */
@@ -159,6 +194,9 @@ final class PendingBulk {
     }
     if (count == 0 || unfinishedCount > 0) {
       return;
+    }
+    if (isPaced) {
+      context.pacer().recordChunkEnd(chunkStartNanos);
     }
     if (getRemainingWrites().isEmpty()) {
       completeResult();

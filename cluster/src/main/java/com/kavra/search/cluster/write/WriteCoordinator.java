@@ -13,6 +13,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.ParsingCost;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.memory.HeapReservation;
 import java.time.Duration;
@@ -61,8 +62,11 @@ public final class WriteCoordinator {
   /** Most nodes never need it. */
   private final Supplier<Pipeline> slowPipeline;
 
-  private final WriteAdmission admission;
-  private final AdmissionQueue admissionQueue;
+  private final AdmissionQueue ordinaryQueue;
+
+  /** Paced requests are slow and stay pending, which must not refuse ordinary ones. */
+  private final AdmissionQueue batchQueue;
+
   private final LongAdder rejectedWriteCount = new LongAdder();
 
   /**
@@ -77,12 +81,18 @@ public final class WriteCoordinator {
       SerialExecutor slowWriteExecutor,
       RandomGenerator random,
       WriteSettings settings,
-      Duration sessionIdleTimeout) {
+      Duration sessionIdleTimeout,
+      Supplier<SearchLoad> searchLoad) {
     this.mapSource = mapSource;
     this.executor = executor;
 
-    admission = new WriteAdmission(settings.maxPendingBytes(), executor.getMonotonicNanos());
-    admissionQueue = new AdmissionQueue(admission, executor);
+    Supplier<AdmissionQueue> queueFactory =
+        () ->
+            new AdmissionQueue(
+                new WriteAdmission(settings.maxPendingBytes(), executor.getMonotonicNanos()),
+                executor);
+    ordinaryQueue = queueFactory.get();
+    batchQueue = queueFactory.get();
 
     validator = new WriteValidator(new DocumentIdGenerator(random));
     Function<SerialExecutor, Pipeline> pipelineFactory =
@@ -96,6 +106,7 @@ public final class WriteCoordinator {
               new PendingBulk.Context(
                   new ChunkSelector(settings.maxChunkBytes(), mapSource, validator),
                   router::submitGroup,
+                  new BatchPacer(owner, searchLoad),
                   owner);
           return new Pipeline(bulkContext, new BulkRequestQueue(owner, settings.batchDelay()));
         };
@@ -120,6 +131,9 @@ public final class WriteCoordinator {
       maxWriteBytes = Math.max(maxWriteBytes, writeBytes);
     }
     long startNanos = executor.getMonotonicNanos();
+    boolean isBatch = sizeBytes >= BatchPacer.MIN_BATCH_BYTES;
+    AdmissionQueue admissionQueue = isBatch ? batchQueue : ordinaryQueue;
+    WriteAdmission admission = admissionQueue.getAdmission();
     CompletableFuture<Void> admitted =
         admissionQueue.requestAdmission(sizeBytes, timeout.dividedBy(2));
     if (admitted.isCompletedExceptionally()) {
@@ -153,6 +167,9 @@ public final class WriteCoordinator {
             : ordinaryPipeline;
     PendingBulk bulk =
         new PendingBulk(writes, startNanos + timeout.toNanos(), timeout, pipeline.bulkContext());
+    if (isBatch) {
+      bulk.enablePacing(sizeBytes);
+    }
     return admitted
         .handle(
             (_, refusal) ->
@@ -194,12 +211,12 @@ public final class WriteCoordinator {
   }
 
   /**
-   * Throws a 429 if {@link #write} would refuse a request now. That spares an overloaded node
-   * parsing a bulk request and rendering a failure for each item.
+   * Throws a 429 if {@link #write} would now refuse a request whose body has {@code bodyBytes}.
+   * That spares an overloaded node parsing a bulk request and rendering a failure for each item.
    */
-  public void checkAdmission() {
+  public void checkAdmission(int bodyBytes) {
     KavraException error =
-        admissionQueue.isFull() ? admission.findRefusal(executor.getMonotonicNanos()) : null;
+        (bodyBytes >= BatchPacer.MIN_BATCH_BYTES ? batchQueue : ordinaryQueue).findRefusal();
     if (error != null) {
       rejectedWriteCount.increment();
       throw error;
@@ -208,7 +225,8 @@ public final class WriteCoordinator {
 
   /** Returns the estimated size of the writes that are admitted and unanswered. */
   public long getPendingBytes() {
-    return admission.getPendingBytes();
+    return ordinaryQueue.getAdmission().getPendingBytes()
+        + batchQueue.getAdmission().getPendingBytes();
   }
 
   /** Returns how many writes got 429 at admission. An unparsed bulk request counts once. */

@@ -64,8 +64,7 @@ class RestLayerCpuTest {
   void printsCpuForEachRequestKind() throws IOException {
     Router router = new Router();
     new SearchEndpoints(null, new FixedSearchCoordinator()).register(router);
-    new WriteEndpoints(
-            (writes, _) -> acknowledge(writes), () -> {}, () -> ClusterMap.EMPTY, _ -> {})
+    new WriteEndpoints((writes, _) -> acknowledge(writes), _ -> {}, () -> ClusterMap.EMPTY, _ -> {})
         .register(router);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     String bulk =

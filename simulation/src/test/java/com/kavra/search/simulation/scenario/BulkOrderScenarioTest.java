@@ -26,6 +26,7 @@ import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -246,7 +247,8 @@ final class BulkOrderScenarioTest {
         executor,
         random,
         WriteSettings.DEFAULT,
-        ShardSettings.DEFAULT.sessionIdleTimeout());
+        ShardSettings.DEFAULT.sessionIdleTimeout(),
+        () -> SearchLoad.IDLE);
   }
 
   private static List<Long> getVersions(List<WriteOutcome> outcomes) {

@@ -18,6 +18,7 @@ import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.transport.Transport;
@@ -94,7 +95,8 @@ final class CoordinatorExceptionScenarioTest {
         executor,
         simulator.getRandom(),
         WriteSettings.DEFAULT,
-        ShardSettings.DEFAULT.sessionIdleTimeout());
+        ShardSettings.DEFAULT.sessionIdleTimeout(),
+        () -> SearchLoad.IDLE);
   }
 
   private <T> T injectException(Class<T> type, T delegate, CatchingExecutor executor) {

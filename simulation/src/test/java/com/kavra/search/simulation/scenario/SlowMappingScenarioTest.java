@@ -16,6 +16,7 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
@@ -92,6 +93,7 @@ final class SlowMappingScenarioTest {
         slowWriteExecutor,
         simulator.getRandom(),
         WriteSettings.DEFAULT,
-        ShardSettings.DEFAULT.sessionIdleTimeout());
+        ShardSettings.DEFAULT.sessionIdleTimeout(),
+        () -> SearchLoad.IDLE);
   }
 }

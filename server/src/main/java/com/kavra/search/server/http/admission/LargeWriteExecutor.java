@@ -1,9 +1,9 @@
 package com.kavra.search.server.http.admission;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -26,7 +26,7 @@ public final class LargeWriteExecutor implements Executor, AutoCloseable {
 
   private final ThreadPoolExecutor threads;
 
-  public LargeWriteExecutor(int threadCount) {
+  public LargeWriteExecutor(int threadCount, ThreadFactory threadFactory) {
     threads =
         new ThreadPoolExecutor(
             threadCount,
@@ -34,7 +34,7 @@ public final class LargeWriteExecutor implements Executor, AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("http-large", /* daemon= */ true));
+            threadFactory);
     threads.allowCoreThreadTimeOut(true);
   }
 

@@ -15,17 +15,17 @@ import com.kavra.search.server.http.Route;
  */
 public final class RequestAdmission {
   private final Scheduler scheduler;
-  private final LargeWriteExecutor largeWriteExecutor;
+  private final WriteExecutors writeExecutors;
   private final WriteShedder writeShedder;
   private final ResponseCounts responseCounts;
   private volatile long readSheddingEndNanos = System.nanoTime();
 
   public RequestAdmission(
-      Scheduler scheduler, LargeWriteExecutor largeWriteExecutor, ResponseCounts responseCounts) {
+      Scheduler scheduler, WriteExecutors writeExecutors, ResponseCounts responseCounts) {
     this.responseCounts = responseCounts;
     this.scheduler = scheduler;
     this.writeShedder = new WriteShedder(scheduler.getWorkerCount(), System.nanoTime());
-    this.largeWriteExecutor = largeWriteExecutor;
+    this.writeExecutors = writeExecutors;
   }
 
   public static KavraException createRefusal() {
@@ -45,9 +45,12 @@ public final class RequestAdmission {
     boolean isRefused =
         switch (route.role()) {
           case WRITE ->
-              largeWriteExecutor.isOverloaded(nowNanos)
-                  || writeShedder.shouldReject(
-                      head.bodyLength(), isLoopOverloaded || isSheddingReads(nowNanos), nowNanos);
+              writeExecutors.getExecutor(head.bodyLength()).isOverloaded(nowNanos)
+                  || (!WriteExecutors.isBatch(head.bodyLength())
+                      && writeShedder.shouldReject(
+                          head.bodyLength(),
+                          isLoopOverloaded || isSheddingReads(nowNanos),
+                          nowNanos));
           case SEARCH ->
               !route.isMonitoring()
                   && (isLoopOverloaded

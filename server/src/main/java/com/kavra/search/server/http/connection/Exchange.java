@@ -154,7 +154,7 @@ final class Exchange {
                   memoryAccount,
                   server.scheduler(),
                   isOffloaded && isReadOnly() ? createOffloader() : null,
-                  isOffloaded ? Runnable::run : server.slowWriteExecutor()));
+                  isOffloaded ? Runnable::run : server.writeExecutors().getSlowExecutor()));
     } catch (RuntimeException | StackOverflowError e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -235,7 +235,8 @@ final class Exchange {
   private <T> CompletableFuture<T> offloadStep(Supplier<T> step) {
     return isReadOnly()
         ? createOffloader().submitStep(step)
-        : CompletableFuture.supplyAsync(step, server.largeWriteExecutor());
+        : CompletableFuture.supplyAsync(
+            step, server.writeExecutors().getExecutor(body.getLength()));
   }
 
   private ReadOffloader createOffloader() {

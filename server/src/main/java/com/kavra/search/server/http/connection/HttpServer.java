@@ -5,8 +5,8 @@ import com.kavra.search.server.http.HttpServerConfig;
 import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.http.admission.BatchingEventLoopGroup;
-import com.kavra.search.server.http.admission.LargeWriteExecutor;
 import com.kavra.search.server.http.admission.RequestAdmission;
+import com.kavra.search.server.http.admission.WriteExecutors;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -49,8 +49,7 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup acceptor;
 
   private final EventLoopGroup eventLoops;
-  private final LargeWriteExecutor largeWriteExecutor;
-  private final LargeWriteExecutor slowWriteExecutor;
+  private final WriteExecutors writeExecutors;
   private final ExecutorService monitoringExecutor =
       Executors.newSingleThreadExecutor(
           new DefaultThreadFactory("http-monitoring", /* daemon= */ true));
@@ -75,19 +74,17 @@ public final class HttpServer implements AutoCloseable {
             new DefaultThreadFactory("http", /* daemon= */ true),
             ioHandlerFactory,
             scheduler);
-    largeWriteExecutor = new LargeWriteExecutor(halfOfCores);
-    slowWriteExecutor = new LargeWriteExecutor(halfOfCores);
+    writeExecutors = new WriteExecutors(halfOfCores);
     context =
         new ServerContext(
             config,
             router,
             scheduler.getMemoryBudget(),
             scheduler,
-            largeWriteExecutor,
-            slowWriteExecutor::executeOrRefuse,
+            writeExecutors,
             monitoringExecutor,
             adminExecutor,
-            new RequestAdmission(scheduler, largeWriteExecutor, responseCounts),
+            new RequestAdmission(scheduler, writeExecutors, responseCounts),
             new AtomicBoolean(),
             responseCounts);
     connections = new DefaultChannelGroup(eventLoops.next());
@@ -127,8 +124,8 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     acceptor.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
-    largeWriteExecutor.close();
-    slowWriteExecutor.close();
+    writeExecutors.close();
+
     monitoringExecutor.shutdownNow();
     adminExecutor.shutdownNow();
   }

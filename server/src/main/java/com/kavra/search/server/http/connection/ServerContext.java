@@ -6,13 +6,13 @@ import com.kavra.search.server.http.HttpServerConfig;
 import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.http.admission.RequestAdmission;
+import com.kavra.search.server.http.admission.WriteExecutors;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * What all connections of a server share.
  *
- * @param slowWriteExecutor validates writes under a costly mapping
  * @param monitoringExecutor runs the long steps of monitoring requests, which the search workers
  *     could delay or refuse
  * @param isDraining once true, each connection closes after its last response
@@ -22,8 +22,7 @@ record ServerContext(
     Router router,
     MemoryBudget budget,
     Scheduler scheduler,
-    Executor largeWriteExecutor,
-    Executor slowWriteExecutor,
+    WriteExecutors writeExecutors,
     Executor monitoringExecutor,
     Executor adminExecutor,
     RequestAdmission admission,

@@ -58,7 +58,7 @@ public final class WriteEndpoints {
   }
 
   private final Coordinator coordinator;
-  private final Runnable admissionCheck;
+  private final IntConsumer admissionCheck;
   private final IntConsumer invalidItemCounter;
   private final Supplier<ClusterMap> mapSupplier;
 
@@ -68,7 +68,7 @@ public final class WriteEndpoints {
    */
   public WriteEndpoints(
       Coordinator coordinator,
-      Runnable admissionCheck,
+      IntConsumer admissionCheck,
       Supplier<ClusterMap> mapSupplier,
       IntConsumer invalidItemCounter) {
     this.invalidItemCounter = invalidItemCounter;
@@ -144,7 +144,7 @@ public final class WriteEndpoints {
   private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
     long startNanos = System.nanoTime();
     Options options = Options.read(request);
-    admissionCheck.run();
+    admissionCheck.accept(request.getBody().length);
     List<BulkItem> items =
         BulkParser.parse(
             request.getRequiredBody(),

@@ -57,7 +57,7 @@ class RequestAdmissionTest {
     RequestAdmission admission =
         new RequestAdmission(
             new InlineScheduler(MemoryBudget.createUnlimited(), /* isSheddingLoad= */ true),
-            new LargeWriteExecutor(1),
+            new WriteExecutors(1),
             counts);
     while (!eventLoopLoad.isBatchFull()) {
       eventLoopLoad.recordAdmission();

@@ -99,7 +99,7 @@ final class EventLoopWorkTest {
         (_, _) -> {
           throw ErrorType.VALIDATION.createException("validated on [%s]", getThreadName());
         };
-    new WriteEndpoints(coordinator, () -> {}, () -> map, _ -> {}).register(router);
+    new WriteEndpoints(coordinator, _ -> {}, () -> map, _ -> {}).register(router);
     String document = "{\"title\": \"%s\"}".formatted("a".repeat(30_000));
 
     assertThat(sendRequest(formatJsonRequest("PUT /listings/_doc/1", document)))
