@@ -27,7 +27,10 @@ public enum ScenarioKind {
   CLUSTER_CRASH,
   STALLED_NODE,
   CPU_CONTENTION,
-  SLOW_DISK;
+  SLOW_DISK,
+  BATCH_WRITES,
+  INDEXING_LAG,
+  SALE;
 
   private final Variant peakVariant;
   private final boolean isStress;
@@ -67,6 +70,7 @@ public enum ScenarioKind {
     StressRunner runner = new StressRunner(context, criteria);
     ColdNodeScenario coldNode = new ColdNodeScenario(context, criteria, runner);
     SlowNodeScenario slowNode = new SlowNodeScenario(context, criteria, runner);
+    AdmissionScenario admission = new AdmissionScenario(context, criteria, runner);
     try {
       switch (this) {
         case EXPENSIVE_SEARCHES -> new ExpensiveSearchScenario(context, criteria).runPhases();
@@ -85,6 +89,9 @@ public enum ScenarioKind {
         case STALLED_NODE -> slowNode.runPhase(NodeSlowdown.STALLS);
         case CPU_CONTENTION -> slowNode.runPhase(NodeSlowdown.CPU_CONTENTION);
         case SLOW_DISK -> slowNode.runPhase(NodeSlowdown.SLOW_DISK);
+        case BATCH_WRITES -> admission.runBatchWrites();
+        case INDEXING_LAG -> admission.runIndexingLag();
+        case SALE -> admission.runSale();
       }
     } catch (IllegalStateException | UncheckedIOException | CompletionException e) {
       criteria.add(Criterion.requireAtMost("stopped", String.valueOf(e.getMessage()), 1, 0));

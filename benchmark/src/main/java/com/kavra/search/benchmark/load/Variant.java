@@ -25,6 +25,10 @@ public enum Variant {
   RESULT_PAGES,
   /** Fuzzy texts with a popularity boost, facets and highlights, category pages and completions. */
   STOREFRONT,
+  /**
+   * The main job with half of the searches on one brand, 30% of those with facets and later pages.
+   */
+  SALE,
   /** The main job with one request for each update. */
   SINGLE_DOCUMENT,
   SEARCHES_ALONE,
@@ -75,6 +79,7 @@ public enum Variant {
     return switch (this) {
       case DISTINCT -> generator.generateDistinctSearch();
       case POPULARITY -> generator.generatePopularitySearch();
+      case SALE -> generator.generateSaleSearch();
       case RESULT_PAGES -> generator.generateResultPage();
       case STOREFRONT -> generator.generateStorefrontSearch();
       default -> generator.generateSimpleSearch();

@@ -111,6 +111,25 @@ public final class SearchGenerator {
         drawFacetSelection(intent.identity()));
   }
 
+  /**
+   * Returns a search during a sale: half are on one large brand, 30% of those as result pages.
+   */
+  public Search generateSaleSearch() {
+    int draw = random.nextInt(100);
+    if (draw >= 50) {
+      return generateSimpleSearch();
+    }
+    Search search = draw < 15 ? generateResultPage() : generateSimpleSearch();
+    return new Search(
+        search.query(),
+        List.of(new Filter.Brand(0)),
+        search.sort(),
+        search.from(),
+        search.size(),
+        search.hitCount(),
+        search.hasFacets());
+  }
+
   /** Returns an infix wildcard, a one-letter prefix or a facet scan. Each matches most listings. */
   public Search generateExpensiveSearch() {
     String word = Vocabulary.getWord(random.nextInt(2_000, Vocabulary.SIZE / 2));
