@@ -16,12 +16,14 @@ import java.time.Duration;
 public final class LoadShedder {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long WARM_UP_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final int SURGE_MULTIPLE_OF_TARGET_DELAY = 3;
 
   /** More than a young collection causes. */
   private static final long MIN_SURGE_DELAY_NANOS = Duration.ofMillis(70).toNanos();
 
-  /** A long queue this soon after shedding has ended belongs to the same surge. */
+  /** A long queue this soon after shedding has ended belongs to the same overload. */
   private static final long RECURRENCE_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** Beside less traffic than this, any burst would count as a surge. */
@@ -51,8 +53,8 @@ public final class LoadShedder {
   /**
    * Returns whether to reject a request that would wait for {@code expectedDelayNanos}.
    *
-   * @param isWarmingUp see {@link Scheduler#isWarmingUp}; an overload then starts only with a surge
-   *     that has queued a whole interval of work
+   * @param isWarmingUp whether to tolerate a longer queue for longer; see {@link
+   *     Scheduler#isWarmingUp}
    */
   public boolean shouldReject(long expectedDelayNanos, boolean isWarmingUp, long nowNanos) {
     arrivalRate.recordArrivals(1, nowNanos);
@@ -70,9 +72,11 @@ public final class LoadShedder {
     lastAboveTargetNanos = nowNanos;
     boolean overloaded =
         isShedding(nowNanos)
-            || (!isWarmingUp && nowNanos - aboveTargetSinceNanos >= INTERVAL_NANOS)
-            || (expectedDelayNanos > (isWarmingUp ? INTERVAL_NANOS : surgeDelayNanos)
-                && isSurge(nowNanos));
+            || nowNanos - aboveTargetSinceNanos
+                >= (isWarmingUp ? WARM_UP_INTERVAL_NANOS : INTERVAL_NANOS)
+            || (expectedDelayNanos > (isWarmingUp ? INTERVAL_NANOS : surgeDelayNanos) && isSurge())
+            || (expectedDelayNanos > surgeDelayNanos
+                && nowNanos - sheddingEndNanos < RECURRENCE_NANOS);
     if (overloaded) {
       sheddingEndNanos = nowNanos + INTERVAL_NANOS;
       arrivalRate.freezeBaseline(nowNanos + INTERVAL_NANOS);
@@ -85,9 +89,8 @@ public final class LoadShedder {
     return nowNanos - sheddingEndNanos < 0;
   }
 
-  private boolean isSurge(long nowNanos) {
-    return nowNanos - sheddingEndNanos < RECURRENCE_NANOS
-        || (arrivalRate.getBaselinePerSecond() >= MIN_SURGE_BASELINE_PER_SECOND
-            && arrivalRate.isSurging());
+  private boolean isSurge() {
+    return arrivalRate.getBaselinePerSecond() >= MIN_SURGE_BASELINE_PER_SECOND
+        && arrivalRate.isSurging();
   }
 }

@@ -37,7 +37,7 @@ final class SearchWorkers implements AutoCloseable {
   private final int workerCount;
   private final TaskClock clock;
   private final Consumer<TaskEntry> demotedTaskConsumer;
-  private final CompilerActivity compilerActivity;
+  private final ColdCodeDetector coldCode;
   private final CostLevels levels;
   private final WorkerPool pool;
 
@@ -61,7 +61,7 @@ final class SearchWorkers implements AutoCloseable {
     this.clock = clock;
     this.workerCount = workerCount;
     this.demotedTaskConsumer = demotedTaskConsumer;
-    compilerActivity = new CompilerActivity(clock);
+    coldCode = new ColdCodeDetector(clock);
     levels = new CostLevels(clock.getMonotonicNanos());
     pool =
         new WorkerPool(
@@ -109,7 +109,7 @@ final class SearchWorkers implements AutoCloseable {
     long nowNanos = clock.getMonotonicNanos();
     return levels
         .getQueue(levels.getCost(shape))
-        .shouldReject(compilerActivity.isWarmingUp(nowNanos), nowNanos);
+        .shouldReject(coldCode.isWarmingUp(nowNanos), nowNanos);
   }
 
   boolean isSheddingLoad() {
@@ -117,7 +117,7 @@ final class SearchWorkers implements AutoCloseable {
   }
 
   boolean isWarmingUp() {
-    return compilerActivity.isWarmingUp(clock.getMonotonicNanos());
+    return coldCode.isWarmingUp(clock.getMonotonicNanos());
   }
 
   long estimateQueueDelayNanos() {
@@ -264,6 +264,7 @@ final class SearchWorkers implements AutoCloseable {
 
     private void dispatchTask(TaskEntry entry) {
       if (entry.hasEnded()) {
+        coldCode.recordEndedTask();
         entry.deliverOutcome();
       } else if (entry.isSuspended()) {
         entry.resumeAfterEvent(SearchWorkers.this::enqueueTask);

@@ -20,7 +20,10 @@ final class BatchPacer {
   /**
    * By {@link PendingWrite#estimateSizeBytes}. The bulk helpers of clients send 500 items or more.
    */
-  static final long MIN_BATCH_BYTES = 120 << 10;
+  static final int MIN_BATCH_BYTES = 120 << 10;
+
+  /** With more requests, finishing each in time would leave nothing to pace. */
+  static final int MAX_REQUEST_COUNT = 16;
 
   /** Below the 10 s after which the Python client times out. */
   private static final long MAX_PACING_NANOS = Duration.ofSeconds(8).toNanos();

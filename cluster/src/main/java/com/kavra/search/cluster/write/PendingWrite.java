@@ -232,4 +232,13 @@ final class PendingWrite {
           case WriteAction.Delete _ -> 0;
         };
   }
+
+  /** Approximates the sum of {@link #estimateSizeBytes} over the two-line items of {@code body}. */
+  static long estimateBulkBytes(byte[] body) {
+    long lineCount = 0;
+    for (int i = 0; i < Math.min(body.length, BatchPacer.MIN_BATCH_BYTES); i++) {
+      lineCount += body[i] == '\n' ? 1 : 0;
+    }
+    return body.length + lineCount / 2 * OVERHEAD_BYTES;
+  }
 }

@@ -6,6 +6,7 @@ import com.kavra.search.scheduler.LoadShedder;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,18 @@ final class WriteAdmission {
   private static final Duration TARGET_LATENCY = Duration.ofMillis(250);
 
   private final long maxPendingBytes;
+  private final IntSupplier maxRequestCount;
   private final LoadShedder loadShedder;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final AtomicInteger pendingRequestCount = new AtomicInteger();
   private volatile long lastLatencyNanos;
 
   WriteAdmission(long maxPendingBytes, long nowNanos) {
+    this(maxPendingBytes, () -> Integer.MAX_VALUE, nowNanos);
+  }
+
+  WriteAdmission(long maxPendingBytes, IntSupplier maxRequestCount, long nowNanos) {
+    this.maxRequestCount = maxRequestCount;
     this.maxPendingBytes = maxPendingBytes;
     loadShedder = new LoadShedder(TARGET_LATENCY, nowNanos);
   }
@@ -34,7 +41,8 @@ final class WriteAdmission {
   /** Returns the 429 that a request would get now, or null. */
   @Nullable KavraException findRefusal(long nowNanos) {
     long delayNanos = pendingRequestCount.get() < MIN_OVERLOAD_REQUEST_COUNT ? 0 : lastLatencyNanos;
-    if (loadShedder.shouldReject(delayNanos, nowNanos)) {
+    if (loadShedder.shouldReject(delayNanos, nowNanos)
+        || pendingRequestCount.get() >= maxRequestCount.getAsInt()) {
       return new KavraException(
           ErrorType.BUSY, "writes arrive faster than the cluster applies them");
     }

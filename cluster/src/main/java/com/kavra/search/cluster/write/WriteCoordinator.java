@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -86,13 +87,15 @@ public final class WriteCoordinator {
     this.mapSource = mapSource;
     this.executor = executor;
 
-    Supplier<AdmissionQueue> queueFactory =
+    long nowNanos = executor.getMonotonicNanos();
+    ordinaryQueue =
+        new AdmissionQueue(new WriteAdmission(settings.maxPendingBytes(), nowNanos), executor);
+    IntSupplier maxBatchCount =
         () ->
-            new AdmissionQueue(
-                new WriteAdmission(settings.maxPendingBytes(), executor.getMonotonicNanos()),
-                executor);
-    ordinaryQueue = queueFactory.get();
-    batchQueue = queueFactory.get();
+            searchLoad.get() == SearchLoad.IDLE ? Integer.MAX_VALUE : BatchPacer.MAX_REQUEST_COUNT;
+    batchQueue =
+        new AdmissionQueue(
+            new WriteAdmission(settings.maxPendingBytes(), maxBatchCount, nowNanos), executor);
 
     validator = new WriteValidator(new DocumentIdGenerator(random));
     Function<SerialExecutor, Pipeline> pipelineFactory =
@@ -211,12 +214,12 @@ public final class WriteCoordinator {
   }
 
   /**
-   * Throws a 429 if {@link #write} would now refuse a request whose body has {@code bodyBytes}.
-   * That spares an overloaded node parsing a bulk request and rendering a failure for each item.
+   * Throws a 429 if {@link #write} would now refuse the items of {@code bulkBody}. That spares an
+   * overloaded node parsing a bulk request and rendering a failure for each item.
    */
-  public void checkAdmission(int bodyBytes) {
-    KavraException error =
-        (bodyBytes >= BatchPacer.MIN_BATCH_BYTES ? batchQueue : ordinaryQueue).findRefusal();
+  public void checkAdmission(byte[] bulkBody) {
+    boolean isBatch = PendingWrite.estimateBulkBytes(bulkBody) >= BatchPacer.MIN_BATCH_BYTES;
+    KavraException error = (isBatch ? batchQueue : ordinaryQueue).findRefusal();
     if (error != null) {
       rejectedWriteCount.increment();
       throw error;

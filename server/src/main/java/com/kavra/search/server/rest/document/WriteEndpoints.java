@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -58,7 +59,7 @@ public final class WriteEndpoints {
   }
 
   private final Coordinator coordinator;
-  private final IntConsumer admissionCheck;
+  private final Consumer<byte[]> admissionCheck;
   private final IntConsumer invalidItemCounter;
   private final Supplier<ClusterMap> mapSupplier;
 
@@ -68,7 +69,7 @@ public final class WriteEndpoints {
    */
   public WriteEndpoints(
       Coordinator coordinator,
-      IntConsumer admissionCheck,
+      Consumer<byte[]> admissionCheck,
       Supplier<ClusterMap> mapSupplier,
       IntConsumer invalidItemCounter) {
     this.invalidItemCounter = invalidItemCounter;
@@ -144,7 +145,7 @@ public final class WriteEndpoints {
   private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
     long startNanos = System.nanoTime();
     Options options = Options.read(request);
-    admissionCheck.accept(request.getBody().length);
+    admissionCheck.accept(request.getBody());
     List<BulkItem> items =
         BulkParser.parse(
             request.getRequiredBody(),

@@ -2,13 +2,14 @@ package com.kavra.search.scheduler;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Tells whether the process is warming up: the JIT compiler has recently been busy for over a
- * quarter of the time. That follows a start, and the first requests of a kind, which deoptimize
- * shared code. Thread-safe.
+ * Tells whether the process is warming up: it has run few searches, or the JIT compiler has
+ * recently been busy for over a quarter of the time. That also follows the first requests of a
+ * kind, which deoptimize shared code. Thread-safe.
  */
-final class CompilerActivity {
+final class ColdCodeDetector {
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   /** At half load, a queue needs about as long to drain as it had to grow. */
@@ -17,7 +18,10 @@ final class CompilerActivity {
   private static final long MIN_CREDIT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_CREDIT_NANOS = Duration.ofSeconds(8).toNanos();
 
+  private static final int WARM_TASK_COUNT = 8192;
+
   private final TaskClock clock;
+  private final AtomicInteger taskCount = new AtomicInteger();
   private volatile long lastSampleNanos;
 
   /** A leaky bucket that compilation fills and elapsed time drains. */
@@ -26,17 +30,23 @@ final class CompilerActivity {
   @GuardedBy("this")
   private long lastCompilationNanos;
 
-  CompilerActivity(TaskClock clock) {
+  ColdCodeDetector(TaskClock clock) {
     this.clock = clock;
     lastSampleNanos = clock.getMonotonicNanos();
     lastCompilationNanos = clock.getCompilationNanos();
+  }
+
+  void recordEndedTask() {
+    if (taskCount.get() < WARM_TASK_COUNT) {
+      taskCount.incrementAndGet();
+    }
   }
 
   boolean isWarmingUp(long nowNanos) {
     if (nowNanos - lastSampleNanos >= SAMPLE_INTERVAL_NANOS) {
       updateCredit(nowNanos);
     }
-    return creditNanos > MIN_CREDIT_NANOS;
+    return creditNanos > MIN_CREDIT_NANOS || taskCount.get() < WARM_TASK_COUNT;
   }
 
   private synchronized void updateCredit(long nowNanos) {
