@@ -6,9 +6,8 @@ import java.util.Map;
 import java.util.function.IntSupplier;
 
 /**
- * Finds the {@linkplain SearchTask#computeShape shapes} whose long slices take over a quarter of
- * the workers' time. Their tasks may each be too short to be demoted, yet fill the queue by whose
- * length all shapes are shed. Thread-safe.
+ * Finds the keys, such as indices, whose long steps take over a quarter of the time of some
+ * threads. Thread-safe.
  */
 public final class FloodDetector {
   private static final double TOLERATED_SHARE = 0.25;
@@ -50,11 +49,6 @@ public final class FloodDetector {
   public boolean isFlooding(IntSupplier shape, long nowNanos) {
     return nowNanos - floodEndNanos < 0
         && getLevelNanos(shape.getAsInt(), nowNanos) > THRESHOLD_NANOS;
-  }
-
-  /** Returns whether {@code shape} has flooded for longer than a few stalled slices explain. */
-  boolean isFloodSustained(int shape, long nowNanos) {
-    return getLevelNanos(shape, nowNanos) > MAX_LEVEL_NANOS / 2;
   }
 
   private long getLevelNanos(int shape, long nowNanos) {

@@ -37,14 +37,15 @@ class LoadShedderTest {
   }
 
   @Test
-  void warmUpToleratesALongQueueUntilItEnds() {
+  void warmUpToleratesALongQueueForTenSeconds() {
     for (long millis = 0; millis < 10_000; millis++) {
       assertThat(
               shedder.shouldReject(20 * LONG_DELAY, /* isWarmingUp= */ true, millis * MILLISECOND))
           .isFalse();
     }
 
-    assertThat(shedder.shouldReject(LONG_DELAY, 10_000 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(LONG_DELAY, /* isWarmingUp= */ true, 10_000 * MILLISECOND))
+        .isTrue();
   }
 
   @Test

@@ -281,6 +281,64 @@ final class ShapeMixTest {
     }
   }
 
+  @Test
+  void coldProcessDrainsItsBacklogWithoutARefusal() {
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.setCompiling(true);
+      workers.setSlowdown(_ -> workers.countCompletions(List.of(LIGHT)) < 1500 ? 20 : 1);
+      workers.runTraffic(List.of(LIGHT), PHASE_DURATION.multipliedBy(3));
+
+      assertThat(workers.countRefusals(List.of(LIGHT))).isZero();
+      assertThat(workers.getQueuedCount()).isLessThan(32);
+    }
+  }
+
+  @Test
+  void cheapShapeThatBecomesPopularIsNotDelayedBesideCostlyOnes() {
+    Traffic popular =
+        new Traffic(3, /* meanMillis= */ 1, /* logDeviation= */ 0.1, /* cpuShare= */ 0.3);
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.runTraffic(List.of(LIGHT), PHASE_DURATION);
+      workers.runTraffic(List.of(LIGHT, popular, COSTLY), PHASE_DURATION);
+
+      assertThat(workers.countRefusals(List.of(LIGHT, popular))).isZero();
+      assertThat(workers.computeP99Millis(List.of(popular))).isLessThan(50);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {3, 10})
+  void overloadKeepsTheWorkersBusyAndTheAnswersFast(double load) {
+    List<Traffic> usual =
+        List.of(new Traffic(1, /* meanMillis= */ 0.4, /* logDeviation= */ 0.8, 0.6));
+    List<Traffic> surge =
+        List.of(new Traffic(1, /* meanMillis= */ 0.4, /* logDeviation= */ 0.8, load));
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.runTraffic(usual, PHASE_DURATION);
+      workers.runTraffic(surge, PHASE_DURATION.multipliedBy(2));
+      workers.runTraffic(usual, Duration.ofSeconds(1));
+      int refusalCount = workers.countRefusals(usual);
+      workers.runTraffic(usual, PHASE_DURATION);
+
+      assertThat(workers.countCompletions(surge))
+          .as("of the 40,000 possible")
+          .isGreaterThan(38_000);
+      assertThat(workers.computeP99Millis(surge)).isLessThan(50);
+      assertThat(workers.countRefusals(usual)).isEqualTo(refusalCount);
+    }
+  }
+
+  @Test
+  void costlySearchesKeepAShareWhileCheapOnesOverloadTheWorkers() {
+    Traffic light = new Traffic(1, /* meanMillis= */ 0.3, /* logDeviation= */ 0, /* cpuShare= */ 2);
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.runTraffic(List.of(LIGHT), PHASE_DURATION);
+      workers.runTraffic(List.of(light, COSTLY), PHASE_DURATION);
+
+      assertThat(workers.countCompletions(List.of(COSTLY))).as("5% of the CPU").isGreaterThan(133);
+    }
+  }
+
   /** Returns shapes that together ask for {@code cpuShare} of the workers' time. */
   private static List<Traffic> generateShapes(
       SplittableRandom random, int count, double minMillis, double maxMillis, double cpuShare) {

@@ -90,6 +90,28 @@ final class BulkOrderScenarioTest {
   }
 
   @Test
+  void itemsOfAPacedRequestKeepTheirOrder() {
+    SimulatedCluster cluster = startClusterWithTwoIndices().cluster();
+    Simulator simulator = cluster.getSimulator();
+    ClusterMap map = cluster.getNewestMap();
+    WriteCoordinator coordinator =
+        startCoordinator(cluster, new ReplacedMapSource(map, map, new AtomicInteger()));
+
+    CompletableFuture<List<WriteOutcome>> batch =
+        coordinator.write(
+            Collections.nCopies(1000, createIndexRequest("old", "a", "{'value':1}")),
+            NodeClient.WRITE_TIMEOUT);
+    simulator.runFor(Duration.ofMillis(100));
+    simulator.waitFor(
+        coordinator.write(
+            List.of(createIndexRequest("old", "b", "{'value':1}")), NodeClient.WRITE_TIMEOUT));
+
+    assertThat(batch).as("overtaken by the small request").isNotDone();
+    assertThat(getVersions(simulator.waitFor(batch)))
+        .isEqualTo(LongStream.rangeClosed(1, 1000).boxed().toList());
+  }
+
+  @Test
   void itemsThatAlternateBetweenAnAliasAndItsIndexKeepTheirOrder() {
     NodeClient client = startClusterWithTwoIndices();
     WriteRequest[] requests =
@@ -248,7 +270,7 @@ final class BulkOrderScenarioTest {
         random,
         WriteSettings.DEFAULT,
         ShardSettings.DEFAULT.sessionIdleTimeout(),
-        () -> SearchLoad.IDLE);
+        () -> SearchLoad.SERVING);
   }
 
   private static List<Long> getVersions(List<WriteOutcome> outcomes) {
