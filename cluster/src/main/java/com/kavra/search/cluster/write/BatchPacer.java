@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.write;
 
+import com.google.common.primitives.Doubles;
 import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
@@ -31,7 +32,7 @@ final class BatchPacer {
   /** A chunk is applied in one step, for which searches and other writes wait. */
   private static final double CHUNK_SECONDS = 0.02;
 
-  private static final long MIN_CHUNK_BYTES = 16 << 10;
+  private static final int MIN_CHUNK_BYTES = 16 << 10;
 
   /** Bounds the pause after one large document. */
   private static final double MAX_PAUSE_SECONDS = 0.25;
@@ -42,13 +43,18 @@ final class BatchPacer {
    * @param endNanos the time by which all of {@code remainingBytes} are sent, whatever the load
    * @param chunkSender sends a chunk of at most the given size, and returns its size
    */
-  record Request(long remainingBytes, long endNanos, LongUnaryOperator chunkSender) {}
+  record Request(long remainingBytes, long endNanos, LongUnaryOperator chunkSender) {
+    double computeRequiredBytesPerSecond(long nowNanos) {
+      return 1e9 * (double) remainingBytes / (double) Math.max(1, endNanos - nowNanos);
+    }
+  }
 
   private final SerialExecutor executor;
   private final Supplier<SearchLoad> searchLoad;
   private final BatchRate rate;
   private final Queue<Request> requests = new ArrayDeque<>();
   private long nextChunkNanos;
+  private long lastLatencyNanos;
   private boolean isSendScheduled;
 
   BatchPacer(SerialExecutor executor, Supplier<SearchLoad> searchLoad) {
@@ -73,7 +79,8 @@ final class BatchPacer {
     SearchLoad load = searchLoad.get();
     if (load != SearchLoad.IDLE) {
       long nowNanos = executor.getMonotonicNanos();
-      rate.recordChunk(nowNanos - startNanos, load == SearchLoad.CONGESTED, nowNanos);
+      lastLatencyNanos = nowNanos - startNanos;
+      rate.recordChunk(lastLatencyNanos, load == SearchLoad.CONGESTED, nowNanos);
     }
   }
 
@@ -83,16 +90,25 @@ final class BatchPacer {
       if (searchLoad.get() == SearchLoad.IDLE || nowNanos - requests.element().endNanos >= 0) {
         var _ = requests.remove().chunkSender.applyAsLong(Long.MAX_VALUE);
       } else if (nowNanos - nextChunkNanos >= 0) {
-        double bytesPerSecond = computeBytesPerSecond(nowNanos);
-        long maxBytes = Math.max(MIN_CHUNK_BYTES, (long) (bytesPerSecond * CHUNK_SECONDS));
-        long sentBytes = requests.remove().chunkSender.applyAsLong(maxBytes);
-        nextChunkNanos =
-            nowNanos + (long) (1e9 * Math.min(MAX_PAUSE_SECONDS, sentBytes / bytesPerSecond));
+        sendPacedChunk(nowNanos);
       } else {
         scheduleSend(Duration.ofNanos(nextChunkNanos - nowNanos));
         return;
       }
     }
+  }
+
+  private void sendPacedChunk(long nowNanos) {
+    double bytesPerSecond = computeBytesPerSecond(nowNanos);
+    Request request = requests.remove();
+    // A request sends one chunk in each round trip.
+    double requiredBytes =
+        request.computeRequiredBytesPerSecond(nowNanos) * (lastLatencyNanos / 1e9);
+    long maxBytes =
+        (long) Doubles.max(MIN_CHUNK_BYTES, bytesPerSecond * CHUNK_SECONDS, requiredBytes);
+    long sentBytes = request.chunkSender.applyAsLong(maxBytes);
+    nextChunkNanos =
+        nowNanos + (long) (1e9 * Math.min(MAX_PAUSE_SECONDS, sentBytes / bytesPerSecond));
   }
 
   private void scheduleSend(Duration delay) {
@@ -110,8 +126,7 @@ final class BatchPacer {
   private double computeBytesPerSecond(long nowNanos) {
     double requiredBytesPerSecond = 0;
     for (Request request : requests) {
-      requiredBytesPerSecond +=
-          1e9 * (double) request.remainingBytes / (double) Math.max(1, request.endNanos - nowNanos);
+      requiredBytesPerSecond += request.computeRequiredBytesPerSecond(nowNanos);
     }
     return Math.max(requiredBytesPerSecond, rate.getBytesPerSecond(nowNanos));
   }
