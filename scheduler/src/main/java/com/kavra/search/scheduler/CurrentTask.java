@@ -104,7 +104,7 @@ public final class CurrentTask {
   }
 
   /** Ends the task with a 429 if the heap is full, whatever the task has reserved. */
-  static void checkHeap() {
+  public static void checkHeap() {
     MemoryAccount account = findMemoryAccount();
     if (account != null) {
       account.getBudget().checkHeap();

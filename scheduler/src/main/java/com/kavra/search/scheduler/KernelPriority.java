@@ -46,12 +46,12 @@ public enum KernelPriority {
   }
 
   /** Returns the priority that the calling thread has asked for. */
-  static KernelPriority getCurrent() {
+  public static KernelPriority getCurrent() {
     return CURRENT.get();
   }
 
   /** Returns whether a thread started by the calling thread could have this priority. */
-  boolean isReachableFromCurrentThread() {
+  public boolean isReachableFromCurrentThread() {
     boolean isDetached =
         Thread.currentThread() instanceof WorkerThread thread && thread.isDetached();
     return compareTo(getCurrent()) >= 0 && (!isDetached || compareTo(BATCH) >= 0);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <em>detaches</em> it: a new thread takes over the worker, and this one finishes the step at a low
  * priority and exits.
  */
-final class WorkerThread extends Thread {
+public final class WorkerThread extends Thread {
   private static final long DETACHED = -2;
 
   /** Finite, because a running thread may wait for a class that a suspended one initializes. */
@@ -43,7 +43,7 @@ final class WorkerThread extends Thread {
   /** Set during {@link CurrentTask#callAsSharedWork}. Confined to this thread. */
   private @Nullable MemoryAccount sharedWorkAccount;
 
-  WorkerThread(String name, KernelPriority priority, Consumer<WorkerThread> body) {
+  public WorkerThread(String name, KernelPriority priority, Consumer<WorkerThread> body) {
     super(name);
     this.priority = priority;
     this.body = body;
@@ -58,28 +58,28 @@ final class WorkerThread extends Thread {
   }
 
   /** Returns the number of the step that starts. */
-  long beginStep() {
+  public long beginStep() {
     stepStartNanos = System.nanoTime();
     return stepNumber.incrementAndGet();
   }
 
   /** Returns false if the thread was detached during the step with {@code number}. */
-  boolean endStep(long number) {
+  public boolean endStep(long number) {
     return stepNumber.compareAndSet(number, number + 1);
   }
 
   /** Returns a number that is odd during a step, and grows with each. */
-  long getStepNumber() {
+  public long getStepNumber() {
     return stepNumber.get();
   }
 
   /** Returns how long the step in progress has lasted, or 0 between steps. */
-  long getStepAgeNanos(long nowNanos) {
+  public long getStepAgeNanos(long nowNanos) {
     return getStepNumber() % 2 == 0 ? 0 : nowNanos - stepStartNanos;
   }
 
   /** Detaches the thread unless the step with {@code number} has ended. */
-  boolean tryDetach(long number, Runnable newPacer) {
+  public boolean tryDetach(long number, Runnable newPacer) {
     if (!stepNumber.compareAndSet(number, DETACHED)) {
       return false;
     }
@@ -95,7 +95,7 @@ final class WorkerThread extends Thread {
   }
 
   /** Makes the next {@link CurrentTask#pollPreemption} of this detached thread throw. */
-  void evictTask(KavraException error) {
+  public void evictTask(KavraException error) {
     evictionError = error;
   }
 
@@ -103,7 +103,7 @@ final class WorkerThread extends Thread {
    * Makes the next poll of this detached thread throw if the heap is full, and first sleep if
    * {@code shouldSuspend}.
    */
-  void requestCheck(boolean shouldSuspend) {
+  public void requestCheck(boolean shouldSuspend) {
     if (isSuspended && !shouldSuspend) {
       LockSupport.unpark(this);
     }
@@ -112,17 +112,17 @@ final class WorkerThread extends Thread {
   }
 
   /** Returns whether the thread has not polled since the last {@link #requestCheck}. */
-  boolean isCheckRequested() {
+  public boolean isCheckRequested() {
     return isCheckRequested;
   }
 
   /** Returns the {@link SearchTask#getSearchKey} of the running task, or null between slices. */
-  @Nullable Object findSearchKey() {
+  public @Nullable Object findSearchKey() {
     SearchTask task = runningTask;
     return task == null ? null : task.getSearchKey();
   }
 
-  boolean isEvicted() {
+  public boolean isEvicted() {
     return evictionError != null;
   }
 
@@ -172,7 +172,7 @@ final class WorkerThread extends Thread {
   }
 
   /** Makes {@code task} the {@link CurrentTask} of the calling thread, if that is a worker. */
-  static void setRunningTask(@Nullable SearchTask task) {
+  public static void setRunningTask(@Nullable SearchTask task) {
     if (Thread.currentThread() instanceof WorkerThread thread) {
       thread.runningTask = task;
     }

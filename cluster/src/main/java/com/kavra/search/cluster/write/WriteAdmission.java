@@ -2,7 +2,7 @@ package com.kavra.search.cluster.write;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.scheduler.LoadShedder;
+import com.kavra.search.scheduler.overload.LoadShedder;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search;
 
-import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.scheduler.ExpensiveWorkMode;
 import com.kavra.search.scheduler.SchedulerConfig;
 import com.kavra.search.scheduler.SearchClass;
@@ -8,6 +7,7 @@ import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
+import com.kavra.search.scheduler.workers.CoreScheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 

@@ -142,7 +142,8 @@ final class WriteCoordinatorScenarioTest {
         Stream.generate(() -> write(createRequests(40))).limit(9).toList();
 
     assertThat(getStatuses(write(createRequests(40)))).containsOnly(429);
-    assertThatThrownBy(coordinator.getClusterNode().getWriteCoordinator()::checkAdmission)
+    assertThatThrownBy(
+            () -> coordinator.getClusterNode().getWriteCoordinator().checkAdmission(new byte[0]))
         .hasMessageContaining("limit of 10000 bytes");
     simulator.runFor(Duration.ofMillis(100));
     batches.release();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.TermPostings;
-import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.scheduler.ExpensiveWorkMode;
 import com.kavra.search.scheduler.SchedulerConfig;
 import com.kavra.search.scheduler.SearchClass;
@@ -12,6 +11,7 @@ import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
+import com.kavra.search.scheduler.workers.CoreScheduler;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package com.kavra.search.server.http.admission;
 
-import com.kavra.search.scheduler.LoadShedder;
 import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.overload.LoadShedder;
 import java.time.Duration;
 
 /**

@@ -1,7 +1,7 @@
 package com.kavra.search.server.http.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import com.kavra.search.scheduler.ArrivalRate;
+import com.kavra.search.scheduler.overload.ArrivalRate;
 import java.time.Duration;
 
 /**

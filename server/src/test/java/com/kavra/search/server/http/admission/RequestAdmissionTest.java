@@ -75,9 +75,7 @@ class RequestAdmissionTest {
         Reflection.newProxy(
             Scheduler.class,
             (_, method, _) ->
-                method.getName().equals("isWarmingUp")
-                    ? Boolean.TRUE
-                    : method.invoke(IDLE_SCHEDULER));
+                method.getName().equals("isWarmingUp") ? true : method.invoke(IDLE_SCHEDULER));
     eventLoopLoad = new EventLoopLoad(scheduler, nowNanos);
 
     assertThat(countRefusedRequests(1000, SECOND / 10)).isZero();

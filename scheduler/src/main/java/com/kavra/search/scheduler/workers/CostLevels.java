@@ -1,0 +1,82 @@
+package com.kavra.search.scheduler.workers;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queues of simple tasks, by the mean CPU time of their shape. Each level holds costs up to
+ * twice those of the one before. How frequent a shape is has no effect. Thread-safe.
+ */
+final class CostLevels {
+  private static final long FIRST_LEVEL_LIMIT_NANOS = 600_000;
+  private static final int LEVEL_COUNT = 7;
+
+  /** Up to this level, which also holds unmeasured shapes, a node serves thousands a second. */
+  private static final int LAST_LARGE_LEVEL = 2;
+
+  private static final int LARGE_CAPACITY = 32_768;
+  private static final int SMALL_CAPACITY = 4096;
+  private static final int MAX_SHAPE_COUNT = 4096;
+
+  private final CostQueue[] queues = new CostQueue[LEVEL_COUNT];
+  private final LoadingCache<Integer, ShapeCost> costsByShape =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_SHAPE_COUNT)
+          .build(CacheLoader.from(ShapeCost::new));
+
+  CostLevels(long nowNanos) {
+    Arrays.setAll(
+        queues,
+        level ->
+            new CostQueue(level <= LAST_LARGE_LEVEL ? LARGE_CAPACITY : SMALL_CAPACITY, nowNanos));
+  }
+
+  ShapeCost getCost(int shape) {
+    return costsByShape.getUnchecked(shape);
+  }
+
+  CostQueue getQueue(ShapeCost cost) {
+    int level =
+        Long.SIZE - Long.numberOfLeadingZeros(cost.getMeanNanos() / FIRST_LEVEL_LIMIT_NANOS);
+    return queues[Math.min(level, LEVEL_COUNT - 1)];
+  }
+
+  CostQueue getFirstQueue() {
+    return queues[0];
+  }
+
+  /** Returns the lowest level that has a task. */
+  @Nullable CostQueue findCheapestQueue() {
+    for (CostQueue queue : queues) {
+      if (queue.getSize() > 0) {
+        return queue;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the level that has the first task by {@link TaskEntry#BY_RANK}. */
+  @Nullable CostQueue findOldestQueue() {
+    CostQueue oldestQueue = null;
+    TaskEntry oldest = null;
+    for (CostQueue queue : queues) {
+      TaskEntry first = queue.peekFirst();
+      if (first != null && (oldest == null || TaskEntry.BY_RANK.compare(first, oldest) < 0)) {
+        oldestQueue = queue;
+        oldest = first;
+      }
+    }
+    return oldestQueue;
+  }
+
+  int countTasks() {
+    int taskCount = 0;
+    for (CostQueue queue : queues) {
+      taskCount += queue.getSize();
+    }
+    return taskCount;
+  }
+}

@@ -1,0 +1,159 @@
+package com.kavra.search.scheduler.workers;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.scheduler.overload.LoadShedder;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The simple tasks of one cost level, in the order of {@link TaskEntry#getRankNanos}. Each level is
+ * overloaded, and sheds, by itself.
+ *
+ * <p>Thread-safe. Nearly all tasks end in their first slice, and those take no lock.
+ */
+final class CostQueue {
+  static final Duration TARGET_DELAY = Duration.ofMillis(20);
+
+  /** No read is admitted to an overloaded queue for a longer wait. */
+  private static final long LATE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Leaves a search time for its other phases within the default timeout. */
+  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /**
+   * A shorter queue is slow because the node lacks CPU, which rejecting a few clients cannot cure.
+   */
+  private static final int MIN_SHEDDING_SIZE = 32;
+
+  /** Keeps one pause from inflating the estimated delay. */
+  private static final long MAX_INTERVAL_SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
+
+  private final int capacity;
+  private final LoadShedder loadShedder;
+
+  /** The time between the starts of two tasks, while the second one waits. */
+  private final MovingAverage startIntervalNanos = new MovingAverage(0, 128);
+
+  private volatile long lastStartNanos;
+
+  private final AtomicInteger size = new AtomicInteger();
+  private final Deque<TaskEntry> newTasks = new ConcurrentLinkedDeque<>();
+
+  @GuardedBy("this")
+  private final Queue<TaskEntry> startedTasks = new PriorityQueue<>(TaskEntry.BY_RANK);
+
+  private volatile @Nullable TaskEntry firstStartedTask;
+
+  CostQueue(int capacity, long nowNanos) {
+    this.capacity = capacity;
+    loadShedder = new LoadShedder(TARGET_DELAY, nowNanos);
+    lastStartNanos = nowNanos;
+  }
+
+  void addTask(TaskEntry entry) {
+    size.incrementAndGet();
+    if (entry.hasStarted()) {
+      addStartedTask(entry);
+    } else {
+      newTasks.addLast(entry);
+    }
+  }
+
+  @Nullable TaskEntry peekFirst() {
+    if (getSize() == 0) {
+      return null;
+    }
+    TaskEntry started = firstStartedTask;
+    TaskEntry oldest = newTasks.peekFirst();
+    return started == null || (oldest != null && TaskEntry.BY_RANK.compare(oldest, started) < 0)
+        ? oldest
+        : started;
+  }
+
+  @Nullable TaskEntry pollFirst() {
+    TaskEntry started = firstStartedTask;
+    return recordRemoval(
+        started != null && started.equals(peekFirst()) ? pollStartedTask() : newTasks.pollFirst());
+  }
+
+  /**
+   * Like {@link #pollFirst}, but passes over a backlog that is late already. Serving that in order
+   * would make every later search late too.
+   */
+  @Nullable TaskEntry pollSkippingBacklog(long nowNanos) {
+    if (getSize() < MIN_SHEDDING_SIZE || findOldestWaitingOver(LATE_NANOS, nowNanos) == null) {
+      return pollFirst();
+    }
+    return recordRemoval(firstStartedTask == null ? newTasks.pollLast() : pollStartedTask());
+  }
+
+  /**
+   * Removes a task that has waited too long for its first slice, if there is one. The tasks of one
+   * search are no overload for each other.
+   */
+  @Nullable TaskEntry pollOverdue(long nowNanos) {
+    TaskEntry oldest =
+        findOldestWaitingOver(isShedding(nowNanos) ? LATE_NANOS : MAX_WAIT_NANOS, nowNanos);
+    TaskEntry newest = newTasks.peekLast();
+    return oldest != null
+            && newest != null
+            && !newest.getSearchKey().equals(oldest.getSearchKey())
+            && newTasks.remove(oldest)
+        ? recordRemoval(oldest)
+        : null;
+  }
+
+  /** Counts the arrival of a search, and returns whether to reject it. */
+  boolean shouldReject(boolean isWarmingUp, long nowNanos) {
+    int taskCount = getSize();
+    long delayNanos = taskCount < MIN_SHEDDING_SIZE ? 0 : taskCount * startIntervalNanos.getMean();
+    return loadShedder.shouldReject(delayNanos, isWarmingUp, nowNanos);
+  }
+
+  boolean isShedding(long nowNanos) {
+    return loadShedder.isShedding(nowNanos);
+  }
+
+  /** Records that {@code entry} gets its first slice. */
+  void recordStart(TaskEntry entry, long nowNanos) {
+    long intervalNanos = Math.min(nowNanos - lastStartNanos, nowNanos - entry.getSubmitNanos());
+    lastStartNanos = nowNanos;
+    startIntervalNanos.addSample(Math.clamp(intervalNanos, 0, MAX_INTERVAL_SAMPLE_NANOS));
+  }
+
+  int getSize() {
+    return size.get();
+  }
+
+  boolean isFull() {
+    return getSize() >= capacity;
+  }
+
+  private @Nullable TaskEntry findOldestWaitingOver(long waitNanos, long nowNanos) {
+    TaskEntry oldest = newTasks.peekFirst();
+    return oldest != null && nowNanos - oldest.getSubmitNanos() > waitNanos ? oldest : null;
+  }
+
+  private synchronized void addStartedTask(TaskEntry entry) {
+    startedTasks.add(entry);
+    firstStartedTask = startedTasks.peek();
+  }
+
+  private synchronized @Nullable TaskEntry pollStartedTask() {
+    TaskEntry entry = startedTasks.poll();
+    firstStartedTask = startedTasks.peek();
+    return entry;
+  }
+
+  private @Nullable TaskEntry recordRemoval(@Nullable TaskEntry entry) {
+    if (entry != null) {
+      size.decrementAndGet();
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,282 @@
+package com.kavra.search.scheduler.workers;
+
+import com.kavra.search.scheduler.KernelPriority;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers that run simple searches. They take the oldest task of all {@link CostLevels}. Under
+ * congestion they do so for only a tenth of their time, and otherwise serve the cheapest level. The
+ * later phases of a search go before both. See journal/admission.md.
+ *
+ * <p>Thread-safe.
+ */
+final class SearchWorkers implements AutoCloseable {
+
+  private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** A task that has used this much has missed the latency target in any class. */
+  private static final long MAX_SIMPLE_CPU_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final long CONGESTED_WAIT_NANOS = CostQueue.TARGET_DELAY.toNanos();
+
+  /** The time of the cheapest level for each unit of time of the oldest tasks. */
+  private static final int CHEAPEST_LEVEL_WEIGHT = 9;
+
+  /** A longer step was paused or has lost its worker, and is charged for this long. */
+  private static final long MAX_STEP_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** Waking and parking a worker cost about 10 µs, so a wait this short is left to those awake. */
+  private static final long TOLERATED_WAIT_NANOS = 400_000;
+
+  private final int workerCount;
+  private final TaskClock clock;
+  private final Consumer<TaskEntry> demotedTaskConsumer;
+  private final ColdCodeDetector coldCode;
+  private final CostLevels levels;
+  private final WorkerPool pool;
+
+  /** Follow-ups, and tasks that only pass through a worker. Their admitted searches bound them. */
+  private final Queue<TaskEntry> urgentTasks = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger urgentCount = new AtomicInteger();
+
+  /** The elapsed time for which a step occupies a worker, including preemption and delivery. */
+  private final MovingAverage stepNanos = new MovingAverage(SLICE_NANOS / 2, 256);
+
+  /**
+   * @param workDecorator may add other work to that of the workers
+   */
+  SearchWorkers(
+      int workerCount,
+      Consumer<TaskEntry> demotedTaskConsumer,
+      UnaryOperator<WorkerPool.Work> workDecorator,
+      OverrunMonitor monitor,
+      TaskClock clock) {
+    this.clock = clock;
+    this.workerCount = workerCount;
+    this.demotedTaskConsumer = demotedTaskConsumer;
+    coldCode = new ColdCodeDetector(clock);
+    levels = new CostLevels(clock.getMonotonicNanos());
+    pool =
+        new WorkerPool(
+            workerCount,
+            KernelPriority.SEARCH,
+            "search-",
+            workDecorator.apply(new Work()),
+            monitor);
+  }
+
+  /** Queues a new task, or returns false if there is no room. */
+  boolean offerTask(TaskEntry entry) {
+    entry.setShapeCost(levels.getCost(entry.getShape()));
+    if (levels.getQueue(entry.getShapeCost()).isFull()) {
+      return false;
+    }
+    enqueueTask(entry);
+    return true;
+  }
+
+  /** Queues a task that has been accepted before, such as one that has only its outcome left. */
+  void enqueueTask(TaskEntry entry) {
+    if (entry.hasEnded() || entry.isExpensive() || (entry.isFollowUp() && !entry.hasStarted())) {
+      urgentCount.incrementAndGet();
+      urgentTasks.add(entry);
+    } else {
+      levels.getQueue(entry.getShapeCost()).addTask(entry);
+    }
+    pool.signalTask(
+        entry, getQueuedCount(), TOLERATED_WAIT_NANOS / Math.max(1, stepNanos.getMean()));
+  }
+
+  void wakeWorker() {
+    pool.wakeWorker(0);
+  }
+
+  /** See {@link Scheduler#shouldShedLoad()}. */
+  boolean shouldShedLoad() {
+    long nowNanos = clock.getMonotonicNanos();
+    CostQueue queue = levels.getFirstQueue();
+    return queue.isShedding(nowNanos) && queue.shouldReject(/* isWarmingUp= */ false, nowNanos);
+  }
+
+  boolean shouldShedLoad(int shape) {
+    long nowNanos = clock.getMonotonicNanos();
+    return levels
+        .getQueue(levels.getCost(shape))
+        .shouldReject(coldCode.isWarmingUp(nowNanos), nowNanos);
+  }
+
+  boolean isSheddingLoad() {
+    return levels.getFirstQueue().isShedding(clock.getMonotonicNanos());
+  }
+
+  boolean isWarmingUp() {
+    return coldCode.isWarmingUp(clock.getMonotonicNanos());
+  }
+
+  long estimateQueueDelayNanos() {
+    return getQueuedCount() / workerCount * stepNanos.getMean();
+  }
+
+  int getQueuedCount() {
+    return urgentCount.get() + levels.countTasks();
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+
+  private final class Work implements WorkerPool.Work {
+    private final AtomicReferenceArray<Worker> workers = new AtomicReferenceArray<>(workerCount);
+
+    Work() {
+      for (int i = 0; i < workerCount; i++) {
+        workers.set(i, new Worker(i, /* cheapestCreditNanos= */ 0));
+      }
+    }
+
+    @Override
+    public boolean isAvailable(int workerIndex) {
+      return getQueuedCount() > 0;
+    }
+
+    @Override
+    public void runStep(int workerIndex) {
+      workers.get(workerIndex).runStep();
+    }
+
+    @Override
+    public void recordOverrun(int workerIndex) {
+      Worker replacement = new Worker(workerIndex, CHEAPEST_LEVEL_WEIGHT * MAX_STEP_NANOS);
+      ShapeCost cost = workers.getAndSet(workerIndex, replacement).runningCost;
+      if (cost != null) {
+        cost.addSample(MAX_STEP_NANOS);
+      }
+    }
+  }
+
+  /** The state of one worker thread. */
+  private final class Worker {
+    private final int index;
+
+    /** The time that is due to the cheapest level before the oldest task runs again. */
+    private long cheapestCreditNanos;
+
+    private volatile @Nullable ShapeCost runningCost;
+
+    Worker(int index, long cheapestCreditNanos) {
+      this.index = index;
+      this.cheapestCreditNanos = cheapestCreditNanos;
+    }
+
+    void runStep() {
+      long nowNanos = clock.getMonotonicNanos();
+      TaskEntry urgent = urgentTasks.poll();
+      if (urgent != null) {
+        urgentCount.decrementAndGet();
+        runUrgentTask(urgent, nowNanos);
+        return;
+      }
+      CostQueue oldestQueue = levels.findOldestQueue();
+      if (oldestQueue == null) {
+        return;
+      }
+      if (!isCongested(oldestQueue, nowNanos)) {
+        cheapestCreditNanos = 0;
+        runTask(oldestQueue.pollFirst(), oldestQueue, nowNanos);
+      } else {
+        runCongestedStep(oldestQueue, nowNanos);
+      }
+    }
+
+    private void runCongestedStep(CostQueue oldestQueue, long nowNanos) {
+      TaskEntry overdue = oldestQueue.pollOverdue(nowNanos);
+      CostQueue cheapestQueue = levels.findCheapestQueue();
+      if (overdue != null) {
+        overdue.rejectAsBusy("the node has more searches of this cost than it can serve");
+      } else if (cheapestCreditNanos <= 0) {
+        cheapestCreditNanos +=
+            CHEAPEST_LEVEL_WEIGHT * runTask(oldestQueue.pollFirst(), oldestQueue, nowNanos);
+      } else if (cheapestQueue != null) {
+        TaskEntry oldest = oldestQueue.peekFirst();
+        if (oldest != null && !cheapestQueue.equals(oldestQueue)) {
+          oldest.recordDeferral();
+        }
+        TaskEntry entry = cheapestQueue.pollSkippingBacklog(nowNanos);
+        cheapestCreditNanos -= runTask(entry, cheapestQueue, nowNanos);
+      }
+    }
+
+    private boolean isCongested(CostQueue oldestQueue, long nowNanos) {
+      TaskEntry oldest = oldestQueue.peekFirst();
+      return oldestQueue.isShedding(nowNanos)
+          || (oldest != null && nowNanos - oldest.getRankNanos() > CONGESTED_WAIT_NANOS);
+    }
+
+    private void runUrgentTask(TaskEntry entry, long startNanos) {
+      if (entry.hasEnded() || entry.isExpensive()) {
+        dispatchTask(entry);
+      } else {
+        runSlice(entry, startNanos);
+      }
+    }
+
+    /** Returns the time to charge. {@code entry} is null if another worker was faster. */
+    private long runTask(@Nullable TaskEntry entry, CostQueue queue, long startNanos) {
+      if (entry == null) {
+        return 0;
+      }
+      CostQueue currentQueue = levels.getQueue(entry.getShapeCost());
+      if (currentQueue.equals(queue) || startNanos - entry.getRankNanos() < CONGESTED_WAIT_NANOS) {
+        if (!entry.hasStarted()) {
+          queue.recordStart(entry, startNanos);
+        }
+        return runSlice(entry, startNanos);
+      }
+      // The cost of its shape was measured while it waited.
+      currentQueue.addTask(entry);
+      return 0;
+    }
+
+    private long runSlice(TaskEntry entry, long startNanos) {
+      ShapeCost cost = entry.getShapeCost();
+      runningCost = cost;
+      entry.runSlice(startNanos, SLICE_NANOS);
+      runningCost = null;
+      boolean isLastSlice = entry.hasSucceeded() || entry.getCpuNanos() >= MAX_SIMPLE_CPU_NANOS;
+      if (isLastSlice && !entry.isFollowUp() && entry.isFullyMeasured()) {
+        cost.addSample(Math.min(entry.getCpuNanos(), MAX_SIMPLE_CPU_NANOS));
+      }
+
+      dispatchTask(entry);
+      long elapsedNanos = Math.min(clock.getMonotonicNanos() - startNanos, MAX_STEP_NANOS);
+      stepNanos.addSample(elapsedNanos);
+
+      return elapsedNanos;
+    }
+
+    private void dispatchTask(TaskEntry entry) {
+      if (entry.hasEnded()) {
+        coldCode.recordEndedTask();
+        entry.deliverOutcome();
+      } else if (entry.isSuspended()) {
+        entry.resumeAfterEvent(SearchWorkers.this::enqueueTask);
+      } else if (entry.isExpensive() || entry.getCpuNanos() >= MAX_SIMPLE_CPU_NANOS) {
+        demotedTaskConsumer.accept(entry);
+      } else {
+        levels.getQueue(entry.getShapeCost()).addTask(entry);
+        if (getQueuedCount() > 1) {
+          pool.wakeWorker(index);
+        }
+      }
+    }
+  }
+}
