@@ -111,9 +111,7 @@ public final class SearchGenerator {
         drawFacetSelection(intent.identity()));
   }
 
-  /**
-   * Returns a search during a sale: half are on one large brand, 30% of those as result pages.
-   */
+  /** Returns a search during a sale: half are on one large brand, 30% of those as result pages. */
   public Search generateSaleSearch() {
     int draw = random.nextInt(100);
     if (draw >= 50) {

@@ -1,5 +1,7 @@
 package com.kavra.search.scheduler.workers;
 
+import java.time.Duration;
+
 /**
  * The measured CPU time of the tasks of one {@linkplain SearchTask#computeShape shape}.
  * Thread-safe; one of two racing samples may be lost.
@@ -8,15 +10,30 @@ final class ShapeCost {
   /** Keeps the first tasks of a flood from delaying the searches that are known to be cheap. */
   private static final long UNMEASURED_NANOS = 2_000_000;
 
-  private static final int WINDOW_SIZE = 64;
+  private static final int MAX_WINDOW_SIZE = 64;
+
+  /**
+   * A rare shape has a smaller window, or its samples of uncompiled code would last for minutes.
+   */
+  private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int MIN_WINDOW_SIZE = 4;
+  private static final long MAX_SAMPLE_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
   private volatile long meanNanos = UNMEASURED_NANOS;
   private volatile int sampleCount;
+  private volatile long lastSampleNanos;
 
-  void addSample(long cpuNanos) {
-    int count = Math.min(sampleCount + 1, WINDOW_SIZE);
+  void addSample(long cpuNanos, long nowNanos) {
+    int windowSize =
+        Math.clamp(
+            WINDOW_NANOS / Math.max(1, nowNanos - lastSampleNanos),
+            MIN_WINDOW_SIZE,
+            MAX_WINDOW_SIZE);
+    int count = Math.min(sampleCount + 1, windowSize);
     long previousNanos = meanNanos;
     sampleCount = count;
+    lastSampleNanos = nowNanos;
     meanNanos = previousNanos + (cpuNanos - previousNanos) / count;
   }
 
@@ -24,7 +41,7 @@ final class ShapeCost {
     return meanNanos;
   }
 
-  boolean hasFewSamples() {
-    return sampleCount < WINDOW_SIZE;
+  boolean needsSample(long nowNanos) {
+    return sampleCount < MIN_WINDOW_SIZE || nowNanos - lastSampleNanos > MAX_SAMPLE_AGE_NANOS;
   }
 }

@@ -79,7 +79,7 @@ final class TaskEntry implements TimeSlice {
       long waitNanos = startNanos - submitNanos;
       metrics.queueDelay().recordDuration(waitNanos);
       isFullyMeasured =
-          shapeCost == null || shapeCost.hasFewSamples() || waitNanos > MEASURED_WAIT_NANOS;
+          shapeCost == null || shapeCost.needsSample(startNanos) || waitNanos > MEASURED_WAIT_NANOS;
       if (!isFullyMeasured) {
         return runSampledSlice(startNanos, sliceNanos);
       }

@@ -294,6 +294,22 @@ final class ShapeMixTest {
   }
 
   @Test
+  void rareShapeThatWasSlowInAColdProcessIsNotRefusedWithAFlood() {
+    Traffic rare =
+        new Traffic(1, /* meanMillis= */ 0.2, /* logDeviation= */ 0.1, /* cpuShare= */ 0.002);
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.setSlowdown(_ -> 20);
+      workers.runTraffic(List.of(rare), PHASE_DURATION);
+      workers.setSlowdown(_ -> 1);
+      workers.runTraffic(List.of(rare), PHASE_DURATION);
+      workers.runTraffic(List.of(rare, COSTLY, COSTLY), PHASE_DURATION.multipliedBy(4));
+
+      assertThat(workers.countRefusals(List.of(rare))).isZero();
+      assertThat(workers.computeP99Millis(List.of(rare))).isLessThan(50);
+    }
+  }
+
+  @Test
   void cheapShapeThatBecomesPopularIsNotDelayedBesideCostlyOnes() {
     Traffic popular =
         new Traffic(3, /* meanMillis= */ 1, /* logDeviation= */ 0.1, /* cpuShare= */ 0.3);
