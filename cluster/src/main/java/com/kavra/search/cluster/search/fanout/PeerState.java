@@ -118,6 +118,9 @@ final class PeerState {
   }
 
   void recordLoad(long queueDelayNanos, boolean overloaded, long nowNanos) {
+    if (overloaded && queueDelayNanos == 0) {
+      return; // The node has refused only searches of one cost.
+    }
     reportedDelayNanos = queueDelayNanos;
     reportExpiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
     // An overloaded node has about this much work queued, so it stays busy while it is spared.

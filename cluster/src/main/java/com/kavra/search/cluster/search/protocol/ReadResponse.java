@@ -28,7 +28,10 @@ public record ReadResponse<R>(
   public enum Status {
     ANSWERED,
 
-    /** The node is shedding load, and did no work. */
+    /**
+     * The node is shedding load, and did no work. With a queue delay of 0, it still accepts cheaper
+     * reads.
+     */
     OVERLOADED,
 
     /** A shard has a newer schema than the request, so names and fields must be resolved again. */

@@ -160,7 +160,7 @@ public final class ReadServer {
         || (isSheddable
             && scheduler.shouldShedLoad(shape)
             && mayReject(request.toleratesQueueing()))) {
-      return CompletableFuture.completedFuture(createEmptyResponse(Status.OVERLOADED, List.of()));
+      return CompletableFuture.completedFuture(createRefusal());
     }
     ActiveRead read =
         new ActiveRead(
@@ -297,6 +297,19 @@ public final class ReadServer {
         pin != null,
         covers,
         body);
+  }
+
+  private <R> ReadResponse<R> createRefusal() {
+    return reads.size() >= MAX_READ_COUNT || scheduler.shouldShedLoad()
+        ? createEmptyResponse(Status.OVERLOADED, List.of())
+        : new ReadResponse<>(
+            Status.OVERLOADED,
+            /* queueDelayNanos= */ 0,
+            servingPercent,
+            ReadTiming.NONE,
+            false,
+            List.of(),
+            null);
   }
 
   private <R> ReadResponse<R> createEmptyResponse(Status status, List<PartitionCoverage> covers) {
