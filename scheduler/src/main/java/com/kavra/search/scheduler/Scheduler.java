@@ -49,6 +49,9 @@ public interface Scheduler {
     return SearchLoad.IDLE;
   }
 
+  /** While no client waits for the node's searches, {@link #getSearchLoad} reports none. */
+  default void setSearchesSynthetic(boolean areSynthetic) {}
+
   /** Returns how long a simple task would wait for a worker if it were submitted now. */
   default long estimateQueueDelayNanos() {
     return 0;

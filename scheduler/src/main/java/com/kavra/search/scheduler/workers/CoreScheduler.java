@@ -55,6 +55,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private final @Nullable WorkerPool lowPriorityWorkers;
   private final ThreadPoolExecutor backgroundExecutor;
   private final PausableExecutor indexingExecutor;
+  private volatile boolean areSearchesSynthetic;
 
   private CoreScheduler(SchedulerConfig config) {
     workerCount = config.workerCount();
@@ -134,7 +135,13 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public SearchLoad getSearchLoad() {
-    return loadSampler.getLoad(System.nanoTime());
+    SearchLoad load = loadSampler.getLoad(System.nanoTime());
+    return areSearchesSynthetic ? SearchLoad.IDLE : load;
+  }
+
+  @Override
+  public void setSearchesSynthetic(boolean areSynthetic) {
+    areSearchesSynthetic = areSynthetic;
   }
 
   @Override

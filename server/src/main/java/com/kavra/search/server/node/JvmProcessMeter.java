@@ -1,9 +1,9 @@
 package com.kavra.search.server.node;
 
 import com.kavra.search.cluster.node.ProcessMeter;
-import com.kavra.search.scheduler.CoreScheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.workers.CoreScheduler;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;

@@ -170,7 +170,12 @@ public final class NodeWarmUp implements Closeable {
   private boolean tryWarmUpInService() throws InterruptedException {
     Optional<IndexMetadata> index = source.findLargeIndex(LARGE_REPLICA_DOCUMENT_COUNT);
     if (index.isPresent()) {
-      runTask(runner -> runner.runSyntheticSearches(index.get()));
+      scheduler.setSearchesSynthetic(true);
+      try {
+        runTask(runner -> runner.runSyntheticSearches(index.get()));
+      } finally {
+        scheduler.setSearchesSynthetic(false);
+      }
     }
     return index.isPresent();
   }

@@ -33,7 +33,7 @@ final class WarmUpWriter implements AutoCloseable {
     Router router = new Router();
     new WriteEndpoints(
             (writes, timeout) -> coordinator.write(pinWrites(writes, getMap.get()), timeout),
-            () -> {},
+            _ -> {},
             getMap,
             _ -> {})
         .register(router);
