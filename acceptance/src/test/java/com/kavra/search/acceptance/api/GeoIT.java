@@ -62,10 +62,13 @@ final class GeoIT {
             "' 45 , -67.5 '",
             "'POINT (-67.5 45)'",
             "'f8'",
-            "{'geohash':'f8'}",
-            "{'type':'Point','coordinates':[-67.5,45]}");
+            "{'geohash':'f8'}");
     List<String> storedForms =
-        Stream.concat(forms.stream(), Stream.of("[-67.5,45,10]", "'45,-67.5,3'")).toList();
+        Stream.concat(
+                forms.stream(),
+                Stream.of(
+                    "[-67.5,45,10]", "'45,-67.5,3'", "{'type':'Point','coordinates':[-67.5,45]}"))
+            .toList();
     createIndex("forms", "{'type':'geo_point'}", storedForms);
 
     for (String form : forms) {

@@ -96,7 +96,7 @@ final class EmbeddedSearcher {
     }
     ResultMerger merger = new ResultMerger(request);
     List<AggregationResult> aggregations =
-        shardCount == 1 ? merger.reduceAggregations(result) : List.of();
+        shardCount == 1 ? merger.reduceAggregations(result, 0) : List.of();
     long queriedNanos = THREADS.getCurrentThreadCpuTime();
     List<RankedHit> page =
         shardCount == 1

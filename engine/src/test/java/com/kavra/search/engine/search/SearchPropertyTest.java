@@ -272,7 +272,7 @@ class SearchPropertyTest {
         merger.getTotalHits(merged),
         merged.maxScore(),
         hits,
-        NaiveAggregations.describeResults(merger.reduceAggregations(merged)));
+        NaiveAggregations.describeResults(merger.reduceAggregations(merged, 0)));
   }
 
   /** A lower hit limit and a threshold leave a prefix of the hits, and the same total. */

@@ -4,6 +4,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ public sealed interface Aggregation {
       if (criterion instanceof BucketOrder.Metric metric && metric.needsVersion4()) {
         version.checkSupports(FeatureVersion.V4, "a path in [order]");
       }
+    }
+    if (this instanceof Percentiles
+        || this instanceof Composite
+        || (this instanceof Range range && range.scale() instanceof RangeScale.Dates)) {
+      version.checkSupports(FeatureVersion.V4, "the type of aggregation [" + name() + "]");
     }
     subAggregations().forEach(child -> child.checkSupported(version));
   }
@@ -82,7 +88,6 @@ public sealed interface Aggregation {
    *
    * @param ranges sorted by the numbers of {@code from}, then by those of {@code to}
    * @param keyed whether the response has an object of buckets instead of an array
-   * @param measure if not null, the values are the distances of the field's points
    */
   record Range(
       String name,
@@ -90,9 +95,29 @@ public sealed interface Aggregation {
       List<Interval> ranges,
       boolean keyed,
       @Nullable Scalar missing,
-      @Nullable DistanceMeasure measure,
+      RangeScale scale,
       List<Aggregation> subAggregations)
       implements Aggregation {}
+
+  /** What the bounds of a {@link Range} measure. */
+  sealed interface RangeScale {
+    record Numbers() implements RangeScale {}
+
+    /** The distances of the field's points from the only origin. */
+    record Distances(DistanceMeasure measure) implements RangeScale {}
+
+    /** Dates, which may use date math. {@code format} replaces that of the mapping. */
+    record Dates(@Nullable String format, ZoneId zone) implements RangeScale {}
+
+    /** Returns the type as a request names it. */
+    default String getTypeName() {
+      return switch (this) {
+        case Numbers _ -> "range";
+        case Distances _ -> "geo_distance";
+        case Dates _ -> "date_range";
+      };
+    }
+  }
 
   /** Values from {@code from}, inclusive, to {@code to}, exclusive; an open end is infinite. */
   record Interval(@Nullable String key, Bound from, Bound to) {}
@@ -204,6 +229,33 @@ public sealed interface Aggregation {
    * @param number identifies this among the request's {@code top_hits} aggregations, from 1
    */
   record TopHits(String name, SearchRequest options, int number) implements Aggregation {}
+
+  /**
+   * The values below which {@code percents} of all values lie. {@code typeName} is its prefix with
+   * {@code typed_keys}.
+   */
+  record Percentiles(
+      String name,
+      String field,
+      List<Double> percents,
+      boolean keyed,
+      @Nullable Scalar missing,
+      String typeName)
+      implements Aggregation {}
+
+  /**
+   * One page of the combinations of keys that occur.
+   *
+   * @param after empty, or for each source the last key of the previous page, which is null for a
+   *     missing value
+   */
+  record Composite(
+      String name,
+      List<CompositeSource> sources,
+      int size,
+      List<@Nullable Scalar> after,
+      List<Aggregation> subAggregations)
+      implements Aggregation {}
 
   /** The number of distinct values, which is exact up to {@code exactLimit}. */
   record Cardinality(String name, String field, int exactLimit, @Nullable Scalar missing)

@@ -5,18 +5,12 @@ import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
 
 import com.kavra.search.model.codec.JsonCursor;
-import com.kavra.search.model.geo.DistanceMeasure;
-import com.kavra.search.model.geo.DistanceUnits;
-import com.kavra.search.model.geo.GeoPoint;
-import com.kavra.search.model.geo.GeoPointParser;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
-import com.kavra.search.model.search.Aggregation.Interval;
 import com.kavra.search.model.search.Aggregation.MetricType;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -26,14 +20,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
 
 /** Parses the aggregations of one search. */
 final class AggregationParser {
   static final int MAX_AGGREGATION_COUNT = 256;
   static final int MAX_DEPTH = 8;
   static final int MAX_TERMS_SIZE = 65_535;
-  static final int MAX_RANGE_COUNT = 1024;
+  private static final int MAX_PERCENT_COUNT = 1024;
   private static final int MIN_EXACT_CARDINALITY = 3000;
   private static final int MAX_EXACT_CARDINALITY = 40_000;
 
@@ -97,6 +90,7 @@ final class AggregationParser {
       throw createError(
           "aggregation [%s] has no buckets, so it cannot have sub-aggregations", name);
     }
+    CompositeParser.checkParent(aggregation);
     if (meta != null) {
       metadata.put(aggregation, meta);
     }
@@ -106,8 +100,16 @@ final class AggregationParser {
   private Builder readDefinition(String name, String type) {
     return switch (type) {
       case "terms" -> readTerms(name);
-      case "range" -> readRange(name);
-      case "geo_distance" -> cursor.readWithParser(type, parser -> readGeoDistance(name, parser));
+      case "range", "date_range", "geo_distance" -> {
+        RangeParser parser = new RangeParser(cursor, type);
+        yield children -> parser.buildAggregation(name, children);
+      }
+      case "composite" -> {
+        CompositeParser parser = new CompositeParser(cursor);
+        yield children -> parser.buildAggregation(name, children);
+      }
+      case "percentiles" -> readPercentiles(name);
+
       case "histogram" -> readHistogram(name);
       case "filter" -> {
         SearchQuery filter = queryParser.readQuery();
@@ -118,6 +120,7 @@ final class AggregationParser {
       case "nested", "reverse_nested" -> readNested(name, type);
       case "date_histogram" -> {
         DateHistogramParser parser = new DateHistogramParser(cursor);
+        parser.readOptions();
         yield children -> parser.buildAggregation(name, children);
       }
       case "top_hits" -> {
@@ -141,7 +144,7 @@ final class AggregationParser {
     @Nullable Scalar missing;
     Aggregation.@Nullable ValueSet include;
     Aggregation.@Nullable ValueSet exclude;
-    @Nullable List<Interval> ranges;
+
     @Nullable Double interval;
 
     List<BucketOrderParser.Criterion> order = List.of();
@@ -294,98 +297,41 @@ final class AggregationParser {
             children);
   }
 
-  private Builder readRange(String name) {
+  private Builder readPercentiles(String name) {
     Options options = new Options();
+    options.keyed = true;
+    List<Double> percents = List.of(1.0, 5.0, 25.0, 50.0, 75.0, 95.0, 99.0);
+    String method = "tdigest";
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
-        case "ranges" -> options.ranges = cursor.readArray(this::readInterval);
+        case "percents" ->
+            percents = cursor.readList(cursor::readDouble).stream().sorted().distinct().toList();
         case "keyed" -> options.keyed = cursor.readBoolean();
-        default -> readValueOption(options, "range", key);
+        // These select OpenSearch's approximation, and the type that its clients expect.
+        case "tdigest", "hdr" -> {
+          method = key;
+          cursor.skipValue();
+        }
+        default -> readValueOption(options, "percentiles", key);
       }
     }
-    return createRange(name, options, null);
-  }
-
-  private Builder readGeoDistance(String name, JsonParser parser) {
-    Options options = new Options();
-    GeoPoint origin = null;
-    double unitMeters = 1;
-    boolean isPlanar = false;
-    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-      switch (key) {
-        case "field" -> options.field = cursor.readString();
-        case "origin", "center", "point", "por" ->
-            origin = GeoPointParser.parsePoint(GeoPointParser.readText(parser)).checkRange();
-        case "unit" -> unitMeters = DistanceUnits.getUnitMeters(cursor.readString());
-        case "distance_type" -> isPlanar = cursor.readChoice("arc", "plane");
-        case "ranges" -> options.ranges = cursor.readArray(this::readDistanceInterval);
-        case "keyed" -> options.keyed = cursor.readBoolean();
-        default -> throw rejectField("geo_distance", key);
-      }
-    }
-    return createRange(
-        name,
-        options,
-        new DistanceMeasure(
-            List.of(require(origin, "geo_distance", "origin")), unitMeters, isPlanar));
-  }
-
-  /** An open start is 0, and the key shows 0 as open. */
-  private Interval readDistanceInterval() {
-    Interval interval = readInterval();
-    double from = Double.isInfinite(interval.from().number()) ? 0 : interval.from().number();
-    double to = interval.to().number();
-    String defaultKey =
-        (from == 0 ? "*" : Double.toString(from))
-            + "-"
-            + (Double.isInfinite(to) ? "*" : Double.toString(to));
-    return new Interval(
-        Objects.requireNonNullElse(interval.key(), defaultKey),
-        new Aggregation.Bound(from, null),
-        interval.to());
-  }
-
-  private static Builder createRange(
-      String name, Options options, @Nullable DistanceMeasure measure) {
-    List<Interval> ranges = Objects.requireNonNullElse(options.ranges, List.of());
-    if (ranges.isEmpty() || ranges.size() > MAX_RANGE_COUNT) {
+    if (percents.isEmpty()
+        || percents.size() > MAX_PERCENT_COUNT
+        || percents.getFirst() < 0
+        || percents.getLast() > 100) {
       throw createError(
-          "[ranges] of [%s] must have 1 to %d entries, got %d",
-          name, MAX_RANGE_COUNT, ranges.size());
+          "[percents] of [%s] must have 1 to %d numbers from 0 to 100, got %.200s",
+          name, MAX_PERCENT_COUNT, percents);
     }
-    ranges.sort(
-        Comparator.<Interval>comparingDouble(range -> range.from().number())
-            .thenComparingDouble(range -> range.to().number()));
-    return children ->
-        new Aggregation.Range(
+    Aggregation percentiles =
+        new Aggregation.Percentiles(
             name,
-            options.requireField(name),
-            ranges,
+            options.requireField("percentiles"),
+            percents,
             options.keyed,
             options.missing,
-            measure,
-            children);
-  }
-
-  private Interval readInterval() {
-    String bucketKey = null;
-    Aggregation.Bound from = new Aggregation.Bound(Double.NEGATIVE_INFINITY, null);
-    Aggregation.Bound to = new Aggregation.Bound(Double.POSITIVE_INFINITY, null);
-    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-      switch (key) {
-        case "key" -> bucketKey = cursor.isNull() ? null : cursor.readString();
-        case "from" -> from = cursor.isNull() ? from : readBound();
-        case "to" -> to = cursor.isNull() ? to : readBound();
-        default -> throw rejectField("ranges", key);
-      }
-    }
-    return new Interval(bucketKey, from, to);
-  }
-
-  private Aggregation.Bound readBound() {
-    return new Aggregation.Bound(
-        cursor.readDouble(),
-        Scalar.read(cursor) instanceof Scalar.Text text ? text.asText() : null);
+            method + "_percentiles");
+    return _ -> percentiles;
   }
 
   private Builder readHistogram(String name) {

@@ -33,33 +33,57 @@ final class DateHistogramParser {
   private Aggregation.DateBounds hardBounds = extendedBounds;
   private List<BucketOrderParser.Criterion> order = List.of();
 
-  /** Reads the options. */
   DateHistogramParser(JsonCursor cursor) {
     this.cursor = cursor;
+  }
+
+  void readOptions() {
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "field" -> field = cursor.readString();
-        case "format" -> format = cursor.readString();
+
         case "missing" -> missing = Scalar.read(cursor);
-        case "calendar_interval", "fixed_interval", "interval" -> interval = readInterval(key);
-        case "time_zone" -> zone = readZone();
-        case "offset" -> offsetMillis = readOffsetMillis();
+
         case "min_doc_count" -> minDocCount = cursor.readInt(0, Integer.MAX_VALUE);
         case "keyed" -> keyed = cursor.readBoolean();
         case "extended_bounds" -> extendedBounds = readBounds(key);
         case "hard_bounds" -> hardBounds = readBounds(key);
         case "order" -> order = BucketOrderParser.readCriteria(cursor);
-        default -> throw rejectField(TYPE, key);
+        default -> {
+          if (!tryReadKeyOption(key)) {
+            throw rejectField(TYPE, key);
+          }
+        }
       }
     }
   }
 
+  /** Reads an option that defines or formats the keys. Returns false if {@code key} is another. */
+  boolean tryReadKeyOption(String key) {
+    switch (key) {
+      case "format" -> format = cursor.readString();
+      case "calendar_interval", "fixed_interval", "interval" -> interval = readInterval(key);
+      case "time_zone" -> zone = readZone(cursor);
+      case "offset" -> offsetMillis = readOffsetMillis();
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  CompositeSource.Grouping.DateHistogram buildGrouping() {
+    Interval length = require(interval, TYPE, "calendar_interval or fixed_interval");
+    return new CompositeSource.Grouping.DateHistogram(
+        new DateRounding(length.length(), length.unit(), zone, offsetMillis), format);
+  }
+
   Aggregation buildAggregation(String name, List<Aggregation> children) {
-    Interval required = require(interval, TYPE, "calendar_interval or fixed_interval");
+
     return new Aggregation.DateHistogram(
         name,
         require(field, TYPE, "field"),
-        new DateRounding(required.length(), required.unit(), zone, offsetMillis),
+        buildGrouping().rounding(),
         format,
         minDocCount,
         extendedBounds,
@@ -99,7 +123,7 @@ final class DateHistogramParser {
     return new Interval(millis, ChronoUnit.MILLIS);
   }
 
-  private ZoneId readZone() {
+  static ZoneId readZone(JsonCursor cursor) {
     try {
       return ZoneId.of(cursor.readString()).normalized();
     } catch (DateTimeException e) {

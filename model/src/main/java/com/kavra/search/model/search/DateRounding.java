@@ -24,6 +24,16 @@ public record DateRounding(long length, ChronoUnit unit, ZoneId zone, long offse
   /** The epoch is a Thursday, and weeks start on Monday. */
   private static final int EPOCH_DAY_OF_WEEK = 3;
 
+  /**
+   * About 285,000 years. A numeric field can hold more, which date arithmetic would overflow on.
+   */
+  private static final long MAX_MILLIS = 1L << 53;
+
+  /** Returns the nearest instant that can be rounded. */
+  public static long clampMillis(long epochMillis) {
+    return Math.clamp(epochMillis, -MAX_MILLIS, MAX_MILLIS);
+  }
+
   /** Returns the start of the interval that contains an instant, both in epoch milliseconds. */
   public long roundDown(long epochMillis) {
     long millis = epochMillis - offsetMillis;

@@ -174,7 +174,8 @@ final class ResultPhases {
                             ResumableTask.fromStep(
                                 () ->
                                     merger.reduceAggregations(
-                                        merged.withAggregations(resolver.getAggregations()))))
+                                        merged.withAggregations(resolver.getAggregations()),
+                                        context.nowMillis())))
                         .thenCompose(
                             aggregations -> fetchAggregatedHits(results, merged, aggregations))
                     : createResponse());

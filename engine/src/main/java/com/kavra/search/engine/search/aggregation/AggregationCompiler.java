@@ -1,12 +1,11 @@
 package com.kavra.search.engine.search.aggregation;
 
-import static java.util.Objects.requireNonNull;
-
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
@@ -16,6 +15,7 @@ import com.kavra.search.model.search.Aggregation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the aggregations of one request against a mapping, or throws a 400.
@@ -44,7 +44,8 @@ record AggregationCompiler(
       boolean hasDerivedBuckets =
           aggregation instanceof Aggregation.Terms
               || aggregation instanceof Aggregation.Histogram
-              || aggregation instanceof Aggregation.DateHistogram;
+              || aggregation instanceof Aggregation.DateHistogram
+              || aggregation instanceof Aggregation.Composite;
       FieldValues values = resolveValues(aggregation);
       AggregationCompiler childCompiler = createChildCompiler(aggregation);
       plans.add(
@@ -110,7 +111,13 @@ record AggregationCompiler(
       case Aggregation.Histogram histogram ->
           (plan, budget, _) ->
               new HistogramAggregator(plan, histogram, budget, queries.getFeatureVersion());
-      case Aggregation.Range range -> (plan, budget, _) -> new RangeAggregator(plan, range, budget);
+      case Aggregation.Range range ->
+          (plan, budget, _) -> new RangeAggregator(plan, range, queries.getNowMillis(), budget);
+      case Aggregation.Percentiles _ ->
+          (plan, budget, _) -> new PercentilesAggregator(plan, budget);
+      case Aggregation.Composite composite ->
+          CompositeAggregator.compileFactory(
+              composite, name -> fallbackFields.findField(mapping, name), queries.getNowMillis());
       case Aggregation.DateHistogram histogram ->
           DateHistogramAggregator.compileFactory(histogram, values, queries.getNowMillis());
       case Aggregation.Nested _ -> NestedAggregator::new;
@@ -140,20 +147,29 @@ record AggregationCompiler(
     };
   }
 
+  private FieldValues resolveRangeValues(Aggregation.Range range, @Nullable FieldMapping field) {
+    return switch (range.scale()) {
+      case Aggregation.RangeScale.Numbers _ ->
+          FieldValues.resolve(field, range.field(), range.missing());
+      case Aggregation.RangeScale.Dates dates ->
+          FieldValues.resolveDates(field, range.field(), dates.format())
+              .withMissingDate(range.missing(), range, dates.zone(), queries.getNowMillis());
+      case Aggregation.RangeScale.Distances(DistanceMeasure measure) -> {
+        FieldMapping points = queries.findPointField(range.field(), /* ignoresUnmapped= */ true);
+        yield FieldValues.measureDistances(points == null ? range.field() : points.name(), measure);
+      }
+    };
+  }
+
   private FieldValues resolveValues(Aggregation aggregation) {
     FieldMapping field = fallbackFields.findField(mapping, aggregation.field());
     FieldValues values =
         switch (aggregation) {
           case Aggregation.Terms terms ->
               FieldValues.resolveTerms(field, terms.field(), terms.missing());
-          case Aggregation.Range range when range.measure() != null -> {
-            FieldMapping points =
-                queries.findPointField(range.field(), /* ignoresUnmapped= */ true);
-            yield FieldValues.measureDistances(
-                points == null ? range.field() : points.name(), requireNonNull(range.measure()));
-          }
-          case Aggregation.Range range ->
-              FieldValues.resolve(field, range.field(), range.missing());
+          case Aggregation.Range range -> resolveRangeValues(range, field);
+          case Aggregation.Percentiles percentiles ->
+              FieldValues.resolve(field, percentiles.field(), percentiles.missing());
           case Aggregation.Histogram histogram ->
               FieldValues.resolve(field, histogram.field(), histogram.missing());
           case Aggregation.Metric metric ->
@@ -163,8 +179,16 @@ record AggregationCompiler(
                   ? FieldValues.resolveTerms(field, cardinality.field(), cardinality.missing())
                   : FieldValues.resolve(field, cardinality.field(), cardinality.missing());
           case Aggregation.DateHistogram histogram ->
-              DateHistogramAggregator.resolveValues(histogram, field, queries.getNowMillis());
-          case Aggregation.SingleBucket _, Aggregation.Filters _, Aggregation.TopHits _ ->
+              FieldValues.resolveDates(field, histogram.field(), histogram.format())
+                  .withMissingDate(
+                      histogram.missing(),
+                      histogram,
+                      histogram.rounding().zone(),
+                      queries.getNowMillis());
+          case Aggregation.SingleBucket _,
+              Aggregation.Filters _,
+              Aggregation.TopHits _,
+              Aggregation.Composite _ ->
               FieldValues.resolve(null, "", null);
         };
     boolean acceptsKeywords =

@@ -1,19 +1,9 @@
 package com.kavra.search.engine.search.aggregation;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.math.LongMath;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
-import com.kavra.search.engine.search.result.ValueFormat;
-import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.mapping.DateFormat;
-import com.kavra.search.model.mapping.DateMath;
 import com.kavra.search.model.mapping.EncodedRange;
-import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.FieldOptions;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.DateRounding;
@@ -23,16 +13,9 @@ import java.math.RoundingMode;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Keys a date by the start of its interval. */
 final class DateHistogramAggregator extends KeyedAggregator {
-  private static final int MAX_FORMAT_LENGTH = 256;
-
-  /**
-   * About 285,000 years. A numeric field can hold more, which date arithmetic would overflow on.
-   */
-  private static final long MAX_MILLIS = 1L << 53;
 
   private static final int MAX_SPAN_COUNT = 16_384;
   private static final int SPAN_BYTES = 24;
@@ -65,46 +48,6 @@ final class DateHistogramAggregator extends KeyedAggregator {
         LongMath.log2(1 + definition.rounding().estimateIntervalMillis() / 16, RoundingMode.FLOOR);
   }
 
-  /** Returns the field's values with the format of the keys, or throws a 400. */
-  static FieldValues resolveValues(
-      Aggregation.DateHistogram definition, @Nullable FieldMapping field, long nowMillis) {
-    FieldValues values = FieldValues.resolve(field, definition.field(), null);
-    ValueFormat fieldFormat = values.format();
-    String pattern =
-        requireNonNullElse(
-            definition.format(),
-            fieldFormat.kind() == ValueFormat.Kind.DATE
-                ? fieldFormat.datePattern()
-                : DateFormat.DEFAULT_PATTERN);
-    try {
-      checkArgument(
-          pattern.length() <= MAX_FORMAT_LENGTH,
-          "it has more than %s characters",
-          MAX_FORMAT_LENGTH);
-      DateFormat.forPattern(pattern);
-    } catch (IllegalArgumentException e) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "invalid [format] of aggregation [%s]: %s", definition.name(), e.getMessage());
-    }
-    Scalar missing =
-        definition.missing() == null
-            ? null
-            : new Scalar.Integral(
-                parseDate(
-                    new Scalar.Text(definition.missing().asText()),
-                    definition,
-                    pattern,
-                    nowMillis));
-    // The missing value is in milliseconds by now, whatever the format of the field is.
-    FieldMapping readField =
-        values.isUnmapped() || values.field().type() == FieldType.DATE
-            ? new FieldMapping(
-                0, values.field().name(), FieldType.LONG, FieldOptions.DEFAULTS, null)
-            : values.field();
-    return new FieldValues(
-        values.storedField(), readField, new ValueFormat(ValueFormat.Kind.DATE, pattern), missing);
-  }
-
   static AggregationPlan.Factory compileFactory(
       Aggregation.DateHistogram definition, FieldValues values, long nowMillis) {
     // A bound names an interval as it is before the offset shifts it.
@@ -113,7 +56,8 @@ final class DateHistogramAggregator extends KeyedAggregator {
         bound ->
             rounding
                 .withoutOffset()
-                .roundDown(parseDate(bound, definition, values.format().datePattern(), nowMillis));
+                .roundDown(
+                    values.format().parseDate(bound, definition, rounding.zone(), nowMillis));
     long[] extendedKeys =
         Stream.of(definition.extendedBounds().min(), definition.extendedBounds().max())
             .filter(Objects::nonNull)
@@ -131,8 +75,7 @@ final class DateHistogramAggregator extends KeyedAggregator {
 
   @Override
   int getKeyId(long value) {
-    long millis =
-        Math.clamp((long) plan.values().field().decodeValue(value), -MAX_MILLIS, MAX_MILLIS);
+    long millis = DateRounding.clampMillis((long) plan.values().field().decodeValue(value));
     long span = millis >> spanShift;
     int keyId = keyIdsBySpan.getOrDefault(span, UNKNOWN);
     if (keyId >= EXCLUDED) {
@@ -161,28 +104,5 @@ final class DateHistogramAggregator extends KeyedAggregator {
       getOrCreateBucket(parent, keys.getOrAssignId(key));
     }
     return buildHistogram(parent, definition.minDocCount(), isOnlyResult);
-  }
-
-  private static long parseDate(
-      Scalar date, Aggregation.DateHistogram definition, String pattern, long nowMillis) {
-    try {
-      if (date instanceof Scalar.Text && !date.asText().startsWith("now")) {
-        DateFormat.checkWeekBasedYear(pattern);
-      }
-      long millis =
-          date instanceof Scalar.Integral(long value)
-              ? value
-              : DateMath.evaluate(
-                  date.asText(),
-                  DateFormat.withWeekDates(pattern),
-                  /* roundUp= */ false,
-                  nowMillis,
-                  definition.rounding().zone());
-      return Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS);
-    } catch (IllegalArgumentException e) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "invalid date [%s] in aggregation [%s]: %s",
-          date.asText(), definition.name(), e.getMessage());
-    }
   }
 }

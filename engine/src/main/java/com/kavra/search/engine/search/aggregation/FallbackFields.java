@@ -7,6 +7,7 @@ import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.ObjectMapping;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.model.search.CompositeSource;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
 import java.util.Comparator;
@@ -93,7 +94,9 @@ public record FallbackFields(List<FieldMapping> fields) {
         .flatMap(
             aggregation ->
                 Stream.concat(
-                    Stream.of(aggregation.field()),
+                    aggregation instanceof Aggregation.Composite composite
+                        ? composite.sources().stream().map(CompositeSource::field)
+                        : Stream.of(aggregation.field()),
                     streamFieldNames(aggregation.subAggregations())));
   }
 }

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.aggregation;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Doubles;
 import com.kavra.search.engine.search.cache.LeafContext;
@@ -10,10 +11,13 @@ import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.geo.DistanceMeasure;
+import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.query.Scalar;
+import com.kavra.search.model.search.Aggregation;
+import java.time.ZoneId;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongToDoubleFunction;
@@ -36,6 +40,8 @@ public record FieldValues(
     ValueFormat format,
     @Nullable Scalar missing,
     @Nullable DistanceMeasure measure) {
+  private static final int MAX_FORMAT_LENGTH = 256;
+
   private static final Set<String> METADATA_FIELDS =
       Set.of(
           "_id",
@@ -112,6 +118,50 @@ public record FieldValues(
     FieldMapping distances =
         new FieldMapping(0, fieldName, FieldType.DOUBLE, FieldOptions.DEFAULTS, null);
     return new FieldValues(distances, distances, ValueFormat.forField(distances), null, measure);
+  }
+
+  /**
+   * Returns the values as dates in {@code format}, or else in that of the field, or throws a 400.
+   */
+  static FieldValues resolveDates(
+      @Nullable FieldMapping field, String fieldName, @Nullable String format) {
+    FieldValues values = resolve(field, fieldName, null);
+    String pattern =
+        requireNonNullElse(
+            format,
+            values.format.kind() == ValueFormat.Kind.DATE
+                ? values.format.datePattern()
+                : DateFormat.DEFAULT_PATTERN);
+    try {
+      checkArgument(
+          pattern.length() <= MAX_FORMAT_LENGTH,
+          "it has more than %s characters",
+          MAX_FORMAT_LENGTH);
+      DateFormat.forPattern(pattern);
+    } catch (IllegalArgumentException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "invalid [format] of the aggregation of [%s]: %s", fieldName, e.getMessage());
+    }
+    // A missing value is in milliseconds, whatever the format of the field is.
+    FieldMapping readField =
+        values.isUnmapped() || values.field.type() == FieldType.DATE
+            ? new FieldMapping(0, values.field.name(), FieldType.LONG, FieldOptions.DEFAULTS, null)
+            : values.field;
+    return new FieldValues(
+        values.storedField, readField, new ValueFormat(ValueFormat.Kind.DATE, pattern), null);
+  }
+
+  /** Returns a result of {@link #resolveDates} with the {@code missing} of {@code aggregation}. */
+  FieldValues withMissingDate(
+      @Nullable Scalar date, Aggregation aggregation, ZoneId zone, long nowMillis) {
+    return date == null
+        ? this
+        : new FieldValues(
+            storedField,
+            field,
+            format,
+            new Scalar.Integral(
+                format.parseDate(new Scalar.Text(date.asText()), aggregation, zone, nowMillis)));
   }
 
   boolean isUnmapped() {

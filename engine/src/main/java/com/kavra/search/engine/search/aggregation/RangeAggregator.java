@@ -9,6 +9,7 @@ import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.Arrays;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.ToDoubleFunction;
 
 /** Has one bucket for each range and parent bucket. */
 final class RangeAggregator extends BucketAggregator {
@@ -19,20 +20,23 @@ final class RangeAggregator extends BucketAggregator {
   /** For each range, the document and parent of its last row, so that it counts a document once. */
   private final long[] lastRows;
 
-  RangeAggregator(AggregationPlan plan, Aggregation.Range definition, BucketBudget budget) {
+  RangeAggregator(
+      AggregationPlan plan, Aggregation.Range definition, long nowMillis, BucketBudget budget) {
     super(plan, budget);
     // Rounded like the bounds of a range query, so that a bucket counts what that query matches.
     DoubleUnaryOperator rounding = plan.values().storedField()::roundToPrecision;
+    ToDoubleFunction<Aggregation.Bound> parser =
+        bound -> plan.values().format().parseBound(definition, bound, nowMillis);
     lowerBounds =
         definition.ranges().stream()
             .map(Aggregation.Interval::from)
-            .mapToDouble(plan.values().format()::parseBound)
+            .mapToDouble(parser)
             .map(rounding)
             .toArray();
     upperBounds =
         definition.ranges().stream()
             .map(Aggregation.Interval::to)
-            .mapToDouble(plan.values().format()::parseBound)
+            .mapToDouble(parser)
             .map(rounding)
             .toArray();
     lastRows = new long[lowerBounds.length];

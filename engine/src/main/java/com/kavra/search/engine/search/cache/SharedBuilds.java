@@ -68,7 +68,9 @@ final class SharedBuilds {
     if (known != null && known.state() == Future.State.SUCCESS) {
       return (V) known.resultNow();
     }
-    if (known != null && known.isDone() && known.exceptionNow() instanceof KavraException refusal) {
+    if (known != null
+        && known.state() == Future.State.FAILED
+        && known.exceptionNow() instanceof KavraException refusal) {
       throw new KavraException(refusal.getType(), refusal.getMessage());
     }
     CurrentTask.pollPreemption();

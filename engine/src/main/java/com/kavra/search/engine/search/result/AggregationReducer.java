@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.result;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import com.kavra.search.engine.search.result.AggregationResult.Bucket;
 import com.kavra.search.engine.search.result.AggregationResult.FilterResult;
 import com.kavra.search.engine.search.result.AggregationResult.HistogramResult;
@@ -13,9 +14,12 @@ import com.kavra.search.engine.search.result.PartialAggregation.PartialBucket;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
+import com.kavra.search.model.search.CompositeSource;
 import com.kavra.search.model.search.DateRounding;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.CurrentTask;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,7 +35,12 @@ import java.util.stream.Stream;
  * ones. An instance serves one response, whose buckets it counts.
  */
 final class AggregationReducer {
+  private final long nowMillis;
   private long bucketCount;
+
+  AggregationReducer(long nowMillis) {
+    this.nowMillis = nowMillis;
+  }
 
   static List<PartialAggregation> createEmpty(List<Aggregation> aggregations) {
     List<PartialAggregation> partials = new ArrayList<>(aggregations.size());
@@ -42,6 +51,7 @@ final class AggregationReducer {
                 new PartialAggregation.Metric(ValueFormat.UNMAPPED, ValueSummary.EMPTY);
             case Aggregation.Cardinality cardinality ->
                 new PartialAggregation.Distinct(new DistinctCounter(cardinality.exactLimit()));
+            case Aggregation.Percentiles _ -> new ValueDistribution(ValueFormat.UNMAPPED);
             case Aggregation.TopHits topHits -> BucketHits.createEmpty(topHits.options());
             default -> new Buckets(ValueFormat.UNMAPPED, 0, List.of());
           });
@@ -62,6 +72,12 @@ final class AggregationReducer {
     return switch (aggregation) {
       case Aggregation.Metric metric ->
           new MetricResult(metric.name(), metric.type(), partial.format(), getSummary(partial));
+      case Aggregation.Percentiles percentiles ->
+          new AggregationResult.PercentilesResult(
+              percentiles,
+              partial.format(),
+              ((ValueDistribution) partial).computePercentiles(percentiles.percents()));
+      case Aggregation.Composite composite -> reduceComposite(composite, (Buckets) partial);
       case Aggregation.Terms terms -> reduceTerms(terms, (Buckets) partial);
       case Aggregation.Histogram histogram -> reduceHistogram(histogram, (Buckets) partial);
       case Aggregation.Range range -> reduceRange(range, (Buckets) partial);
@@ -129,6 +145,43 @@ final class AggregationReducer {
       buckets.add(createBucket(terms, partial.format(), bucket.key(), bucket));
     }
     return new TermsResult(terms.name(), partial.format(), otherDocCount, buckets);
+  }
+
+  private AggregationResult reduceComposite(Aggregation.Composite composite, Buckets partial) {
+    List<CompositeSource> sources = composite.sources();
+    List<PartialBucket> page =
+        partial.buckets().stream()
+            .collect(
+                Comparators.least(
+                    composite.size(),
+                    Comparator.comparing(PartialBucket::key, new CompositeOrder(sources))));
+    addBuckets(composite, page.size());
+    List<Bucket> buckets = new ArrayList<>(page.size());
+    for (PartialBucket bucket : page) {
+      List<SortValue> key =
+          Streams.zip(
+                  sources.stream(),
+                  ((SortValue.OfTuple) bucket.key()).values().stream(),
+                  AggregationReducer::formatKey)
+              .toList();
+      buckets.add(
+          new Bucket(
+              new SortValue.OfTuple(key),
+              null,
+              bucket.docCount(),
+              reduceChildren(composite, bucket)));
+    }
+    return new AggregationResult.CompositeResult(
+        composite.name(), sources.stream().map(CompositeSource::name).toList(), buckets);
+  }
+
+  private static SortValue formatKey(CompositeSource source, SortValue key) {
+    return source.grouping() instanceof CompositeSource.Grouping.DateHistogram dates
+            && dates.format() != null
+            && key instanceof SortValue.OfLong(long millis)
+        ? new SortValue.OfString(
+            DateFormat.forPattern(dates.format()).formatMillis(millis, dates.rounding().zone()))
+        : key;
   }
 
   private HistogramResult reduceHistogram(Aggregation.Histogram histogram, Buckets partial) {
@@ -251,34 +304,45 @@ final class AggregationReducer {
   private RangeResult reduceRange(Aggregation.Range range, Buckets partial) {
     List<PartialBucket> partialBuckets = listIndexedBuckets(range, partial, range.ranges().size());
     ValueFormat format = partial.format();
+    ZoneId zone = ZoneOffset.UTC;
+    if (range.scale() instanceof Aggregation.RangeScale.Dates dates) {
+      zone = dates.zone();
+      // No shard has answered if the format is another.
+      format =
+          format.kind() == ValueFormat.Kind.DATE
+              ? format
+              : new ValueFormat(
+                  ValueFormat.Kind.DATE,
+                  Objects.requireNonNullElse(dates.format(), DateFormat.DEFAULT_PATTERN));
+    }
     List<RangeBucket> buckets = new ArrayList<>(partialBuckets.size());
     for (int i = 0; i < partialBuckets.size(); i++) {
       Aggregation.Interval interval = range.ranges().get(i);
-      double from = format.parseBound(interval.from());
-      double to = format.parseBound(interval.to());
+      double from = format.parseBound(range, interval.from(), nowMillis);
+      double to = format.parseBound(range, interval.to(), nowMillis);
       String key = interval.key();
       if (key == null) {
-        key = formatBound(format, from) + "-" + formatBound(format, to);
+        key = formatBound(format, from, zone) + "-" + formatBound(format, to, zone);
       }
       buckets.add(
           new RangeBucket(
               key,
               from,
-              format.formatValue(from),
+              format.formatValue(from, zone),
               to,
-              format.formatValue(to),
+              format.formatValue(to, zone),
               partialBuckets.get(i).docCount(),
               reduceChildren(range, partialBuckets.get(i))));
     }
     buckets.sort(
         Comparator.comparingDouble(RangeBucket::from).thenComparingDouble(RangeBucket::to));
-    return new RangeResult(range.name(), range.measure() != null, range.keyed(), buckets);
+    return new RangeResult(range.name(), range.scale().getTypeName(), range.keyed(), buckets);
   }
 
-  private static String formatBound(ValueFormat format, double bound) {
+  private static String formatBound(ValueFormat format, double bound, ZoneId zone) {
     return Double.isInfinite(bound)
         ? "*"
-        : Objects.requireNonNullElse(format.formatValue(bound), Double.toString(bound));
+        : Objects.requireNonNullElse(format.formatValue(bound, zone), Double.toString(bound));
   }
 
   /** Returns the buckets with keys 0 to {@code count - 1}, the empty ones included. */

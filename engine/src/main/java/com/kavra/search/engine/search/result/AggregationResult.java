@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.result;
 
 import com.google.common.collect.Lists;
+import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.Aggregation.MetricType;
 import com.kavra.search.model.search.SearchRequest;
 import java.util.List;
@@ -26,7 +27,9 @@ public sealed interface AggregationResult {
       case FiltersResult filters ->
           Lists.transform(filters.buckets(), FilterResult::subAggregations);
       case FilterResult filter -> List.of(filter.subAggregations());
-      case MetricResult _, CardinalityResult _, TopHitsResult _ -> List.of();
+      case CompositeResult composite ->
+          Lists.transform(composite.buckets(), Bucket::subAggregations);
+      case MetricResult _, PercentilesResult _, CardinalityResult _, TopHitsResult _ -> List.of();
     };
   }
 
@@ -66,12 +69,12 @@ public sealed interface AggregationResult {
     }
   }
 
-  /** A {@code range} or {@code geo_distance} aggregation. */
-  record RangeResult(String name, boolean hasDistances, boolean keyed, List<RangeBucket> buckets)
+  /** A {@code range}, {@code date_range} or {@code geo_distance} aggregation. */
+  record RangeResult(String name, String typeName, boolean keyed, List<RangeBucket> buckets)
       implements AggregationResult {
     @Override
     public String getTypeName() {
-      return hasDistances ? "geo_distance" : "range";
+      return typeName;
     }
   }
 
@@ -101,6 +104,36 @@ public sealed interface AggregationResult {
     @Override
     public String getTypeName() {
       return "top_hits";
+    }
+  }
+
+  /**
+   * A {@code composite} aggregation. Each key is a tuple with a value for each of {@code
+   * sourceNames}.
+   */
+  record CompositeResult(String name, List<String> sourceNames, List<Bucket> buckets)
+      implements AggregationResult {
+    @Override
+    public String getTypeName() {
+      return "composite";
+    }
+  }
+
+  /**
+   * A {@code percentiles} aggregation, with a value for each percent. They are NaN if the field has
+   * none.
+   */
+  record PercentilesResult(
+      Aggregation.Percentiles definition, ValueFormat format, List<Double> values)
+      implements AggregationResult {
+    @Override
+    public String name() {
+      return definition.name();
+    }
+
+    @Override
+    public String getTypeName() {
+      return definition.typeName();
     }
   }
 

@@ -15,7 +15,8 @@ public sealed interface PartialAggregation
     permits PartialAggregation.Metric,
         PartialAggregation.Distinct,
         PartialAggregation.Buckets,
-        BucketHits {
+        BucketHits,
+        ValueDistribution {
   Codec<PartialAggregation> CODEC = Codec.of(PartialAggregation::write, PartialAggregation::read);
 
   /** Returns how the values of the aggregated field are shown. */
@@ -28,7 +29,8 @@ public sealed interface PartialAggregation
     BUCKETS,
     METRIC,
     DISTINCT,
-    HITS
+    HITS,
+    DISTRIBUTION
   }
 
   /** The state of a metric aggregation. */
@@ -94,6 +96,7 @@ public sealed interface PartialAggregation
           new Metric(mergedFormat, metric.summary().merge(((Metric) other).summary()));
       case Distinct distinct ->
           new Distinct(distinct.counter().merge(((Distinct) other).counter()));
+      case ValueDistribution values -> values.mergeDistribution((ValueDistribution) other);
       case BucketHits hits -> hits.mergeHits((BucketHits) other);
       case Buckets left -> {
         Buckets right = (Buckets) other;
@@ -112,6 +115,8 @@ public sealed interface PartialAggregation
     for (PartialAggregation aggregation : aggregations) {
       if (aggregation instanceof Distinct(DistinctCounter counter)) {
         byteCount += counter.getMemoryBytes();
+      } else if (aggregation instanceof ValueDistribution values) {
+        byteCount += values.getMemoryBytes();
       } else if (aggregation instanceof BucketHits state) {
         byteCount += state.hits().stream().mapToLong(RankedHit::estimateMemoryBytes).sum();
       } else if (aggregation instanceof Buckets parent) {
@@ -188,6 +193,8 @@ public sealed interface PartialAggregation
               .writeDouble(summary.sumOfSquares().error())
               .writeDouble(summary.minimum())
               .writeDouble(summary.maximum());
+      case ValueDistribution values ->
+          ValueDistribution.CODEC.write(writer.writeEnum(Tag.DISTRIBUTION), values);
       case BucketHits hits -> BucketHits.CODEC.write(writer.writeEnum(Tag.HITS), hits);
       case Distinct(DistinctCounter counter) ->
           DistinctCounter.CODEC.write(writer.writeEnum(Tag.DISTINCT), counter);
@@ -218,6 +225,7 @@ public sealed interface PartialAggregation
               reader.readVarLong(),
               reader.readList(PartialAggregation::readBucket),
               new MissingBuckets(reader.readVarLong(), reader.readVarLong()));
+      case DISTRIBUTION -> ValueDistribution.CODEC.read(reader);
       case HITS -> BucketHits.CODEC.read(reader);
       case DISTINCT -> new Distinct(DistinctCounter.CODEC.read(reader));
       case METRIC ->

@@ -117,10 +117,11 @@ public final class ResultMerger {
   }
 
   /** Returns the finished aggregations of the result over all partitions. */
-  public List<AggregationResult> reduceAggregations(QueryResult result) {
+  public List<AggregationResult> reduceAggregations(QueryResult result, long nowMillis) {
     return request.aggregations().isEmpty()
         ? List.of()
-        : new AggregationReducer().reduceAll(request.aggregations(), result.aggregations());
+        : new AggregationReducer(nowMillis)
+            .reduceAll(request.aggregations(), result.aggregations());
   }
 
   /** Compares two values of {@code key}; the result is negative if {@code left} is first. */

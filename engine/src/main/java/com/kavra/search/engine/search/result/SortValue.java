@@ -1,8 +1,11 @@
 package com.kavra.search.engine.search.result;
 
+import com.google.common.collect.Comparators;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * A sort value of a hit, or the key of a bucket.
@@ -31,6 +34,12 @@ public sealed interface SortValue extends Comparable<SortValue> {
   /** The value of a keyword field, or {@code _id}. */
   record OfString(String value) implements SortValue {}
 
+  /** The key of a composite bucket. */
+  record OfTuple(List<SortValue> values) implements SortValue {}
+
+  /** The value of a boolean field in an {@link OfTuple}. */
+  record OfBoolean(boolean value) implements SortValue {}
+
   /** A keyword field without a value; JSON null in a response. */
   record Missing() implements SortValue {}
 
@@ -42,12 +51,20 @@ public sealed interface SortValue extends Comparable<SortValue> {
     if (this instanceof OfString(String left) && other instanceof OfString(String right)) {
       return compareByCodePoint(left, right);
     }
+    if (this instanceof OfTuple(List<SortValue> left)
+        && other instanceof OfTuple(List<SortValue> right)) {
+      return Comparators.<SortValue, SortValue>lexicographical(Comparator.naturalOrder())
+          .compare(left, right);
+    }
     int byType = Integer.compare(getTypeRank(this), getTypeRank(other));
     return byType != 0 ? byType : Double.compare(toDouble(), other.toDouble());
   }
 
   /** Returns about how much memory the value holds. */
   default long estimateMemoryBytes() {
+    if (this instanceof OfTuple(List<SortValue> values)) {
+      return 48 + values.stream().mapToLong(SortValue::estimateMemoryBytes).sum();
+    }
     return this instanceof OfString(String value) ? 56L + value.length() : 16;
   }
 
@@ -57,7 +74,8 @@ public sealed interface SortValue extends Comparable<SortValue> {
       case OfLong(long value) -> (double) value;
       case OfFloat(float value) -> value;
       case OfDouble(double value) -> value;
-      case OfString _, Missing _ -> Double.NaN;
+      case OfBoolean(boolean value) -> value ? 1 : 0;
+      case OfString _, Missing _, OfTuple _ -> Double.NaN;
     };
   }
 
@@ -83,6 +101,9 @@ public sealed interface SortValue extends Comparable<SortValue> {
       case OfDouble(double value) -> writer.writeByte(2).writeDouble(value);
       case OfString(String value) -> writer.writeByte(3).writeString(value);
       case Missing _ -> writer.writeByte(4);
+      case OfTuple(List<SortValue> values) ->
+          writer.writeByte(5).writeList(values, SortValue::write);
+      case OfBoolean(boolean value) -> writer.writeByte(6).writeBoolean(value);
     }
   }
 
@@ -94,6 +115,8 @@ public sealed interface SortValue extends Comparable<SortValue> {
       case 2 -> new OfDouble(reader.readDouble());
       case 3 -> new OfString(reader.readString());
       case 4 -> new Missing();
+      case 5 -> new OfTuple(reader.readList(SortValue::read));
+      case 6 -> new OfBoolean(reader.readBoolean());
       default -> throw new IllegalArgumentException("unknown sort value tag " + tag);
     };
   }

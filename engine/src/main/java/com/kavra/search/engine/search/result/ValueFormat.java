@@ -1,9 +1,14 @@
 package com.kavra.search.engine.search.result;
 
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.mapping.DateFormat;
+import com.kavra.search.model.mapping.DateMath;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.model.search.DateRounding;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.Objects;
@@ -52,19 +57,26 @@ public record ValueFormat(Kind kind, String datePattern) {
 
   /** Returns the {@code _as_string} form of a finite date or boolean, and otherwise null. */
   public @Nullable String formatValue(double value) {
+    return formatValue(value, ZoneOffset.UTC);
+  }
+
+  @Nullable String formatValue(double value, ZoneId zone) {
     if (!Double.isFinite(value)) {
       return null;
     }
     return switch (kind) {
       case BOOLEAN -> Boolean.toString(value != 0);
-      case DATE -> DateFormat.forPattern(datePattern).formatMillis((long) value, ZoneOffset.UTC);
+      case DATE -> DateFormat.forPattern(datePattern).formatMillis((long) value, zone);
       case UNMAPPED, INTEGRAL, DECIMAL, KEYWORD -> null;
     };
   }
 
   /** Returns the value of a range's bound, or throws a 400. */
-  public double parseBound(Aggregation.Bound bound) {
+  public double parseBound(Aggregation.Range range, Aggregation.Bound bound, long nowMillis) {
     String text = bound.quotedText();
+    if (text != null && range.scale() instanceof Aggregation.RangeScale.Dates dates) {
+      return (double) parseDate(new Scalar.Text(text), range, dates.zone(), nowMillis);
+    }
     if (text == null || kind != Kind.DATE) {
       return bound.number();
     }
@@ -72,6 +84,28 @@ public record ValueFormat(Kind kind, String datePattern) {
     return format.matches(text)
         ? (double) format.parseMillis(text, /* roundUp= */ false)
         : bound.number();
+  }
+
+  /** Returns the milliseconds of a date in the request of {@code aggregation}, or throws a 400. */
+  public long parseDate(Scalar date, Aggregation aggregation, ZoneId zone, long nowMillis) {
+    try {
+      if (date instanceof Scalar.Text && !date.asText().startsWith("now")) {
+        DateFormat.checkWeekBasedYear(datePattern);
+      }
+      return DateRounding.clampMillis(
+          date instanceof Scalar.Integral(long value)
+              ? value
+              : DateMath.evaluate(
+                  date.asText(),
+                  DateFormat.withWeekDates(datePattern),
+                  /* roundUp= */ false,
+                  nowMillis,
+                  zone));
+    } catch (IllegalArgumentException e) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "invalid date [%s] in aggregation [%s]: %s",
+          date.asText(), aggregation.name(), e.getMessage());
+    }
   }
 
   ValueFormat merge(ValueFormat other) {

@@ -9,6 +9,8 @@ import com.kavra.search.engine.search.result.AggregationResult.MetricResult;
 import com.kavra.search.engine.search.result.AggregationResult.RangeBucket;
 import com.kavra.search.engine.search.result.AggregationResult.RangeResult;
 import com.kavra.search.engine.search.result.AggregationResult.TermsResult;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.engine.search.result.ValueSummary;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.Aggregation.MetricType;
@@ -92,7 +94,55 @@ record AggregationWriter(
           HitsWriter.writeBucketHits(
               json, format, response.getTopHits(top), search.request().innerHits());
       case MetricResult metric -> writeMetric(metric);
+      case AggregationResult.PercentilesResult percentiles -> writePercentiles(percentiles);
+      case AggregationResult.CompositeResult composite -> writeComposite(composite);
     }
+  }
+
+  private void writeComposite(AggregationResult.CompositeResult composite) {
+    if (!composite.buckets().isEmpty()) {
+      writeCompositeKey("after_key", composite.sourceNames(), composite.buckets().getLast());
+    }
+    writeBuckets(
+        composite.buckets(),
+        null,
+        bucket -> {
+          writeCompositeKey("key", composite.sourceNames(), bucket);
+          writeContent(bucket.docCount(), bucket.subAggregations());
+        });
+  }
+
+  private void writeCompositeKey(String name, List<String> sourceNames, Bucket bucket) {
+    json.writeObjectPropertyStart(name);
+    for (int i = 0; i < sourceNames.size(); i++) {
+      SearchResponseWriter.writeSortValue(
+          json.writeName(sourceNames.get(i)), ((SortValue.OfTuple) bucket.key()).values().get(i));
+    }
+    json.writeEndObject();
+  }
+
+  private void writePercentiles(AggregationResult.PercentilesResult result) {
+    List<Double> percents = result.definition().percents();
+    if (result.definition().keyed()) {
+      json.writeObjectPropertyStart("values");
+      for (int i = 0; i < percents.size(); i++) {
+        writePercentile(percents.get(i).toString(), result.values().get(i), result.format());
+      }
+      json.writeEndObject();
+      return;
+    }
+    json.writeArrayPropertyStart("values");
+    for (int i = 0; i < percents.size(); i++) {
+      json.writeStartObject().writeNumberProperty("key", percents.get(i));
+      writePercentile("value", result.values().get(i), result.format());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void writePercentile(String name, double value, ValueFormat valueFormat) {
+    json.writePOJOProperty(name, Double.isNaN(value) ? null : value);
+    writeOptionalString(name + "_as_string", valueFormat.formatValue(value));
   }
 
   /** Writes an array of buckets or, given {@code keyFunction}, an object. */

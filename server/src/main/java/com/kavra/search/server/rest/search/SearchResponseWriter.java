@@ -66,6 +66,9 @@ record SearchResponseWriter(
       case SortValue.OfDouble(double value) -> json.writeNumber(value);
       case SortValue.OfString(String value) -> json.writeString(value);
       case SortValue.Missing _ -> json.writeNull();
+      case SortValue.OfBoolean(boolean value) -> json.writeBoolean(value);
+      case SortValue.OfTuple _ ->
+          throw new IllegalArgumentException("a tuple needs the names of its values");
     }
   }
 
