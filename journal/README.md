@@ -1,0 +1,118 @@
+# Journal
+
+Each entry records a design decision, with the options that failed. Each `bug-*.md` records a bug that lost data, gave a wrong answer or stopped a node.
+[Open work](open-work.md) lists what is not done.
+
+## Benchmarks and capacity
+
+- [The baseline, and the comparison with OpenSearch](baseline.md)
+- [Benchmark design](benchmark-design.md)
+- [Capacity of the first release](capacity-of-first-release.md)
+- [Performance of the first release](performance-of-first-release.md)
+- [What the fixes of release 0.3.0 cost](cost-of-fixes.md)
+- [A load generator for two billion listings](distributed-benchmark.md)
+- [The first run with two billion listings](full-size.md)
+- [Bottlenecks that appeared with scale](scale-bottlenecks.md)
+- [What limits the main job over minutes](sustained-rate.md)
+- [One node under a full-size cluster's load](node-benchmark.md)
+- [Storefront pages](storefront.md)
+- [Isolation runs of version 0.1.0](isolation-runs.md)
+- [Collector pauses](pauses.md)
+
+## One shard's search
+
+- [Query execution](query-execution.md)
+- [Where a leaf search spends its time](leaf-search-cost.md)
+- [Postings format](postings-format.md)
+- [Block postings](block-postings.md)
+- [An index of co-occurring terms](cooccurrence-index.md)
+- [Ordering documents by topic](clustering.md)
+- [Search caches](search-caches.md)
+- [Sorting on a column that is being updated](sorting.md)
+- [Range filters on columns that are being updated](range-filters.md)
+- [Looking numbers up](numeric-lookups.md)
+- [The cost of a new fuzzy text](fuzzy-expansion.md)
+- [The search indexes on real titles](search-indexes-on-real-titles.md)
+
+## Search across shards
+
+- [Fan-out and exact cover](fan-out.md)
+- [Three round trips for a two-wave search](round-trips.md)
+- [Hedging](hedging.md)
+- [Read barrier](read-barrier.md)
+- [Cluster-wide term statistics](statistics.md)
+- [Exact terms aggregations over millions of values](terms-aggregation.md)
+- [Unreachable is not dead](unreachable-nodes.md)
+
+## Writes and storage
+
+- [The write path under sustained load](write-path.md)
+- [Write batching](write-batching.md)
+- [Bounding a log entry](write-budget.md)
+- [Write buffer](write-buffer.md)
+- [Retry state](retry-state.md)
+- [Id location](id-location.md)
+- [Columns](columns.md)
+- [Checkpoints of changed columns](column-deltas.md)
+- [Source store](source-store.md)
+- [Sources that are not in memory](source-reads.md)
+- [Speed of the write path](storage-speed.md)
+- [How many segments a shard keeps](merge-policy.md)
+- [One segment of 150M listings](large-merges.md)
+- [Checksums for ids and sources](segment-checksums.md)
+- [Checksums for postings](postings-checksums.md)
+- [Finding a missing fsync of a directory](directory-fsync.md)
+- [Damaged and hung disks](disk-faults.md)
+
+## Replication and recovery
+
+- [Replication library](replication-library.md)
+- [Removing Ratis](ratis-removal.md)
+- [Slow followers and log retention](slow-followers.md)
+- [Failover, cut links and packet loss](failover.md)
+- [Copying large files beside searches](file-copies.md)
+- [Membership and disk epochs](membership.md)
+- [Recovery from a lost majority](lost-majority.md)
+- [Replicas that differ went unnoticed](replica-comparison.md)
+- [Snapshots](snapshots.md)
+- [Feature versions and rolling upgrades](feature-versions.md)
+- [Transport](transport.md)
+
+## Layout and growth
+
+- [Placement](placement.md)
+- [Shard layout](shard-layout.md)
+- [Copies or partitions](copies-or-partitions.md)
+- [Search replicas](search-replicas.md)
+- [Growing under load](growth.md)
+- [The cutover protocol](cutover.md)
+- [Making growth cheap](partition-export.md)
+
+## Overload and node health
+
+- [The search scheduler](scheduler.md)
+- [Overload of the main job](overload.md)
+- [Request budgets](request-budgets.md)
+- [The limits on a node's heap](memory-limits.md)
+- [Taking a slow node out of service](node-health.md)
+- [Warming up a restarted node](restart-warm-up.md)
+- [Showing outages and slow searches](outage-visibility.md)
+- [Blocking calls on event loops](blocking-calls.md)
+- [The HTTP and JSON layer](http-layer.md)
+
+## Features and clients
+
+- [Checking compatibility with OpenSearch](api-compatibility.md)
+- [Assumptions about clients, load balancers and the platform](client-and-platform-assumptions.md)
+- [The features that shops send](shop-features.md)
+- [Nested fields](nested.md)
+- [Update scripts](update-scripts.md)
+- [Points in a column](geo-points.md)
+- [Composite and percentiles aggregations](composite-and-percentiles.md)
+- [What the importer may infer](importer.md)
+
+## Testing
+
+- [Simulation](simulation.md)
+- [Fault testing on real processes](fault-testing.md)
+- [Suspected bugs that did not appear](refuted-suspicions.md)
