@@ -68,3 +68,48 @@ The main job on 20M listings with a 5 GB heap: `--rate 1200 --seconds 1800`. Sim
 | Resident outside the heap and mapped files, MiB | 270 | 270 | 270 | 271 | 271 |
 
 The heap rose by 111 MiB while 4.3M updates were applied, and by 11 MiB over the last ten minutes.
+
+## Overload, floods and cold nodes under the rules of 0.3.0
+
+[Admission](admission.md) has replaced those rules.
+
+**Overload.** One node with one copy on 2 cores, a 3 GB heap and 1M listings, with `--scenario overload --seconds 15 --description-percent 10` and the load generator on 6 more cores.
+Each cell has four runs. In the first, a rate search found a peak of 3,772 searches a second. The second has `--rate 5431`, the highest peak that this layout has shown, and the last two `--rate 3772`. Only the fourth has the rules for compilation, and its generator had 3 cores.
+
+| Times the peak | Accepted / peak | p99 during the overload, ms | Recovery, s |
+|---|---|---|---|
+| 1.5 | 1.50, 0.92, 1.34, 1.36 | 79, 52, 64, 46 | 1, 1, 0, 0 |
+| 3 | 1.77, **0.85**, 1.61, 0.98 | 43, 46, 41, 57 | 1, 1, 1, 1 |
+| 10 | **0.46, 0.08, 0.20, 0.33** | **141, 1,950, 135, 750** | 1, **3**, 1, 1 |
+
+Four more runs at 10 times, on a contended host, accepted **0.01 to 0.53**. The node sent no error but 429. At 10 times, answering 429 saturates its one event loop: in the second run it refused 49,000 searches a second, and the generator had no free connection for another
+**87,059** (`not_sent`). Limit the rate in front of a node if clients can send over 20,000 requests a second for each of its cores.
+
+One run of `write-overload` with `--rate 80000` accepted 120,000, 239,000 and 145,000 updates a second at 1.5, 3 and 10 times that rate. The rest got 429, the
+worst second had a p99 of 1.1 s, and recovery took at most 1 s.
+
+**Other scenarios.** One run each of `bin/kavra bench`, with `--description-percent 10`, 6 cores for the nodes and 2 for the generator. There are three nodes with 3 or 4 GB heaps and 1M listings, unless a row says otherwise.
+No simple search or write failed, unless the row says so.
+
+| Options | Searches a second | Simple p99, ms | Other missed limits |
+|---|---|---|---|
+| `--scenario expensive-searches --expensive-percent 20 --listings 3000000 --rate 5000 --seconds 20` | 3,000 | 9, and 10 to 12 beside expensive searches; **1,294** in the first 6 s after the load, at 375 a second | Scans got **67%** of the free CPU. The phrases were too cheap to overload it. |
+| `--scenario backlog-drain --backlog 1000000 --heap 7g --rate 7000 --seconds 15` | 4,200 | 17; **193** during the title updates; **56** with the backlog; 31, or **1.8 times**, while it drained | The 30,000 title updates a second took the nodes to 5.3 cores, and **8,938** searches (6%) and **5,200** updates got 429. |
+| `--fault pause,kill --rate 4500 --seconds 10` | 4,500 | **69** and **283** in the worst 5 s | Writes waited up to **1 s** for an election. About **1,050** of 1.3M searches got 429 around the kills, which left 4 cores for a load that averaged 4.3. An earlier run at 4,000 had none. |
+| `stand-in-local --nodes 3 --peak-nodes 12 --final-nodes 4 --heap 768m`, with two added nodes paused and two killed for 10 s | 150 | 44; **70** in the worst 30 s | Write p99 of **72 ms**; the segment count grew |
+
+**Floods.** One node with 2 cores and 400,000 listings gets keyword searches that take half of its CPU, and floods of aggregations for 8 or 10 s each. A process's first flood also costs it
+most of a core for compilation, and thousands of new connections.
+
+| Flood | Keyword searches a second | Refused | Their p99, ms |
+|---|---|---|---|
+| The first: 800 price histograms a second | 3,500 | 0 | **392** |
+| The same in 5 and 20 shapes, afterwards | 3,500 | 0 | 15, **54** |
+| The first: 1,600 aggregations a second in 40 shapes; two runs | 3,501, 2,753 | 0 | **2,254, 2,681** |
+
+Without a flood, three nodes deferred no task of the main job in 6 minutes at up to 4,500 searches a second. In other runs a node deferred up to 9 in its first 20 s, and up to 5 beside a write backlog.
+
+**A cold node** of 2 cores queues its first seconds of traffic. After a restart with 400,000 listings it answered 500, 1,000 and 2,000 keyword searches a second without a 429, at a p99 of **4 to 6 s**.
+At 4,000, which later takes half of its CPU, it refused **half** of those of the first 12 s. Beside 400 histograms a second it accepted 300 keyword searches a second, and refused **half** of 1,000; beside 1,200 it refused **40%** of 100.
+That last case depends on the CPU that the node gets: in four more runs of 12 s it twice refused none, at a p99 of **3 s**, and **86%** and **96%** while builds saturated its cores ([causes](bug-cold-node-sheds-searches.md#still-open)).
+With 1M listings it accepted the main job at 283 and then 566 searches a second, and refused **262** as that tripled over the next 12 s. Raise the traffic of a cluster that has served no search gradually, over about a minute.

@@ -395,6 +395,19 @@ class FanOutTest {
   }
 
   @Test
+  void refusalOfOneCostDoesNotRejectTheNextRead() {
+    cluster.nodes.forEach(node -> node.refusesOneCost = true);
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      reads.add(coordinator.read(1, TIMEOUT));
+    }
+    reads.forEach(read -> assertThat(waitForFailure(read)).isEqualTo(ErrorType.BUSY));
+    cluster.nodes.forEach(node -> node.refusesOneCost = false);
+
+    readAndCheck(coordinator);
+  }
+
+  @Test
   void rejectsBeforeTheFanOutOnceAllReplicasAreKnownToBeOverloaded() {
     cluster.nodes.subList(3, 6).forEach(node -> node.overloaded = true);
     List<CompletableFuture<?>> reads = new ArrayList<>();

@@ -60,6 +60,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   Duration barrierDelay = Duration.ofMillis(1);
   Duration sliceDelay = Duration.ofMillis(1);
   boolean overloaded;
+  boolean refusesOneCost;
   boolean completesTasksAtOnce;
   Duration overloadDelay = Duration.ofMillis(40);
   boolean coordinatesExpensiveReads;
@@ -194,13 +195,18 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   }
 
   @Override
+  public boolean shouldShedLoad(int shape) {
+    return overloaded || refusesOneCost;
+  }
+
+  @Override
   public boolean shouldShedLoad() {
     return overloaded;
   }
 
   @Override
   public long estimateQueueDelayNanos() {
-    return overloaded ? overloadDelay.toNanos() : 0;
+    return overloaded || refusesOneCost ? overloadDelay.toNanos() : 0;
   }
 
   @Override

@@ -1,0 +1,97 @@
+# One model for admission
+
+## Problem
+
+Release 0.3.0 had a detector for each failure seen so far: one shape's flood, several shapes' flood, surging shapes, a cold process, allowances for demotion.
+New cases kept appearing. A sale's 1 ms searches were deferred for being frequent. A re-import failed a quarter of all searches. Near saturation, a large
+node's p99 was 333 ms against a queue target of 20.
+
+## Searches
+
+Priority by used CPU time alone cannot isolate a flood: at 20 times the capacity in 2 ms searches, a first slice of 0.1 ms each takes all of it. So the cost has to be
+predicted, and the measured mean of a shape does that. We did not build the variant without prediction.
+
+`PolicyComparison` runs the real queues in simulated time, with one seed. Commit 9593f5274 has every candidate behind a system property. A cell is
+p99 of the answered searches in ms / % refused / % answered within 50 ms. The large shard has 24 workers and a pause of 15 ms each second; the other rows have 2 workers.
+
+| Traffic | 0.3.0 | **Chosen** | Oldest first | Cheapest first | Weight 4 | Always weighted | No newest-first |
+|---|---|---|---|---|---|---|---|
+| Large shard at load 0.9 | 14 / 0 / 100 | 16 / 0 / 100 | 16 / 0 / 100 | 16 / 0 / 100 | 16 / 0 / 100 | 14 / 0 / 100 | 16 / 0 / 100 |
+| Large shard at load 0.97 | 55 / 0 / 99 | 26 / 0 / 100 | 29 / 0 / 100 | 18 / 0 / 100 | 20 / 0 / 100 | 35 / 0 / 100 | 26 / 0 / 100 |
+| Large shard at load 1.2 | 211 / 2 / 95 | 32 / 3 / 97 | 37 / 17 / 82 | 22 / 2 / 98 | 43 / 3 / 96 | 32 / 3 / 96 | 32 / 3 / 97 |
+| Large shard at load 3.0 | 308 / 57 / 36 | 31 / 25 / 74 | 175 / 64 / 32 | 20 / 22 / 77 | 80 / 33 / 66 | 30 / 25 / 74 | 30 / 25 / 74 |
+| Light at load 3.0 | 22 / 67 / 33 | 22 / 67 / 33 | 22 / 67 / 33 | 22 / 67 / 33 | 22 / 67 / 33 | 22 / 67 / 33 | 22 / 67 / 33 |
+| Light at load 10.0 | 22 / 90 / 10 | 22 / 90 / 10 | 22 / 90 / 10 | 22 / 90 / 10 | 22 / 90 / 10 | 22 / 90 / 10 | 22 / 90 / 10 |
+| Light beside a flood of 1.0 ms | 36 / 0 / 99 | 2 / 0 / 100 | 636 / 48 / 49 | 2 / 0 / 100 | 2 / 0 / 100 | 2 / 0 / 100 | 2 / 0 / 100 |
+| Light beside a flood of 3.0 ms | 47 / 0 / 99 | 3 / 0 / 100 | 708 / 86 / 8 | 2 / 0 / 100 | 4 / 0 / 100 | 3 / 0 / 100 | 3 / 0 / 100 |
+| Light beside a flood of 30.0 ms | 28 / 0 / 100 | 3 / 0 / 100 | 679 / 95 / 0 | 2 / 0 / 100 | 4 / 0 / 100 | 3 / 0 / 100 | 3 / 0 / 100 |
+| The 1 ms searches of a sale | 44 / 0 / 100 | 29 / 0 / 100 | 237 / 1 / 84 | 24 / 0 / 100 | 42 / 0 / 100 | 13 / 0 / 100 | 29 / 0 / 100 |
+| Light, twice as slow while compiling | 1,194 / 0 / 41 | 4,146 / 0 / 79 | 1,194 / 0 / 41 | 5,189 / 0 / 82 | 3,070 / 0 / 76 | 4,146 / 0 / 79 | 1,194 / 0 / 41 |
+
+- **Oldest first** has the levels and their shedding, but no priority. Floods then refuse light searches.
+- **Cheapest first** wins nearly every row, but gives costlier levels nothing during an overload. A tenth of the time for the oldest tasks costs about 10 ms; a fifth (**weight 4**) misses 50 ms.
+- **Always weighted** omits the plain order below 20 ms. It is better in the sale, and worse near saturation, where the costly levels absorb the whole backlog. A search over many shards waits for those.
+- **Newest first** on a late backlog doubles the answers in time while code is slow, and triples the p99. With a bounded pool of connections the gain disappears, since the late requests hold them all.
+
+The simulation does not reproduce the sale's failure under 0.3.0. It does reproduce the long tail above saturation.
+
+### What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| Estimating a level's delay as its work divided by all workers, as 0.3.0 did | p99 of 157 and 229 ms at loads 1.2 and 3, with weight 4: a level gets only a share of the workers | Its length times the measured interval between its starts: 43 and 80 ms |
+| No shedding while the JIT compiler is busy | On contended cores that lasted minutes, with a median of 3 s | At most 10 s |
+| Only the compiler tells that a process is cold | A new process refused searches in its first seconds, probably because compilation time counts only when it ends | The first 8,192 tasks count too |
+| A level's refusal used the node's `OVERLOADED` reply | The coordinator then spared the whole node: 5 to 17% of keyword searches got 429 beside a flood of facets | That reply has a queue delay of 0, which is valid for 0.3.0 too |
+
+We first blamed the last failure on costs measured in a cold process, and made the mean of a rare shape follow its latest samples. That changed nothing there, and stayed.
+
+Queues for each worker are gone. A shard's id now selects only the worker to wake.
+
+### The three known issues
+
+Searches that cannot all finish are now evicted by the expensive queue's backlog against their deadline. The simulation had counted a demoted task as finished, and now runs it.
+Uncompiled light searches stay in a cheaper level than an equally uncompiled flood. A cold process may queue 32,768 tasks for 10 s, but a coordinator still refuses its 16,385th read,
+which the simulation leaves out. Only a warm-up makes those searches fast.
+
+## Batch writes
+
+Kernel priorities cannot help: the writer must outrank searches, because they wait for it. CPU charges cannot either, since the cost arises on other nodes. So the coordinator paces chunks by two
+signals that it has without a new message: its own searches' waits, and the chunks' latency, which includes the queues of the leader and a majority. The leader does not reorder batches, as paced chunks leave it little to reorder.
+
+Client helpers retry 429 a few times or never, so pacing must finish each request within their timeouts. With chunks of a fixed 20 ms and a round trip of 200 ms, most of a
+request was still unsent at that deadline; a chunk now covers at least a round trip.
+
+## Real processes
+
+Three clusters ran side by side on one 32-core virtual machine, in two rounds with the builds swapped. [The docs](../docs/internals/scheduling.md#measured) have the command. The peak of 11,000 is from
+earlier runs of 0.3.0. "Before" has the rules of 0.3.0. All changes were measured together; the first three rows are mostly the pacer's, and the sale has no batch write.
+
+| Phase | Failed searches, %: before | After | Failed writes, %: before | Worst search p99, ms: before | After | Batch items a second: before | After |
+|---|---|---|---|---|---|---|---|
+| Re-import | 29, 23, 32 | 0 | 0, 25, 29 | 3,064, 485, 537 | 125, 22, 48 | 41,163, 38,965, 43,835 | 1,113, 1,401, 1,023 |
+| Repricing | 18, 17, 24 | 0 | 48, 38, 24 | 485, 668, 206 | 16, 21, 21 | 144,561, 131,862, 156,356 | 7,641, 20,693, 7,664 |
+| Write flood | 5, 8, 17 | 0 | 32, 28, 17 | 418, 594, 160 | 29, 195, 34 | 109,125, 114,734, 159,738 | 25,728, 20,115, 15,771 |
+| Sale, first burst | 29, 36, 32 | 0, 0.01, 0.48 | 0 | 1,327, 352, 242 | 369, 586, 1,679 | | |
+| Sale, second burst | 31, 32, 23 | 0 | 2.7, 0.9, 0 | 297, 631, 210 | 346, 57, 317 | | |
+| Indexing lag | 0, 0 | 0.06 | 1.1, 0 | 57, 34 | 76 | | |
+
+No ordinary write failed afterwards. Three runs lack the last row, because our time limit ended them. Its write p99 was 62 and 73 ms before, and 140 after.
+
+| One node at this multiple of 5,000 a second | Answered / 5,000: before | After | p99, ms: before | After |
+|---|---|---|---|---|
+| 1.5 | 1.42, 1.40 | 1.27, 1.24 | 71, 63 | 36, 68 |
+| 3 | 1.26, 1.17 | 1.41, 1.36 | 43, 82 | 43, 37 |
+| 10 | 0.37, 0.43 | 0.28, 0.42 | 438, 680 | 387, 264 |
+
+Admitting and running 46,000 empty tasks a second on 4 workers took 3.8, 4.0 and 4.0 µs of CPU each before, and 3.8, 4.2 and 3.9 after, on shared cores.
+That leaves out the hash of the body, which every sub-request now needs.
+
+## Open
+
+- **The re-import gets too little.** It ran near the rate that its deadlines force, with 4.7 of 6 cores busy. On one node of 3 cores at 2,400 searches a second it got 18,775 items a second, and repricing 80,233.
+  A threshold of 17 ms in `SearchLoadSampler` is the first thing to try.
+- The sale refuses almost nothing, but its bursts exceed the peak and queue. The likely reason that they are not shed is the warm-up's tolerance, since facets were new to those processes.
+- The event loop refuses reads before their cost is known, and limits the node at ten times its peak.
+- A flood of small write requests counts as ordinary writes. A coordinator that holds no searched replica does not pace.
+- The served rate of a large node beyond saturation, and scans on a large shard, were not measured again.
