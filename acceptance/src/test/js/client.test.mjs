@@ -43,6 +43,33 @@ before(async () => {
 
 after(() => client.close());
 
+test('manages templates', async () => {
+  const { indices, cluster, cat } = client;
+  const [name, index] = ['offers', 'offers-1'];
+  const mappings = { properties: { price: { type: 'double' } } };
+  await cluster.putComponentTemplate({ name, body: { template: { mappings } } });
+  await indices.putIndexTemplate({ name, body: { index_patterns: ['offers-*'], composed_of: [name], template: { aliases: { offers: {} } } } });
+  await indices.putTemplate({ name, body: { index_patterns: ['legacy-*'], order: 3 } });
+  await indices.create({ index });
+
+  assert.equal((await cluster.existsComponentTemplate({ name })).body, true);
+  assert.equal((await indices.existsIndexTemplate({ name })).body, true);
+  assert.equal((await indices.existsTemplate({ name })).body, true);
+  assert.deepEqual((await cluster.getComponentTemplate({ name })).body.component_templates[0].component_template, { template: { mappings } });
+  assert.deepEqual((await indices.getIndexTemplate({ name })).body.index_templates[0].index_template.composed_of, [name]);
+  assert.equal((await indices.getTemplate({ name })).body[name].order, 3);
+  assert.equal((await cat.aliases({ name, format: 'json' })).body[0].index, index);
+  assert.match((await cat.health({ format: 'json' })).body[0].status, /green|yellow/);
+  assert.deepEqual((await cluster.state({ metric: 'metadata', index })).body.metadata.indices[index].mappings._doc, mappings);
+  assert.equal((await indices.flush({ index })).body._shards.failed, 0);
+  assert.equal((await indices.forcemerge({ index })).body._shards.failed, 0);
+
+  await indices.delete({ index });
+  await indices.deleteTemplate({ name });
+  await indices.deleteIndexTemplate({ name });
+  await cluster.deleteComponentTemplate({ name });
+});
+
 test('describes the cluster', async () => {
   assert.equal((await client.ping()).body, true);
   assert.equal((await client.indices.existsIndexTemplate({ name: 'absent' })).body, false);

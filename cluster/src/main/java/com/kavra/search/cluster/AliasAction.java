@@ -1,13 +1,35 @@
 package com.kavra.search.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.kavra.search.model.cluster.AliasOptions;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One step of an atomic alias update.
  *
  * @param indexExpression the indices concerned; may hold wildcards
  * @param alias the alias; may hold wildcards for {@link Type#REMOVE}, and is ignored for {@link
  *     Type#REMOVE_INDEX}
+ * @param options those of an added alias, or null if it has none
+ * @param mustExist whether a removal that matches no alias fails the request
  */
-public record AliasAction(Type type, String indexExpression, String alias) {
+public record AliasAction(
+    Type type,
+    String indexExpression,
+    String alias,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AliasOptions options,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean mustExist) {
+  public AliasAction {
+    options = AliasOptions.NONE.equals(options) ? null : options;
+  }
+
+  public AliasAction(Type type, String indexExpression, String alias) {
+    this(type, indexExpression, alias, null, false);
+  }
+
   /** What the action does. */
   public enum Type {
     ADD,

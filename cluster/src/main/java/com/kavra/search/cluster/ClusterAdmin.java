@@ -1,13 +1,18 @@
 package com.kavra.search.cluster;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexDefinition;
+import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import java.time.Duration;
 import java.util.List;
@@ -28,11 +33,31 @@ public interface ClusterAdmin {
    */
   ClusterAdmin withTimeout(Duration timeout);
 
-  /** Creates an index whose shards accept writes. Absent JSON parts are passed as empty objects. */
-  CompletableFuture<Void> createIndex(
-      String name, JsonNode settings, JsonNode mappings, List<String> aliases);
+  /**
+   * Creates an index whose shards accept writes, from the matching templates and {@code
+   * definition}.
+   */
+  CompletableFuture<Void> createIndex(String name, IndexDefinition definition);
 
-  /** Creates an index with default settings, unless an index or alias has that name. */
+  /** Like the above, with aliases that have no options. Absent JSON parts are empty objects. */
+  default CompletableFuture<Void> createIndex(
+      String name, JsonNode settings, JsonNode mappings, List<String> aliases) {
+    return CompletableFuture.completedFuture(settings)
+        .thenApply(IndexSettings::parseForNewIndex)
+        .thenCompose(
+            parsed ->
+                createIndex(
+                    name,
+                    new IndexDefinition(
+                        parsed, mappings, Maps.toMap(aliases, _ -> AliasOptions.NONE))));
+  }
+
+  /** Stores a template. With {@code mustBeNew}, fails instead of replacing one. */
+  CompletableFuture<Void> putTemplate(IndexTemplate template, boolean mustBeNew);
+
+  CompletableFuture<Void> deleteTemplates(IndexTemplate.Kind kind, String namePattern);
+
+  /** Creates an index from the matching templates, unless an index or alias has that name. */
   CompletableFuture<Void> autoCreateIndex(String name);
 
   /** Deletes the indices that {@code expression} names. Aliases and patterns are refused. */

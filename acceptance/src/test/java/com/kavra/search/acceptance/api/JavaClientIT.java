@@ -41,6 +41,7 @@ import org.opensearch.client.opensearch._types.query_dsl.FieldValueFactorModifie
 import org.opensearch.client.opensearch._types.query_dsl.Operator;
 import org.opensearch.client.opensearch._types.query_dsl.Query;
 import org.opensearch.client.opensearch.cluster.health.ClusterHealthLevel;
+import org.opensearch.client.opensearch.cluster.state.ClusterStateMetric;
 import org.opensearch.client.opensearch.core.BulkRequest;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.bulk.BulkResponseItem;
@@ -167,6 +168,57 @@ class JavaClientIT implements JavaClientSearchCases, JavaClientTransferCases {
     assertThat(bulk.items().getFirst().status()).isEqualTo(403);
     client.indices().putSettings(s -> s.index("blocked").settings(v -> v.blocksWrite(false)));
     assertThat(client.delete(d -> d.index("blocked").id("1")).result()).isEqualTo(Result.NotFound);
+  }
+
+  @Test
+  void managesTemplates() throws IOException {
+    var indices = client.indices();
+    client
+        .cluster()
+        .putComponentTemplate(
+            t ->
+                t.name("prices")
+                    .template(d -> d.mappings(m -> m.properties("price", p -> p.double_(f -> f)))));
+    indices.putIndexTemplate(
+        t ->
+            t.name("offers")
+                .indexPatterns("offers-*")
+                .composedOf("prices")
+                .template(d -> d.aliases("offers", a -> a.isWriteIndex(true))));
+    indices.putTemplate(t -> t.name("legacy").indexPatterns("legacy-*").order(3));
+    indices.create(c -> c.index("offers-1"));
+
+    assertThat(client.cluster().existsComponentTemplate(t -> t.name("prices")).value()).isTrue();
+    assertThat(indices.existsIndexTemplate(t -> t.name("offers")).value()).isTrue();
+    assertThat(indices.existsTemplate(t -> t.name("legacy")).value()).isTrue();
+    assertThat(client.cluster().getComponentTemplate(t -> t.name("prices")).componentTemplates())
+        .hasSize(1);
+    assertThat(
+            indices
+                .getIndexTemplate(t -> t.name("offers"))
+                .indexTemplates()
+                .getFirst()
+                .indexTemplate()
+                .composedOf())
+        .containsExactly("prices");
+    assertThat(indices.getTemplate(t -> t.name("legacy")).get("legacy").order()).isEqualTo(3);
+    assertThat(client.cat().aliases(a -> a.name("offers")).valueBody().getFirst().isWriteIndex())
+        .isEqualTo("true");
+    assertThat(client.cat().health().valueBody().getFirst().nodeTotal()).isEqualTo("3");
+    assertThat(
+            client
+                .cluster()
+                .state(s -> s.metric(ClusterStateMetric.Metadata).index("offers-1"))
+                .valueBody()
+                .toString())
+        .contains("price");
+    assertThat(indices.flush(f -> f.index("offers")).shards().failed()).isZero();
+    assertThat(indices.forcemerge(f -> f.index("offers")).shards().failed()).isZero();
+
+    indices.delete(d -> d.index("offers-1"));
+    indices.deleteTemplate(t -> t.name("legacy"));
+    indices.deleteIndexTemplate(t -> t.name("offers"));
+    client.cluster().deleteComponentTemplate(t -> t.name("prices"));
   }
 
   @Test

@@ -4,10 +4,12 @@ import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 
@@ -21,10 +23,19 @@ public final class RouteCoverage {
           .collect(toCollection(ConcurrentSkipListSet::new));
 
   public void recordResponse(String method, String uri, int status) {
-    // No template can exist, so 404 is the only answer of that route.
-    if (status < 300 || (status == 404 && uri.startsWith("/_index_template/"))) {
+
+    if (status < 300) {
       Route route = router.resolve(method, RequestTarget.parse(uri)).route();
       missingCalls.remove(describeCall(route, method));
+    }
+  }
+
+  /** Returns the URL parameters of the route of a request, or nothing if no route serves it. */
+  public Optional<Set<String>> findParameters(String method, String uri) {
+    try {
+      return Optional.of(router.resolve(method, RequestTarget.parse(uri)).route().parameters());
+    } catch (KavraException _) {
+      return Optional.empty();
     }
   }
 

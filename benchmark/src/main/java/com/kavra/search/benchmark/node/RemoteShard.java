@@ -107,7 +107,8 @@ final class RemoteShard {
               ReadPlan indexPlan =
                   plan.selectRoutes(
                       Collections.nCopies(corpus.shareCount(), plan.routes().getFirst()));
-              return new SearchedIndex(indexPlan, compiled, counts, corpus.listingCount());
+              return new SearchedIndex(
+                  indexPlan, compiled, json, null, counts, corpus.listingCount());
             });
   }
 }

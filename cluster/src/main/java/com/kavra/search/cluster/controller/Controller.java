@@ -185,9 +185,19 @@ final class Controller {
               .registerNode(register.join())
               .thenApply(map -> new ControllerReply.Done(map.getVersion()));
       case ControllerRequest.CreateIndex create ->
-          changeSchema(received, planner -> planner.createIndex(create.index(), create.aliases()));
+          changeSchema(
+              received,
+              planner -> {
+                planner.checkTemplateHash(create.index(), create.templateHash());
+                planner.createIndex(create.index(), create.aliases());
+              });
       case ControllerRequest.AutoCreateIndex create ->
-          changeSchema(received, planner -> planner.autoCreateIndex(create.index()));
+          changeSchema(
+              received,
+              planner -> {
+                planner.checkTemplateHash(create.index(), create.templateHash());
+                planner.autoCreateIndex(create.index(), create.aliases());
+              });
       case ControllerRequest.DeleteIndices delete ->
           changeSchema(received, planner -> planner.deleteIndices(delete.indexIds()));
       case ControllerRequest.PutMapping put ->
@@ -230,6 +240,13 @@ final class Controller {
           commitAndReply(received, map -> SnapshotPlanner.planRegistration(map, put.repository()));
       case ControllerRequest.DeleteRepository delete ->
           commitAndReply(received, map -> SnapshotPlanner.planRemoval(map, delete.name()));
+      case ControllerRequest.PutTemplate put ->
+          commitAndReply(
+              received, map -> TemplatePlanner.planPut(map, put.template(), put.mustBeNew()));
+      case ControllerRequest.DeleteTemplates delete ->
+          commitAndReply(
+              received,
+              map -> TemplatePlanner.planDeletion(map, delete.kind(), delete.namePattern()));
       case ControllerRequest.StartSnapshotJob start ->
           commitAndReply(received, map -> SnapshotPlanner.planStart(map, start.job()));
       case ControllerRequest.RepairIndex(IndexRepair repair) ->

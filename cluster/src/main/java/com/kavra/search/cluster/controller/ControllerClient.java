@@ -25,9 +25,11 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexDefinition;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.cluster.IndexNames;
+import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -111,22 +113,28 @@ public final class ControllerClient implements ClusterAdmin {
   }
 
   @Override
-  public CompletableFuture<Void> createIndex(
-      String name, JsonNode settings, JsonNode mappings, List<String> aliases) {
-    return sendChange(
-        () ->
-            new ControllerRequest.CreateIndex(
-                defineIndex(
-                    name, IndexSettings.parseForNewIndex(settings), MappingParser.parse(mappings)),
-                aliases));
+  public CompletableFuture<Void> createIndex(String name, IndexDefinition definition) {
+    return sendChange(() -> defineIndex(name, definition));
   }
 
   @Override
   public CompletableFuture<Void> autoCreateIndex(String name) {
     return sendChange(
-        () ->
-            new ControllerRequest.AutoCreateIndex(
-                defineIndex(name, IndexSettings.DEFAULTS, Mapping.EMPTY)));
+        () -> {
+          ControllerRequest.CreateIndex create = defineIndex(name, IndexDefinition.EMPTY);
+          return new ControllerRequest.AutoCreateIndex(
+              create.index(), create.aliases(), create.templateHash());
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> putTemplate(IndexTemplate template, boolean mustBeNew) {
+    return sendChange(() -> new ControllerRequest.PutTemplate(template, mustBeNew));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteTemplates(IndexTemplate.Kind kind, String namePattern) {
+    return sendChange(() -> new ControllerRequest.DeleteTemplates(kind, namePattern));
   }
 
   @Override
@@ -278,15 +286,22 @@ public final class ControllerClient implements ClusterAdmin {
             });
   }
 
-  private IndexMetadata defineIndex(String name, IndexSettings settings, Mapping mapping) {
+  private ControllerRequest.CreateIndex defineIndex(String name, IndexDefinition requested) {
     IndexNames.validateIndexName(name);
-    return IndexMetadata.create(
-            IndexId.generate(environment.random()),
-            name,
-            executor.getEpochMillis(),
-            settings,
-            mapping)
-        .withFeatureVersion(mapSource.getMap().getFeatureVersion());
+    ClusterMap map = mapSource.getMap();
+    IndexDefinition definition = map.getTemplates().applyTemplates(name, requested);
+    Mapping mapping = MappingParser.parse(definition.mappings());
+    IndexMetadata index =
+        IndexMetadata.create(
+                IndexId.generate(environment.random()),
+                name,
+                executor.getEpochMillis(),
+                definition.settings(),
+                mapping)
+            .withFeatureVersion(map.getFeatureVersion())
+            .withAliasOptions(definition.aliases());
+    return new ControllerRequest.CreateIndex(
+        index, List.copyOf(definition.aliases().keySet()), map.getTemplates().computeHash(name));
   }
 
   private static IndexId resolveIndex(ClusterMap map, String name) {
@@ -300,14 +315,20 @@ public final class ControllerClient implements ClusterAdmin {
   private CompletableFuture<Void> sendChange(Supplier<ControllerRequest> createRequest) {
     return awaitUntilDeadline(
             seedCheck.awaitPassed(), () -> "not all of [cluster.seeds] have answered")
-        .thenComposeAsync(_ -> sendRequest(createRequest.get()), executor)
+        .thenComposeAsync(_ -> sendRequest(createRequest), executor)
         .thenAccept(_ -> {});
   }
 
   private CompletableFuture<ControllerReply.Accepted> sendRequest(ControllerRequest request) {
+    return sendRequest(() -> request);
+  }
+
+  /** Calls {@code createRequest} again whenever the controller finds this node's map stale. */
+  private CompletableFuture<ControllerReply.Accepted> sendRequest(
+      Supplier<ControllerRequest> createRequest) {
     return executor.submit(
         () -> {
-          Call call = new Call(request);
+          Call call = new Call(createRequest);
           call.sendTo(mapSource.getMap().getMetadataGroup().leader());
           return awaitUntilDeadline(call.result, () -> call.delayReason);
         });
@@ -342,9 +363,11 @@ public final class ControllerClient implements ClusterAdmin {
 
   /** One request, from its first attempt until this node's map shows its effect. */
   private final class Call {
-    final ControllerRequest request;
+    final Supplier<ControllerRequest> createRequest;
     final CompletableFuture<ControllerReply.Accepted> result = new CompletableFuture<>();
     final long startNanos = executor.getMonotonicNanos();
+    ControllerRequest request;
+    boolean isRequestStale;
     boolean mayHaveBeenDelivered;
     @Nullable RequestId id;
     String delayReason = "it was not sent";
@@ -352,8 +375,9 @@ public final class ControllerClient implements ClusterAdmin {
     /** The latest 503 of a controller, which says more than a later failure to reach one. */
     @Nullable KavraException controllerError;
 
-    Call(ControllerRequest request) {
-      this.request = request;
+    Call(Supplier<ControllerRequest> createRequest) {
+      this.createRequest = createRequest;
+      request = createRequest.get();
     }
 
     /** Sends to {@code hint}, or without one to the next metadata voter in turn. */
@@ -369,6 +393,11 @@ public final class ControllerClient implements ClusterAdmin {
         retryOrFail(null, "this node has not joined a cluster yet");
         return;
       }
+      if (isRequestStale) {
+        request = createRequest.get();
+        isRequestStale = false;
+      }
+      request.checkSupportedBy(map.getFeatureVersion());
       NodeId node =
           hint != null
               ? hint
@@ -422,8 +451,9 @@ public final class ControllerClient implements ClusterAdmin {
                     .thenRun(
                         () -> {
                           mayHaveBeenDelivered = true;
+                          isRequestStale = true;
                           retryOrFail(
-                              node, "this node's map lacks an index that the request changes");
+                              node, "this node's map lacks an index or template of the request");
                         }));
         case ControllerReply.Accepted accepted -> completeWithMap(node, accepted);
       }

@@ -1,6 +1,9 @@
 package com.kavra.search.cluster.controller;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.IndexRepair;
@@ -12,6 +15,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -26,6 +30,28 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface ControllerRequest {
+  /** Throws a 400 if a controller of {@code version} could not decode all of this request. */
+  default void checkSupportedBy(FeatureVersion version) {
+    switch (this) {
+      case PutTemplate _, DeleteTemplates _ ->
+          version.checkSupports(FeatureVersion.V4, "a template");
+      case CreateIndex create when !create.index().aliasOptions().isEmpty() ->
+          version.checkSupports(FeatureVersion.V4, "an alias with [filter] or [is_write_index]");
+      case CreateIndex create -> create.index().settings().checkSupportedBy(version);
+      case UpdateSettings update -> update.update().checkSupportedBy(version);
+      case StartSnapshotJob start when start.job().task() instanceof SnapshotJob.Restore restore ->
+          restore
+              .indices()
+              .forEach(index -> index.definition().settings().checkSupportedBy(version));
+      case UpdateAliases update
+          when update.actions().stream()
+              .anyMatch(action -> action.options() != null || action.mustExist()) ->
+          version.checkSupports(
+              FeatureVersion.V4, "an alias action with [filter], [is_write_index] or [must_exist]");
+      default -> {}
+    }
+  }
+
   /** A request whose attempts have a short timeout, and which is repeated after any 503. */
   sealed interface Retryable extends ControllerRequest {}
 
@@ -34,9 +60,21 @@ sealed interface ControllerRequest {
 
   record RegisterNode(JoinRequest join) implements Retryable {}
 
-  record CreateIndex(IndexMetadata index, List<String> aliases) implements Retryable {}
+  /** The sender has applied the templates whose hash is {@code templateHash}. */
+  record CreateIndex(
+      IndexMetadata index,
+      List<String> aliases,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long templateHash)
+      implements Retryable {}
 
-  record AutoCreateIndex(IndexMetadata index) implements Retryable {}
+  record AutoCreateIndex(
+      IndexMetadata index,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<String> aliases,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long templateHash)
+      implements Retryable {}
 
   record AddDynamicFields(IndexId indexId, long schemaEpoch, Mapping extended)
       implements Retryable {}
@@ -66,6 +104,11 @@ sealed interface ControllerRequest {
   record PutRepository(RepositoryInfo repository) implements ControllerRequest {}
 
   record DeleteRepository(String name) implements ControllerRequest {}
+
+  record PutTemplate(IndexTemplate template, boolean mustBeNew) implements ControllerRequest {}
+
+  record DeleteTemplates(IndexTemplate.Kind kind, String namePattern)
+      implements ControllerRequest {}
 
   record StartSnapshotJob(SnapshotJob job) implements ControllerRequest {}
 

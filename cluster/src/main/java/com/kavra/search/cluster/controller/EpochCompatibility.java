@@ -36,7 +36,11 @@ final class EpochCompatibility {
               boolean keepsAliases =
                   previous.aliases().stream()
                       .allMatch(
-                          alias -> next.aliases().contains(alias) && aliasCounts.count(alias) == 1);
+                          alias ->
+                              next.aliases().contains(alias)
+                                  && next.getAliasOptions(alias)
+                                      .equals(previous.getAliasOptions(alias))
+                                  && aliasCounts.count(alias) == 1);
               return keepsAliases
                       && next.settings().hasSameRequestRules(previous.settings())
                       && schema.mapping().equals(previous.schema().mapping())

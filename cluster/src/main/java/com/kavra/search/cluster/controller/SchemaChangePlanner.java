@@ -11,6 +11,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NamePatterns;
+import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
@@ -30,6 +31,7 @@ import com.kavra.search.model.mapping.MappingBuilder;
 import com.kavra.search.model.mapping.MappingUpdate;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -60,6 +62,13 @@ final class SchemaChangePlanner {
 
   SchemaChangePlanner(ClusterMap map) {
     this.map = map;
+  }
+
+  /** Makes the sender define {@code index} again if it has applied outdated templates. */
+  void checkTemplateHash(IndexMetadata index, long templateHash) {
+    if (map.getTemplates().computeHash(index.name()) != templateHash) {
+      throw new ReceivedRequest.StaleMapException();
+    }
   }
 
   void createIndex(IndexMetadata index, List<String> aliases) {
@@ -99,6 +108,7 @@ final class SchemaChangePlanner {
     preparations.addAll(LayoutPlanner.planNewIndex(map, index));
     putIndex(index.asOpen(aliases));
     aliases.forEach(this::checkNewAlias);
+    checkWriteIndices();
   }
 
   /** Opens the unopened indices of a restore, with the aliases of their definitions. */
@@ -114,10 +124,11 @@ final class SchemaChangePlanner {
         index.aliases().forEach(this::checkNewAlias);
       }
     }
+    checkWriteIndices();
   }
 
   /** Like {@link #createIndex}, but does nothing if the name is in use. */
-  void autoCreateIndex(IndexMetadata index) {
+  void autoCreateIndex(IndexMetadata index, List<String> aliases) {
     affectedNames.add(index.name());
     if (!map.getNameResolver().findIndices(index.name()).isEmpty()) {
       return;
@@ -125,7 +136,7 @@ final class SchemaChangePlanner {
     if (map.isReservedByRestore(index.name())) {
       throw ErrorType.UNAVAILABLE.createException("index [%s] is being restored", index.name());
     }
-    createIndex(index, List.of());
+    createIndex(index, aliases);
   }
 
   /**
@@ -228,12 +239,17 @@ final class SchemaChangePlanner {
       if (action.type() == AliasAction.Type.ADD) {
         addAlias(action);
       } else if (action.type() == AliasAction.Type.REMOVE && !removeAliases(action)) {
+        if (action.mustExist()) {
+          affectedNames.add(action.alias());
+          throw ErrorType.NOT_FOUND.createException("aliases [%s] missing", action.alias());
+        }
         missingAliases.add(action.alias());
       }
     }
     if (!actions.isEmpty() && missingAliases.size() == actions.size()) {
       throw ErrorType.NOT_FOUND.createException("aliases %s missing", missingAliases);
     }
+    checkWriteIndices();
   }
 
   /** Returns a pending change that must finish before this request can be planned, if any. */
@@ -280,8 +296,42 @@ final class SchemaChangePlanner {
             "index [%s] has reached its limit of %d aliases", index.name(), MAX_ALIASES_PER_INDEX);
       }
       changeIndex(index, index.settings(), index.schema().mapping(), aliases);
+      setAliasOptions(
+          index, action.alias(), Objects.requireNonNullElse(action.options(), AliasOptions.NONE));
     }
     checkNewAlias(action.alias());
+  }
+
+  private void setAliasOptions(IndexMetadata index, String alias, AliasOptions options) {
+    IndexMetadata planned = updatedIndices.get(index.id());
+    if (Objects.requireNonNullElse(planned, index).getAliasOptions(alias).equals(options)) {
+      return;
+    }
+    if (planned == null) {
+      checkShardsReachable(index);
+      planned = index.createSuccessor(index.settings(), index.schema().mapping(), index.aliases());
+    }
+    Map<String, AliasOptions> optionsByAlias = new HashMap<>(planned.aliasOptions());
+    optionsByAlias.put(alias, options);
+    putIndex(planned.withAliasOptions(optionsByAlias));
+  }
+
+  /** Throws a 400 if the planned change leaves an alias with two write indices. */
+  private void checkWriteIndices() {
+    Map<IndexId, IndexMetadata> indices = new LinkedHashMap<>(updatedIndices);
+    map.getIndices().forEach(index -> indices.putIfAbsent(index.id(), index));
+    indices.keySet().removeAll(deletedIndices);
+    Map<String, String> indexNamesByAlias = new HashMap<>();
+    for (IndexMetadata index : indices.values()) {
+      for (String alias : index.aliasOptions().keySet()) {
+        if (Boolean.TRUE.equals(index.getAliasOptions(alias).isWriteIndex())
+            && indexNamesByAlias.putIfAbsent(alias, index.name()) != null) {
+          throw ErrorType.ILLEGAL_ARGUMENT.createException(
+              "alias [%s] has more than one write index [%s,%s]",
+              alias, indexNamesByAlias.get(alias), index.name());
+        }
+      }
+    }
   }
 
   /** Removes the aliases that matched before the request, and returns whether there were any. */

@@ -8,6 +8,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.codec.EncodedSize;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalyzerSizes;
@@ -41,6 +42,11 @@ public final class DefinitionLimits {
       CacheBuilder.newBuilder()
           .weakKeys()
           .build(CacheLoader.from(DefinitionLimits::estimateMemoryBytes));
+
+  private static final LoadingCache<IndexTemplate, Long> MEMORY_BYTES_BY_TEMPLATE =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .build(CacheLoader.from(DefinitionLimits::estimateRecordBytes));
 
   public static final DefinitionLimits PROCESS =
       new DefinitionLimits(Runtime.getRuntime().maxMemory());
@@ -80,8 +86,9 @@ public final class DefinitionLimits {
         hasGrown = true;
       }
     }
-    if (hasGrown) {
-      checkTotalMemory(sumMemoryBytes(plannedDefinitions));
+    long templateBytes = sumTemplateBytes(planned);
+    if (hasGrown || templateBytes > sumTemplateBytes(current)) {
+      checkTotalMemory(sumMemoryBytes(plannedDefinitions) + templateBytes);
     }
   }
 
@@ -90,7 +97,8 @@ public final class DefinitionLimits {
    */
   public void checkRoomForAnalyzers(ClusterMap map, long addedBytes) {
     if (addedBytes > MAX_EXEMPT_GROWTH_BYTES) {
-      checkTotalMemory(sumMemoryBytes(getNewestDefinitions(map).values()) + addedBytes);
+      checkTotalMemory(
+          sumMemoryBytes(getNewestDefinitions(map).values()) + sumTemplateBytes(map) + addedBytes);
     }
   }
 
@@ -132,9 +140,19 @@ public final class DefinitionLimits {
   }
 
   private static long estimateMemoryBytes(IndexMetadata index) {
-    EncodedSize size = EncodedSize.measureRecord(index);
-    return (long) HEAP_BYTES_PER_ENCODED_BYTE * size.byteCount()
-        + (long) HEAP_BYTES_PER_TOKEN * size.tokenCount()
+    return estimateRecordBytes(index)
         + AnalyzerSizes.estimateExpansionBytes(index.schema().analysis());
+  }
+
+  private static long sumTemplateBytes(ClusterMap map) {
+    return map.getTemplates().listAll().stream()
+        .mapToLong(MEMORY_BYTES_BY_TEMPLATE::getUnchecked)
+        .sum();
+  }
+
+  private static long estimateRecordBytes(Record value) {
+    EncodedSize size = EncodedSize.measureRecord(value);
+    return (long) HEAP_BYTES_PER_ENCODED_BYTE * size.byteCount()
+        + (long) HEAP_BYTES_PER_TOKEN * size.tokenCount();
   }
 }

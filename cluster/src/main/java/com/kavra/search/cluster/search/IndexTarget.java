@@ -4,6 +4,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The indices that a search addresses. The search resolves them anew whenever it restarts, so its
@@ -28,5 +29,10 @@ public interface IndexTarget {
   /** Returns the statistics of an earlier search that take the place of the current ones. */
   default List<UsedStatistics> pinnedStatistics() {
     return List.of();
+  }
+
+  /** Returns the JSON of the query that restricts {@code index}, or null if none does. */
+  default @Nullable String findAliasFilter(IndexMetadata index) {
+    return IndexNameResolver.findAliasFilter(expression(), index);
   }
 }

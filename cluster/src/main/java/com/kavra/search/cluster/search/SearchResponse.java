@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.engine.search.suggest.SuggestionEntry;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.Suggestion;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indices those that were searched
  * @param statistics those of each of {@code indices}
+ * @param aliasFilters the queries that restricted some of {@code indices}
  * @param shardCount the shards of the searched indices
  * @param totalHits null if the request does not track it
  * @param maxScore NaN if there are no hits or the search does not track it
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record SearchResponse(
     List<IndexMetadata> indices,
     List<UsedStatistics> statistics,
+    Map<IndexId, String> aliasFilters,
     int shardCount,
     @Nullable TotalHits totalHits,
     float maxScore,
@@ -51,6 +54,7 @@ public record SearchResponse(
     this(
         indices,
         List.of(),
+        Map.of(),
         shardCount,
         totalHits,
         maxScore,
@@ -86,6 +90,7 @@ public record SearchResponse(
     return new SearchResponse(
         indices,
         statistics,
+        aliasFilters,
         shardCount,
         newTotal,
         maxScore,
@@ -100,6 +105,7 @@ public record SearchResponse(
     return new SearchResponse(
         indices,
         statistics,
+        aliasFilters,
         shardCount,
         totalHits,
         maxScore,

@@ -5,7 +5,9 @@ import com.kavra.search.cluster.metadata.DefinitionLimits;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNames;
@@ -14,7 +16,9 @@ import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.IndexSettings;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -69,6 +73,15 @@ public record RestoreOptions(
     String name = renameIndex.apply(source.name());
     IndexNames.validateIndexName(name);
     IndexMetadata changed = applySettingChanges(source);
+    Map<String, AliasOptions> aliases = new HashMap<>();
+    for (String alias : includeAliases ? source.aliases() : List.<String>of()) {
+      AliasOptions other = aliases.put(renameAlias.apply(alias), source.getAliasOptions(alias));
+      if (other != null && !other.equals(source.getAliasOptions(alias))) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "aliases of index [%s] with different options are renamed to [%s]",
+            source.name(), renameAlias.apply(alias));
+      }
+    }
     return new IndexMetadata(
         indexId,
         name,
@@ -77,7 +90,8 @@ public record RestoreOptions(
         source.slotCount(),
         changed.settings(),
         changed.schema(),
-        includeAliases ? source.aliases().stream().map(renameAlias).toList() : List.of());
+        List.copyOf(aliases.keySet()),
+        aliases);
   }
 
   private IndexMetadata applySettingChanges(IndexMetadata source) {

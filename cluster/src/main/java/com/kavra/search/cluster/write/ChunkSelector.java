@@ -93,7 +93,7 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
       String id = write.request.id();
       PendingWrite first = id == null ? write : firstWritesById.computeIfAbsent(id, _ -> write);
       boolean isShared = !first.request.index().equals(name);
-      boolean isUnknown = map.getNameResolver().findIndices(name).isEmpty();
+      boolean isUnknown = map.getNameResolver().findWriteIndices(name).isEmpty();
       write.isPostponed =
           postponedIds.contains(id)
               || (isUnknown
@@ -138,18 +138,18 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
       return requiresTemplatesByName.computeIfAbsent(
           name,
           _ ->
-              map.getNameResolver().findIndices(name).stream()
+              map.getNameResolver().findWriteIndices(name).stream()
                   .anyMatch(index -> MappingExtension.requiresTemplates(index.schema().mapping())));
     }
 
     /** Returns the name in {@code write} unless it is an alias of exactly one index. */
     private String resolveIndexName(PendingWrite write) {
-      List<IndexMetadata> indices = map.getNameResolver().findIndices(write.request.index());
+      List<IndexMetadata> indices = map.getNameResolver().findWriteIndices(write.request.index());
       return indices.size() == 1 ? indices.getFirst().name() : write.request.index();
     }
 
     private boolean hasIndexName(PendingWrite write) {
-      List<IndexMetadata> indices = map.getNameResolver().findIndices(write.request.index());
+      List<IndexMetadata> indices = map.getNameResolver().findWriteIndices(write.request.index());
       return !indices.isEmpty() && indices.getFirst().name().equals(write.request.index());
     }
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.IndexDefinition;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.InferenceContext;
@@ -16,7 +17,6 @@ import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.DynamicMode;
 import com.kavra.search.model.mapping.IndexSetting;
-import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
@@ -290,14 +290,15 @@ record MappingExtension(
   }
 
   /**
-   * Records the refusal of {@code write} if an index with the default definition would refuse it.
+   * Records the refusal of {@code write} if an index with {@code definition} and its parsed {@code
+   * mapping} would refuse it.
    */
-  static void validateForNewIndex(PendingWrite write) {
+  static void validateForNewIndex(PendingWrite write, IndexDefinition definition, Mapping mapping) {
     InferenceContext inference =
-        new InferenceContext(IndexSettings.DEFAULTS.getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
-    scanWrite(Mapping.EMPTY, write, inference);
+        new InferenceContext(definition.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+    scanWrite(mapping, write, inference);
     try {
-      extendMapping(Mapping.EMPTY, write, inference);
+      extendMapping(mapping, write, inference);
     } catch (RuntimeException e) {
       write.setRefusal(KavraException.from(e));
     }

@@ -231,7 +231,7 @@ final class PendingBulk {
                 if (!write.isInChunk
                     && write.needsSchemaChange()
                     && map.getNameResolver()
-                        .findIndices(write.request.index())
+                        .findWriteIndices(write.request.index())
                         .equals(List.of(index))) {
                   MappingExtension.scanWrite(index.schema().mapping(), write, scan);
                 }

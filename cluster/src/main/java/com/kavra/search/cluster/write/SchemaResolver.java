@@ -9,6 +9,7 @@ import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexDefinition;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.document.InferenceContext;
@@ -16,6 +17,8 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.LongWidening;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,7 +131,7 @@ final class SchemaResolver {
       ClusterMap map = mapSource.getMap();
       validator.validateAll(waiting, map);
 
-      List<IndexMetadata> indices = map.getNameResolver().findIndices(indexName);
+      List<IndexMetadata> indices = map.getNameResolver().findWriteIndices(indexName);
       boolean requiresTemplates =
           indices.size() == 1
               && MappingExtension.requiresTemplates(indices.getFirst().schema().mapping());
@@ -148,8 +151,8 @@ final class SchemaResolver {
       if (waiting.stream().anyMatch(write -> write.refusal != null)) {
         return confirmMap();
       }
-      IndexMetadata index = map.getNameResolver().findSingleIndex(indexName);
-      return index == null ? createIndex() : addFields(map, index);
+      IndexMetadata index = map.getNameResolver().findWriteIndex(indexName);
+      return index == null ? createIndex(map) : addFields(map, index);
     }
 
     private void passOnValidWrites() {
@@ -211,9 +214,12 @@ final class SchemaResolver {
      * An invalid document creates no index, nor does a delete whose tombstone has no external
      * version.
      */
-    private CompletableFuture<Void> createIndex() {
+    private CompletableFuture<Void> createIndex(ClusterMap map) {
+      IndexDefinition definition =
+          map.getTemplates().applyTemplates(indexName, IndexDefinition.EMPTY);
+      Mapping mapping = MappingParser.parse(definition.mappings());
       for (PendingWrite write : waiting) {
-        MappingExtension.validateForNewIndex(write);
+        MappingExtension.validateForNewIndex(write, definition, mapping);
         if (write.request.action() instanceof WriteAction.Delete
             && !(write.request.condition() instanceof WriteCondition.ExternalVersion)) {
           write.setRefusal(IndexNameResolver.createNotFoundException(indexName));
@@ -238,7 +244,7 @@ final class SchemaResolver {
                   write ->
                       members.contains(write)
                           || map.getNameResolver()
-                              .findIndices(write.request.index())
+                              .findWriteIndices(write.request.index())
                               .equals(List.of(index)))
               .toList();
       validator.validateAll(

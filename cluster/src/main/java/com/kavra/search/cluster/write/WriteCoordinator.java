@@ -197,7 +197,7 @@ public final class WriteCoordinator {
     for (WriteRequest request : requests) {
       if (!request.index().equals(checkedName)) {
         checkedName = request.index();
-        List<IndexMetadata> indices = map.getNameResolver().findIndices(checkedName);
+        List<IndexMetadata> indices = map.getNameResolver().findWriteIndices(checkedName);
         if (indices.size() == 1
             && ParsingCost.isSlow(indices.getFirst().schema().mapping(), byteCount)) {
           return true;

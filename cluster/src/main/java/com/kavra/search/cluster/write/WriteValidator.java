@@ -133,7 +133,7 @@ final class WriteValidator {
       throw IndexNameResolver.createNotFoundException(write.request.index());
     }
     String name = write.request.index();
-    IndexMetadata index = map.getNameResolver().findSingleIndex(name);
+    IndexMetadata index = map.getNameResolver().findWriteIndex(name);
     if (write.requiredIndexName != null
         && !write.requiredIndexName.equals(index == null ? name : index.name())) {
       throw ErrorType.UNAVAILABLE.createException(

@@ -48,6 +48,7 @@ public final class ClusterMap {
   final Map<Long, MoveInfo> moves;
   final Map<Long, SchemaChange> schemaChanges;
   final Map<String, RepositoryInfo> repositories;
+  final Map<IndexTemplate.Key, IndexTemplate> templates;
   final Map<String, SnapshotJob> snapshotJobs;
   final Map<Long, AppliedRequest> appliedRequests;
   private final IndexNameResolver nameResolver;
@@ -72,6 +73,7 @@ public final class ClusterMap {
     moves = builder.moves.freeze();
     schemaChanges = builder.schemaChanges.freeze();
     repositories = builder.repositories.freeze();
+    templates = builder.templates.freeze();
     snapshotJobs = builder.snapshotJobs.freeze();
     appliedRequests = builder.appliedRequests.freeze();
     nameResolver = new IndexNameResolver(indices.values());
@@ -303,6 +305,10 @@ public final class ClusterMap {
     return appliedRequests.get(requestId);
   }
 
+  public IndexTemplates getTemplates() {
+    return new IndexTemplates(templates);
+  }
+
   public Collection<RepositoryInfo> getRepositories() {
     return repositories.values();
   }
@@ -435,6 +441,7 @@ public final class ClusterMap {
     getMoves().forEach(move -> changes.add(new MapChange.PutMove(move)));
     getSchemaChanges().forEach(change -> changes.add(new MapChange.PutSchemaChange(change)));
     getRepositories().forEach(repository -> changes.add(new MapChange.PutRepository(repository)));
+    templates.values().forEach(template -> changes.add(new MapChange.PutTemplate(template)));
     getSnapshotJobs().forEach(job -> changes.add(new MapChange.PutSnapshotJob(job)));
     getAppliedRequests().forEach(request -> changes.add(new MapChange.PutAppliedRequest(request)));
     return new MapUpdate(0, version, changes);

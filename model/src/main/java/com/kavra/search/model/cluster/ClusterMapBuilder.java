@@ -32,6 +32,7 @@ final class ClusterMapBuilder {
   CopyOnWriteTable<Long, MoveInfo> moves = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<Long, SchemaChange> schemaChanges = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<String, RepositoryInfo> repositories = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<IndexTemplate.Key, IndexTemplate> templates = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<String, SnapshotJob> snapshotJobs = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<Long, AppliedRequest> appliedRequests = new CopyOnWriteTable<>(Map.of());
 
@@ -56,6 +57,7 @@ final class ClusterMapBuilder {
     moves = new CopyOnWriteTable<>(base.moves);
     schemaChanges = new CopyOnWriteTable<>(base.schemaChanges);
     repositories = new CopyOnWriteTable<>(base.repositories);
+    templates = new CopyOnWriteTable<>(base.templates);
     snapshotJobs = new CopyOnWriteTable<>(base.snapshotJobs);
     appliedRequests = new CopyOnWriteTable<>(base.appliedRequests);
   }
@@ -113,6 +115,9 @@ final class ClusterMapBuilder {
       case MapChange.PutRepository(RepositoryInfo repository) ->
           repositories.edit().put(repository.name(), repository);
       case MapChange.RemoveRepository(String name) -> repositories.edit().remove(name);
+      case MapChange.PutTemplate(IndexTemplate template) ->
+          templates.edit().put(template.key(), template);
+      case MapChange.RemoveTemplate(IndexTemplate.Key key) -> templates.edit().remove(key);
       case MapChange.PutSnapshotJob(SnapshotJob job) -> snapshotJobs.edit().put(job.id(), job);
       case MapChange.RemoveSnapshotJob(String jobId) -> snapshotJobs.edit().remove(jobId);
       case MapChange.PutAppliedRequest(AppliedRequest request) -> putAppliedRequest(request);

@@ -1,7 +1,12 @@
 package com.kavra.search.model.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Maps;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
@@ -11,6 +16,8 @@ import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * The definition of one index at one schema epoch. The epoch starts at 1 and grows with each change
@@ -18,6 +25,7 @@ import java.util.List;
  *
  * @param open false while the index is being created, when requests cannot address it
  * @param slotCount the partitions in each generation, fixed for the life of the index
+ * @param aliasOptions those of {@code aliases} that have any; empty below feature version 4
  */
 public record IndexMetadata(
     IndexId id,
@@ -27,7 +35,9 @@ public record IndexMetadata(
     int slotCount,
     IndexSettings settings,
     IndexSchema schema,
-    List<String> aliases) {
+    List<String> aliases,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, AliasOptions> aliasOptions) {
 
   /** Every map update decodes its own copy, which may hold megabytes of synonyms. */
   private static final Interner<IndexSettings> SETTINGS = Interners.newWeakInterner();
@@ -35,6 +45,9 @@ public record IndexMetadata(
   public IndexMetadata {
     settings = SETTINGS.intern(settings);
     aliases = aliases.stream().distinct().sorted().toList();
+    aliasOptions =
+        ImmutableSortedMap.copyOf(
+            Maps.filterValues(aliasOptions, options -> !options.equals(AliasOptions.NONE)));
   }
 
   /** Returns the first definition of an index, which is not yet open. */
@@ -51,7 +64,7 @@ public record IndexMetadata(
             null,
             FeatureVersion.LATEST);
     return new IndexMetadata(
-        id, name, creationEpochMillis, false, slotCount, settings, schema, List.of());
+        id, name, creationEpochMillis, false, slotCount, settings, schema, List.of(), Map.of());
   }
 
   /** Returns the slot of a document id. */
@@ -72,12 +85,29 @@ public record IndexMetadata(
   /** Returns this definition, open and with {@code initialAliases}, at the same epoch. */
   public IndexMetadata asOpen(List<String> initialAliases) {
     return new IndexMetadata(
-        id, name, creationEpochMillis, true, slotCount, settings, schema, initialAliases);
+        id,
+        name,
+        creationEpochMillis,
+        true,
+        slotCount,
+        settings,
+        schema,
+        initialAliases,
+        aliasOptions);
+  }
+
+  public AliasOptions getAliasOptions(String alias) {
+    return aliasOptions.getOrDefault(alias, AliasOptions.NONE);
+  }
+
+  public IndexMetadata withAliasOptions(Map<String, AliasOptions> newOptions) {
+    return new IndexMetadata(
+        id, name, creationEpochMillis, open, slotCount, settings, schema, aliases, newOptions);
   }
 
   public IndexMetadata withSchema(IndexSchema newSchema) {
     return new IndexMetadata(
-        id, name, creationEpochMillis, open, slotCount, settings, newSchema, aliases);
+        id, name, creationEpochMillis, open, slotCount, settings, newSchema, aliases, aliasOptions);
   }
 
   /** See {@link IndexSchema#withFeatureVersion}. */
@@ -87,7 +117,7 @@ public record IndexMetadata(
 
   public IndexMetadata withSettings(IndexSettings newSettings) {
     return new IndexMetadata(
-        id, name, creationEpochMillis, open, slotCount, newSettings, schema, aliases);
+        id, name, creationEpochMillis, open, slotCount, newSettings, schema, aliases, aliasOptions);
   }
 
   /** Returns the definition of the next epoch. */
@@ -111,6 +141,14 @@ public record IndexMetadata(
             null,
             schema.featureVersion());
     return new IndexMetadata(
-        id, name, creationEpochMillis, open, slotCount, newSettings, newSchema, newAliases);
+        id,
+        name,
+        creationEpochMillis,
+        open,
+        slotCount,
+        newSettings,
+        newSchema,
+        newAliases,
+        Maps.filterKeys(aliasOptions, Set.copyOf(newAliases)::contains));
   }
 }

@@ -1,14 +1,18 @@
 package com.kavra.search.model.cluster;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NamePatterns;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +23,16 @@ public final class IndexNameResolver {
 
   private final Map<String, List<IndexMetadata>> indicesByNameOrAlias = new LinkedHashMap<>();
 
+  private final Map<String, List<IndexMetadata>> writeIndicesByAlias = new HashMap<>();
+
   IndexNameResolver(Collection<IndexMetadata> indices) {
     for (IndexMetadata index : indices) {
       if (index.open()) {
         indicesByNameOrAlias.put(index.name(), List.of(index));
         for (String alias : index.aliases()) {
+          if (Boolean.TRUE.equals(index.getAliasOptions(alias).isWriteIndex())) {
+            writeIndicesByAlias.put(alias, List.of(index));
+          }
           indicesByNameOrAlias.merge(
               alias,
               List.of(index),
@@ -80,6 +89,60 @@ public final class IndexNameResolver {
     return List.copyOf(resolved.values());
   }
 
+  /** Like {@link #findIndices}, but returns only the write index of an alias that has one. */
+  public List<IndexMetadata> findWriteIndices(String nameOrAlias) {
+    return writeIndicesByAlias.getOrDefault(nameOrAlias, findIndices(nameOrAlias));
+  }
+
+  /**
+   * Returns the index that takes the writes to {@code nameOrAlias}, or null for an unknown name.
+   * Throws a 400 for an alias without a write index.
+   */
+  public @Nullable IndexMetadata findWriteIndex(String nameOrAlias) {
+    List<IndexMetadata> indices = findWriteIndices(nameOrAlias);
+    if (indices.isEmpty()) {
+      return null;
+    }
+    if (indices.size() > 1
+        || Boolean.FALSE.equals(indices.getFirst().getAliasOptions(nameOrAlias).isWriteIndex())) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "no write index is defined for alias [%s]: set [is_write_index] to true for one of %s",
+          nameOrAlias, indices.stream().map(IndexMetadata::name).toList());
+    }
+    return indices.getFirst();
+  }
+
+  /**
+   * Returns the JSON of the query that restricts {@code index} under {@code expression}: the union
+   * of the filters of the aliases that select it. Returns null if a name without a filter selects
+   * it.
+   */
+  public static @Nullable String findAliasFilter(String expression, IndexMetadata index) {
+    if (index.aliasOptions().isEmpty()) {
+      return null;
+    }
+    Set<@Nullable String> filters = new LinkedHashSet<>();
+    for (String term : Splitter.on(',').split(expression)) {
+      boolean isExclusion = term.startsWith("-");
+      for (String name : Iterables.concat(List.of(index.name()), index.aliases())) {
+        if (isExclusion && matchesTerm(term.substring(1), name)) {
+          filters.clear();
+        } else if (matchesTerm(term, name)) {
+          filters.add(index.getAliasOptions(name).filter());
+        }
+      }
+    }
+    if (filters.isEmpty() || filters.contains(null)) {
+      return null;
+    }
+    String queries = String.join(",", filters);
+    return filters.size() == 1 ? queries : "{\"bool\":{\"should\":[" + queries + "]}}";
+  }
+
+  private static boolean matchesTerm(String term, String name) {
+    return term.equals("_all") || NamePatterns.matches(term, name);
+  }
+
   /** Returns whether {@link #resolveExpression} can take too long for an I/O thread. */
   public boolean isSlowToResolve(String expression) {
     return (long) expression.length() * indicesByNameOrAlias.size() > MAX_FAST_COMPARISON_COUNT
@@ -101,7 +164,7 @@ public final class IndexNameResolver {
       return findIndices(term);
     }
     return indicesByNameOrAlias.entrySet().stream()
-        .filter(entry -> term.equals("_all") || NamePatterns.matches(term, entry.getKey()))
+        .filter(entry -> matchesTerm(term, entry.getKey()))
         .flatMap(entry -> entry.getValue().stream())
         .toList();
   }

@@ -25,10 +25,21 @@ public final class IndexNames {
 
   /** Throws a 400 unless {@code name} can name an alias. */
   public static void validateAliasName(String name) {
-    String problem = findProblem(name);
+    checkNoProblem("alias name", name, findProblem(name));
+  }
+
+  static void validateTemplateName(String name) {
+    checkNoProblem("template name", name, findProblem(name));
+  }
+
+  static void validateIndexPattern(String pattern) {
+    checkNoProblem("index pattern", pattern, findProblem(pattern.replace('*', 'a')));
+  }
+
+  private static void checkNoProblem(String subject, String name, @Nullable String problem) {
     if (problem != null) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "Invalid alias name [%s], %s", name, problem);
+          "Invalid %s [%s], %s", subject, name, problem);
     }
   }
 

@@ -85,4 +85,8 @@ public sealed interface MapChange {
 
   /** Adds or replaces a record, and removes the oldest past the limit. */
   record PutAppliedRequest(AppliedRequest request) implements MapChange {}
+
+  record PutTemplate(IndexTemplate template) implements MapChange {}
+
+  record RemoveTemplate(IndexTemplate.Key key) implements MapChange {}
 }

@@ -111,6 +111,11 @@ public final class JsonCursor {
     return parser.currentToken();
   }
 
+  /** Returns the index of the current token's first byte. */
+  public int getTokenOffset() {
+    return offset + (int) parser.currentTokenLocation().getByteOffset();
+  }
+
   public boolean isObject() {
     return getToken() == JsonToken.START_OBJECT;
   }
@@ -288,9 +293,9 @@ public final class JsonCursor {
     if (!isObject()) {
       throw rejectValue("an object");
     }
-    int start = offset + (int) parser.currentTokenLocation().getByteOffset();
+    int start = getTokenOffset();
     childConsumer.run();
-    int end = offset + (int) parser.currentTokenLocation().getByteOffset() + 1;
+    int end = getTokenOffset() + 1;
     return Arrays.copyOfRange(bytes, start, end);
   }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,8 @@ public record IndexSettings(
 
   public static final String WRITE_BLOCK_KEY = "index.blocks.write";
 
+  private static final String ESCAPE_HTML_KEY = "index.highlight.escape_html";
+  private static final Set<String> BOOLEAN_KEYS = Set.of(WRITE_BLOCK_KEY, ESCAPE_HTML_KEY);
   private static final String SLOW_LOG_KEY = "index.search.slowlog.threshold.query.warn";
   private static final Duration DEFAULT_SLOW_LOG_THRESHOLD = Duration.ofMillis(500);
   private static final int MAX_KEY_LENGTH = 1000;
@@ -160,6 +163,18 @@ public record IndexSettings(
     return TRUE.equals(values.get(WRITE_BLOCK_KEY));
   }
 
+  /** Returns whether a highlight with HTML tags and without an {@code encoder} escapes its text. */
+  public boolean escapesHighlights() {
+    return !FALSE.equals(values.get(ESCAPE_HTML_KEY));
+  }
+
+  /** Throws a 400 for a setting that {@code version} lacks. */
+  public void checkSupportedBy(FeatureVersion version) {
+    if (values.containsKey(ESCAPE_HTML_KEY) || resetKeys.contains(ESCAPE_HTML_KEY)) {
+      version.checkSupports(FeatureVersion.V4, "setting [" + ESCAPE_HTML_KEY + "]");
+    }
+  }
+
   /** Returns the duration from which a search is logged as slow, or nothing if none is. */
   public Optional<Duration> findSlowLogThreshold() {
     return parseSlowLogThreshold(values.getOrDefault(SLOW_LOG_KEY, List.of()));
@@ -215,12 +230,12 @@ public record IndexSettings(
 
   private static boolean isNumeric(String key) {
     return !AnalysisSettings.hasKey(key)
-        && !key.equals(WRITE_BLOCK_KEY)
+        && !BOOLEAN_KEYS.contains(key)
         && !INEFFECTIVE_KEY.matcher(key).matches();
   }
 
   private static void validateSetting(String key, List<String> value) {
-    if (key.equals(WRITE_BLOCK_KEY)) {
+    if (BOOLEAN_KEYS.contains(key)) {
       if (!value.isEmpty() && !value.equals(TRUE) && !value.equals(FALSE)) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "setting [%s] must be true or false, got %s", key, value);

@@ -9,6 +9,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Parses the queries of one request. It handles the compound types itself and counts clauses and
@@ -27,6 +28,7 @@ public final class QueryParser {
   private static final int MAX_DERIVED_DEPTH = 2;
 
   private final JsonCursor cursor;
+  private final Consumer<WrappedQuery> wrapperHandler;
   private int clauseCount;
   private int depth;
 
@@ -34,21 +36,37 @@ public final class QueryParser {
   private List<InnerHitsClause> innerHits = List.of();
 
   public QueryParser(JsonCursor cursor) {
+    this(
+        cursor,
+        _ -> {
+          throw createError("[wrapper] is not supported in this part of a request");
+        });
+  }
+
+  /** Passes each {@code wrapper} query to {@code wrapperHandler}, and reads it as a placeholder. */
+  public QueryParser(JsonCursor cursor, Consumer<WrappedQuery> wrapperHandler) {
+    this.wrapperHandler = wrapperHandler;
     this.cursor = cursor;
   }
 
   /** Reads the query object on which the cursor stands. */
   public SearchQuery readQuery() {
     depth++;
+    int startOffset = cursor.getTokenOffset();
     String type = cursor.firstField();
     if (type == null) {
       throw createError("query malformed, empty clause found");
     }
     countClause();
-    SearchQuery query = readBody(type);
+    byte[] wrappedJson = type.equals("wrapper") ? WrappedQuery.decodeBody(cursor) : null;
+    SearchQuery query = wrappedJson == null ? readBody(type) : SearchQuery.MATCH_ALL;
     String extraField = cursor.nextField();
     if (extraField != null) {
       throw createError("[%s] malformed query, unexpected field [%s] beside it", type, extraField);
+    }
+    if (wrappedJson != null) {
+      wrapperHandler.accept(
+          new WrappedQuery(startOffset, cursor.getTokenOffset() + 1, wrappedJson));
     }
     depth--;
     return query;

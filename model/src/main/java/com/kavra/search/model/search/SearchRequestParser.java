@@ -13,6 +13,7 @@ import com.kavra.search.model.query.InnerHitsClause;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.query.WrappedQuery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ public final class SearchRequestParser {
   static final String DERIVED_KEY = "_derived";
 
   private static final byte[] DERIVED_PREFIX = ("{\"" + DERIVED_KEY + "\":true").getBytes(UTF_8);
+  private static final int MAX_WRAPPER_DEPTH = 4;
   private static final int DEFAULT_INNER_SIZE = 3;
   private static final int MAX_INNER_WINDOW = 100;
   private static final Set<String> HIT_OPTIONS =
@@ -87,17 +89,31 @@ public final class SearchRequestParser {
   }
 
   static ParsedSearch parseSearch(byte[] json, boolean isDerived) {
+    return parseSearch(json, isDerived, 0);
+  }
+
+  private static ParsedSearch parseSearch(byte[] json, boolean isDerived, int wrapperDepth) {
+    if (wrapperDepth > MAX_WRAPPER_DEPTH) {
+      throw ILLEGAL_ARGUMENT.createException(
+          "[wrapper] queries may be nested at most %d levels deep", MAX_WRAPPER_DEPTH);
+    }
     // A derived search may be twice as large.
     checkBodySize(isDerived ? json.length - MAX_BODY_BYTES : json.length);
+    List<WrappedQuery> wrappers = new ArrayList<>();
     Function<JsonCursor, ParsedSearch> reader =
         cursor -> {
-          SearchRequestParser parser = new SearchRequestParser(cursor, new QueryParser(cursor));
+          SearchRequestParser parser =
+              new SearchRequestParser(cursor, new QueryParser(cursor, wrappers::add));
           SearchRequest request = parser.readRequest(isDerived);
           request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
           return new ParsedSearch(
               request, json, parser.aggregationMetadata, parser.isProfiled, parser.suggestions);
         };
-    return isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);
+    ParsedSearch search =
+        isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);
+    return wrappers.isEmpty()
+        ? search
+        : parseSearch(WrappedQuery.unwrapQueries(json, wrappers), isDerived, wrapperDepth + 1);
   }
 
   /** Reads the options of {@code top_hits} or {@code inner_hits}, as a search without a query. */

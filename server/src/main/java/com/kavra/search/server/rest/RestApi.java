@@ -15,6 +15,7 @@ import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.index.AliasEndpoints;
 import com.kavra.search.server.rest.index.AnalyzeEndpoint;
 import com.kavra.search.server.rest.index.IndexEndpoints;
+import com.kavra.search.server.rest.index.TemplateEndpoints;
 import com.kavra.search.server.rest.search.DeleteByQueryEndpoint;
 import com.kavra.search.server.rest.search.SearchEndpoints;
 
@@ -38,6 +39,7 @@ public final class RestApi {
     new IndexStatsEndpoint(mapSource, admin, counter).register(router);
     new IndexEndpoints(mapSource, admin).register(router);
     new AliasEndpoints(mapSource, admin).register(router);
+    new TemplateEndpoints(mapSource, admin).register(router);
     new AnalyzeEndpoint(mapSource).register(router);
     writeEndpoints.register(router);
     new GetEndpoints(searchCoordinator).register(router);

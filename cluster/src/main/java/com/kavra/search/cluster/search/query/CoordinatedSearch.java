@@ -97,7 +97,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     resolvedIndices = metadata;
     return service
         .getCompiler()
-        .compileSearch(scope, search, metadata, nowMillis)
+        .compileSearch(scope, target, search, metadata, nowMillis)
         .thenCompose(
             compiled -> {
               List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(compiled.size());
@@ -113,7 +113,8 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   }
 
   private CompletableFuture<SearchedIndex> prepareIndex(
-      ReadScope scope, ReadPlan plan, CompiledSearch compiled) {
+      ReadScope scope, ReadPlan plan, SearchCompiler.IndexSearch indexSearch) {
+    CompiledSearch compiled = indexSearch.compiled();
     IndexMetadata index = plan.index();
     trace.enterPhase(Phase.STATISTICS);
     return statistics
@@ -130,7 +131,12 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                 }
               }
               return new SearchedIndex(
-                  plan, compiled, values, statistics.estimateDocumentCount(index.id()));
+                  plan,
+                  compiled,
+                  indexSearch.json(),
+                  indexSearch.aliasFilter(),
+                  values,
+                  statistics.estimateDocumentCount(index.id()));
             });
   }
 

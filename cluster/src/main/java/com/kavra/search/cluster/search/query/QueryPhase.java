@@ -205,7 +205,7 @@ final class QueryPhase {
         QueryReply::estimateMemoryBytes,
         coversPlan ->
             new QueryRequest(
-                context.search().json(),
+                index.json(),
                 context.nowMillis(),
                 compiled.getFallbackFields(),
                 index.statistics().values(),

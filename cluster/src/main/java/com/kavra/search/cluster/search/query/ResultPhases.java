@@ -239,6 +239,7 @@ final class ResultPhases {
     return new SearchResponse(
         indices.stream().map(index -> index.plan().index()).toList(),
         indices.stream().map(SearchedIndex::getUsedStatistics).toList(),
+        SearchedIndex.collectAliasFilters(indices),
         shardCount,
         merger.getTotalHits(merged),
         merger.getMaxScore(merged),

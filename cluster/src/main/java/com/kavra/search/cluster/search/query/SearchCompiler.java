@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.search.CompiledSearch;
@@ -40,6 +41,10 @@ final class SearchCompiler {
   /** An ordinary search needs less, and is spared the reservation. */
   private static final long MAX_UNRESERVED_BYTES = 8192;
 
+  /** The search of one index, and the JSON from which other nodes compile it. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record IndexSearch(CompiledSearch compiled, byte[] json, @Nullable String aliasFilter) {}
+
   private final SerialExecutor clock;
   private final FloodDetector slowIndices;
   private final Executor blockingExecutor;
@@ -53,12 +58,16 @@ final class SearchCompiler {
   }
 
   /** Returns {@code search} compiled for each of {@code indices}. */
-  CompletableFuture<List<CompiledSearch>> compileSearch(
-      ReadScope scope, ParsedSearch search, List<IndexMetadata> indices, long nowMillis) {
+  CompletableFuture<List<IndexSearch>> compileSearch(
+      ReadScope scope,
+      IndexTarget target,
+      ParsedSearch search,
+      List<IndexMetadata> indices,
+      long nowMillis) {
     int shape = indices.isEmpty() ? 0 : indices.getFirst().id().hashCode();
     long startNanos = clock.getMonotonicNanos();
-    Supplier<List<CompiledSearch>> step =
-        () -> compileForEachIndex(scope, search, indices, nowMillis);
+    Supplier<List<IndexSearch>> step =
+        () -> compileForEachIndex(scope, target, search, indices, nowMillis);
     CompletableFuture<Void> pendingBuild = startAnalyzerBuilds(indices);
     if (pendingBuild != null) {
       return scope.submitTaskAfter(pendingBuild, ResumableTask.fromStep(step));
@@ -74,7 +83,7 @@ final class SearchCompiler {
       return scope.submitTask(ResumableTask.fromStep(step));
     }
     try {
-      List<CompiledSearch> compiled =
+      List<IndexSearch> compiled =
           InlineStep.tryCall(
               clock::getMonotonicNanos, () -> CurrentTask.callCancellably(scope::isClosed, step));
       return compiled == null
@@ -112,25 +121,34 @@ final class SearchCompiler {
     return null;
   }
 
-  private static List<CompiledSearch> compileForEachIndex(
-      ReadScope scope, ParsedSearch search, List<IndexMetadata> indices, long nowMillis) {
-    List<CompiledSearch> searches = new ArrayList<>(indices.size());
+  private static List<IndexSearch> compileForEachIndex(
+      ReadScope scope,
+      IndexTarget target,
+      ParsedSearch search,
+      List<IndexMetadata> indices,
+      long nowMillis) {
+    List<IndexSearch> searches = new ArrayList<>(indices.size());
     FallbackFields fallbackFields =
         FallbackFields.selectFields(
             search.request(), Lists.transform(indices, index -> index.schema().mapping()));
     for (IndexMetadata index : indices) {
       CurrentTask.pollPreemption();
+      String aliasFilter = target.findAliasFilter(index);
+      ParsedSearch rewritten =
+          IndexSearchRewriter.rewriteSearch(search, index.settings(), aliasFilter);
       CompiledSearch compiled =
           CompiledSearch.compile(
-              search.request(), index.id(), index.schema(), fallbackFields, nowMillis);
+              rewritten.request(), index.id(), index.schema(), fallbackFields, nowMillis);
       // The values of the first copy are reserved with the body.
       long byteCount =
           compiled.estimateMemoryBytes()
-              + (searches.isEmpty() ? 0 : Json.estimateParsedBytes(search.json()));
+              + (searches.isEmpty() && aliasFilter == null
+                  ? 0
+                  : Json.estimateParsedBytes(rewritten.json()));
       if (byteCount > MAX_UNRESERVED_BYTES || !searches.isEmpty()) {
         scope.reserveTemporarily(byteCount);
       }
-      searches.add(compiled);
+      searches.add(new IndexSearch(compiled, rewritten.json(), aliasFilter));
     }
     return searches;
   }

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
 import com.kavra.search.cluster.search.UsedStatistics;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
@@ -10,14 +11,23 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.search.SearchRequest;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of the indices of a search, and the request compiled against its schema.
  *
+ * @param json the source of {@code compiled}, which includes {@code aliasFilter}
  * @param documentCount the size of the index when this node last searched it, or 0
  */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record SearchedIndex(
-    ReadPlan plan, CompiledSearch compiled, SearchStatistics statistics, long documentCount) {
+    ReadPlan plan,
+    CompiledSearch compiled,
+    byte[] json,
+    @Nullable String aliasFilter,
+    SearchStatistics statistics,
+    long documentCount) {
   /** A search that is estimated to visit at most this many documents is not a scan. */
   private static final long MAX_CHEAP_COST = 1_000_000;
 
@@ -35,6 +45,16 @@ public record SearchedIndex(
       shardCount += index.getShardCount();
     }
     return shardCount;
+  }
+
+  static Map<IndexId, String> collectAliasFilters(List<SearchedIndex> indices) {
+    ImmutableMap.Builder<IndexId, String> filters = ImmutableMap.builder();
+    for (SearchedIndex index : indices) {
+      if (index.aliasFilter != null) {
+        filters.put(index.getIndexId(), index.aliasFilter);
+      }
+    }
+    return filters.buildOrThrow();
   }
 
   IndexId getIndexId() {

@@ -7,6 +7,7 @@ import com.kavra.search.cluster.ClusterStatus.ShardStatus;
 import com.kavra.search.cluster.NodeRelease;
 import com.kavra.search.cluster.UpgradeStatus;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -18,17 +19,23 @@ import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.cluster.CatTable.ByteCount;
 import com.kavra.search.server.rest.cluster.CatTable.Column;
+import com.kavra.search.server.rest.common.AliasSelector;
 import com.kavra.search.server.rest.common.IndexSelector;
+import com.kavra.search.server.rest.common.Parameters;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
-/** {@code _cat/nodes}, {@code _cat/indices} and {@code _cat/shards}. */
+/** The tables under {@code _cat}. */
 public final class CatEndpoints {
   private record NodeRow(
       NodeInfo node,
@@ -63,6 +70,47 @@ public final class CatEndpoints {
       return shard.activeReplicas().contains(node.id()) ? "STARTED" : "INITIALIZING";
     }
   }
+
+  private record AliasRow(String alias, String indexName, AliasOptions options) {}
+
+  private record HealthRow(Instant time, JsonNode report) {}
+
+  private static final List<Column<AliasRow>> ALIAS_COLUMNS =
+      List.of(
+          new Column<>("alias", AliasRow::alias),
+          new Column<>("index", AliasRow::indexName),
+          new Column<>("filter", row -> row.options().filter() == null ? "-" : "*"),
+          new Column<>("routing.index", _ -> "-"),
+          new Column<>("routing.search", _ -> "-"),
+          new Column<>(
+              "is_write_index", row -> Objects.toString(row.options().isWriteIndex(), "-")));
+
+  private static final List<Column<HealthRow>> TIME_COLUMNS =
+      List.of(
+          new Column<>("epoch", row -> row.time().getEpochSecond()),
+          new Column<>("timestamp", row -> "%tT".formatted(row.time().atZone(ZoneOffset.UTC))));
+
+  private static final List<Column<HealthRow>> HEALTH_COLUMNS =
+      List.of(
+          createHealthColumn("cluster", "cluster_name"),
+          createHealthColumn("status", "status"),
+          createHealthColumn("node.total", "number_of_nodes"),
+          createHealthColumn("node.data", "number_of_data_nodes"),
+          createHealthColumn("discovered_cluster_manager", "discovered_cluster_manager"),
+          createHealthColumn("shards", "active_shards"),
+          createHealthColumn("pri", "active_primary_shards"),
+          createHealthColumn("relo", "relocating_shards"),
+          createHealthColumn("init", "initializing_shards"),
+          createHealthColumn("unassign", "unassigned_shards"),
+          createHealthColumn("pending_tasks", "number_of_pending_tasks"),
+          new Column<>("max_task_wait_time", _ -> "-"),
+          new Column<>(
+              "active_shards_percent",
+              row ->
+                  String.format(
+                      Locale.ROOT,
+                      "%.1f%%",
+                      row.report().path("active_shards_percent_as_number").asDouble())));
 
   private static final List<Column<NodeRow>> NODE_COLUMNS =
       List.of(
@@ -115,13 +163,63 @@ public final class CatEndpoints {
   }
 
   public void register(Router router) {
-    router.register(createRoute("/_cat/nodes"), this::listNodes);
-    router.register(createRoute("/_cat/indices", "/_cat/indices/{index}"), this::listIndices);
+    router.register(createRoute("/_cat/nodes").withParameters("full_id"), this::listNodes);
+    router.register(
+        createRoute("/_cat/indices", "/_cat/indices/{index}")
+            .withParameters("expand_wildcards", "health", "pri", "include_unloaded_segments"),
+        this::listIndices);
     router.register(createRoute("/_cat/shards", "/_cat/shards/{index}"), this::listReplicas);
+    router.register(
+        createRoute("/_cat/aliases", "/_cat/aliases/{name}").withParameters("expand_wildcards"),
+        this::listAliases);
+    router.register(createRoute("/_cat/health").withParameters("ts"), this::reportHealth);
+  }
+
+  private static Column<HealthRow> createHealthColumn(String name, String reportKey) {
+    return new Column<>(name, row -> row.report().path(reportKey).asString());
+  }
+
+  private CompletableFuture<RestResponse> reportHealth(RestRequest request) {
+    List<Column<HealthRow>> columns =
+        new ArrayList<>(request.getBoolean("ts", true) ? TIME_COLUMNS : List.of());
+    columns.addAll(HEALTH_COLUMNS);
+    return renderTable(
+        request,
+        new CatTable<>(request, columns),
+        (status, map) -> {
+          var report =
+              new HealthReport(
+                  status,
+                  map,
+                  IndexSelector.of(request).resolve(map),
+                  /* isIndexMissing= */ false,
+                  /* coversCluster= */ true);
+          return List.of(new HealthRow(Instant.now(), report.toJson()));
+        });
+  }
+
+  private CompletableFuture<RestResponse> listAliases(RestRequest request) {
+    CatTable<AliasRow> table = new CatTable<>(request, ALIAS_COLUMNS);
+    AliasSelector aliases = AliasSelector.of(request);
+    return request.applyInPart(
+        IndexSelector.of(request).fetchIndices(request, mapSource),
+        indices ->
+            table.render(
+                indices.stream()
+                    .flatMap(
+                        index ->
+                            aliases.selectAliases(index).stream()
+                                .map(
+                                    alias ->
+                                        new AliasRow(
+                                            alias, index.name(), index.getAliasOptions(alias))))
+                    .toList()));
   }
 
   private static Route createRoute(String... paths) {
-    return Route.of(Role.SEARCH, "GET", paths).withParameters(CatTable.PARAMETERS);
+    return Route.of(Role.SEARCH, "GET", paths)
+        .withParameters(CatTable.PARAMETERS)
+        .withParameters("local", "time", "cluster_manager_timeout", "master_timeout");
   }
 
   private CompletableFuture<RestResponse> listNodes(RestRequest request) {
@@ -148,12 +246,21 @@ public final class CatEndpoints {
 
   private CompletableFuture<RestResponse> listIndices(RestRequest request) {
     IndexSelector selector = IndexSelector.of(request);
+    Parameters.checkChoice(request, "health", "green", "yellow", "red");
+    String health = request.findParameter("health");
     CatTable<IndexRow> table = new CatTable<>(request, INDEX_COLUMNS);
     return request
         .applyInPart(
             admin.fetchStatus(),
             status -> {
-              List<IndexMetadata> indices = selector.resolve(mapSource.getMap());
+              List<IndexMetadata> indices =
+                  selector.resolve(mapSource.getMap()).stream()
+                      .filter(
+                          index ->
+                              health == null
+                                  || health.equals(
+                                      HealthReport.formatHealth(status.getIndexHealth(index.id()))))
+                      .toList();
               return counter
                   .countDocuments(request, status, indices)
                   .thenApply(

@@ -75,6 +75,8 @@ public final class HealthEndpoint {
             .asMonitoring()
             .withParameters(Parameters.CONTROLLER_TIMEOUTS)
             .withParameters(
+                "expand_wildcards",
+                "local",
                 "level",
                 "wait_for_status",
                 "wait_for_nodes",

@@ -8,9 +8,12 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.codec.Json;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Locale;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The health of some indices, in OpenSearch's terms: a shard's leader is its primary.
@@ -58,6 +61,15 @@ record HealthReport(
   /** Returns the replicas that are reachable but not yet up to date. */
   int getInitializingCount() {
     return getShards().stream().mapToInt(this::countInitializing).sum();
+  }
+
+  /** Returns the response of {@code _cluster/health} as a tree. */
+  JsonNode toJson() {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
+      writeTo(json, /* timedOut= */ false, /* listsIndices= */ false);
+    }
+    return Json.MAPPER.readTree(text.toString());
   }
 
   void writeTo(JsonGenerator json, boolean timedOut, boolean listsIndices) {

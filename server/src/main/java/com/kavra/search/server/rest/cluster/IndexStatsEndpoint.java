@@ -43,12 +43,14 @@ public final class IndexStatsEndpoint {
   public void register(Router router) {
     router.register(
         Route.of(
-            Role.SEARCH,
-            "GET",
-            "/_stats",
-            "/_stats/{metric}",
-            "/{index}/_stats",
-            "/{index}/_stats/{metric}"),
+                Role.SEARCH,
+                "GET",
+                "/_stats",
+                "/_stats/{metric}",
+                "/{index}/_stats",
+                "/{index}/_stats/{metric}")
+            .withParameters(
+                "expand_wildcards", "forbid_closed_indices", "include_unloaded_segments"),
         this::fetchStats);
   }
 

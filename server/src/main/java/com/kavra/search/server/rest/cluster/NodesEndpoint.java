@@ -17,7 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
 public record NodesEndpoint(ClusterMapSource mapSource) {
   public void register(Router router) {
     router.register(
-        Route.of(Role.SEARCH, "GET", "/_nodes/http", "/_nodes/_all/http").withParameters("timeout"),
+        Route.of(Role.SEARCH, "GET", "/_nodes/http", "/_nodes/_all/http")
+            .withParameters("timeout", "flat_settings"),
         _ -> describeNodes().toFuture());
   }
 

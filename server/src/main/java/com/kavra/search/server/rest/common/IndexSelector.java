@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The indices that a request addresses.
@@ -74,6 +76,17 @@ public record IndexSelector(
   @Override
   public boolean needsLatestMap(ClusterMap map) {
     return IndexNameResolver.isPattern(expression) || (ignoreUnavailable && hasUnknownName(map));
+  }
+
+  @Override
+  public @Nullable String findAliasFilter(IndexMetadata index) {
+    return IndexNameResolver.findAliasFilter(
+        expandWildcards
+            ? expression
+            : splitTerms()
+                .filter(term -> !IndexNameResolver.isPattern(term))
+                .collect(Collectors.joining(",")),
+        index);
   }
 
   /** Returns the selected indices in {@code map}, by name. */

@@ -3,33 +3,30 @@ package com.kavra.search.server.rest.index;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.server.rest.common.Parameters.CONTROLLER_TIMEOUTS;
 
-import com.google.common.base.Splitter;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.NamePatterns;
+import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
-import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.common.AliasSelector;
 import com.kavra.search.server.rest.common.IndexSelector;
-import com.kavra.search.server.rest.common.Parameters;
 import com.kavra.search.server.rest.common.Responses;
 import com.kavra.search.server.rest.common.TimeoutEnforcer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Lists and changes aliases. An alias is only a name: it has no filter, routing or write index. */
+/** Lists and changes aliases. */
 public final class AliasEndpoints {
   private static final int MAX_ACTION_COUNT = 1000;
 
@@ -71,28 +68,11 @@ public final class AliasEndpoints {
         this::getAliases);
   }
 
-  /** Reads the {@code aliases} object of a new index. */
-  static List<String> readAliasNames(JsonCursor cursor) {
-    List<String> names = new ArrayList<>();
-    for (String name = cursor.firstField(); name != null; name = cursor.nextField()) {
-      names.add(readEmptyDefinition(cursor, name));
-    }
-    return names;
-  }
-
-  private static String readEmptyDefinition(JsonCursor cursor, String name) {
-    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-      skipRoutingOption(cursor, "alias", key);
-    }
-    return name;
-  }
-
-  /** Fails for any other option of an alias. */
-  private static void skipRoutingOption(JsonCursor cursor, String context, String key) {
-    switch (key) {
-      case Parameters.ROUTING, "index_routing", "search_routing" -> cursor.skipValue();
-      default -> throw rejectField(context, key);
-    }
+  /** Renders {@code aliases} of {@code index} with their options. */
+  static ObjectNode renderAliases(IndexMetadata index, List<String> aliases) {
+    ObjectNode json = Json.MAPPER.createObjectNode();
+    aliases.forEach(alias -> json.set(alias, index.getAliasOptions(alias).toJson()));
+    return json;
   }
 
   private static List<AliasAction> readActions(JsonCursor cursor) {
@@ -118,11 +98,14 @@ public final class AliasEndpoints {
         };
     List<String> indices = new ArrayList<>();
     List<String> aliases = new ArrayList<>();
+    AliasOptions options = AliasOptions.NONE;
+    boolean mustExist = false;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "index", "indices" -> indices.addAll(cursor.readList(cursor::readString));
         case "alias", "aliases" -> aliases.addAll(cursor.readList(cursor::readString));
-        default -> skipRoutingOption(cursor, typeName, key);
+        case "must_exist" -> mustExist = cursor.readBoolean();
+        default -> options = options.readOption(cursor, typeName, key);
       }
     }
     String otherTypeName = cursor.nextField();
@@ -135,28 +118,41 @@ public final class AliasEndpoints {
       throw JsonCursor.createError(
           "[%s] requires [index] and %s [alias]", typeName, removesIndex ? "no" : "an");
     }
-    return createActions(type, String.join(",", indices), removesIndex ? List.of("") : aliases);
+    return createActions(
+        type, String.join(",", indices), removesIndex ? List.of("") : aliases, options, mustExist);
   }
 
   private static List<AliasAction> createActions(
-      AliasAction.Type type, String indexExpression, List<String> aliases) {
+      AliasAction.Type type,
+      String indexExpression,
+      List<String> aliases,
+      AliasOptions options,
+      boolean mustExist) {
     for (String alias : aliases) {
       if (type == AliasAction.Type.REMOVE && alias.startsWith("-")) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "the removal of aliases does not support the exclusion [%.200s]", alias);
       }
     }
-    return aliases.stream().map(alias -> new AliasAction(type, indexExpression, alias)).toList();
+    return aliases.stream()
+        .map(alias -> new AliasAction(type, indexExpression, alias, options, mustExist))
+        .toList();
   }
 
   private CompletableFuture<RestResponse> putAlias(RestRequest request) {
     String name = request.getPathVariable("name");
-    if (request.getBody().length > 0) {
-      JsonCursor.parse(request.getBody(), cursor -> readEmptyDefinition(cursor, name));
-    }
+    AliasOptions options =
+        request.getBody().length == 0
+            ? AliasOptions.NONE
+            : JsonCursor.parse(request.getBody(), AliasOptions::read);
     return update(
         request,
-        createActions(AliasAction.Type.ADD, request.getPathVariable("index"), List.of(name)));
+        createActions(
+            AliasAction.Type.ADD,
+            request.getPathVariable("index"),
+            List.of(name),
+            options,
+            /* mustExist= */ false));
   }
 
   private CompletableFuture<RestResponse> deleteAliases(RestRequest request) {
@@ -165,7 +161,9 @@ public final class AliasEndpoints {
         createActions(
             AliasAction.Type.REMOVE,
             request.getPathVariable("index"),
-            splitPatterns(request.getPathVariable("name"))));
+            AliasSelector.of(request).patterns(),
+            AliasOptions.NONE,
+            /* mustExist= */ false));
   }
 
   private CompletableFuture<RestResponse> update(RestRequest request, List<AliasAction> actions) {
@@ -180,44 +178,27 @@ public final class AliasEndpoints {
     String names = request.findPathVariable("name");
     return request.applyInPart(
         IndexSelector.of(request).fetchIndices(request, mapSource),
-        indices -> describeAliases(indices, names));
+        indices -> describeAliases(indices, AliasSelector.of(request), names == null));
   }
 
-  /** Lists every index if {@code names} is null, and otherwise those with a matching alias. */
-  private static RestResponse describeAliases(List<IndexMetadata> indices, @Nullable String names) {
-    List<String> patterns = splitPatterns(names == null ? "*" : names);
-    List<String> missingNames = new ArrayList<>(patterns);
-    missingNames.removeIf(name -> IndexNameResolver.isPattern(name) || !isSelected(name, patterns));
+  /** Lists every index with {@code listsAllIndices}, and otherwise those with a matching alias. */
+  private static RestResponse describeAliases(
+      List<IndexMetadata> indices, AliasSelector selector, boolean listsAllIndices) {
+    List<String> missingNames = new ArrayList<>(selector.patterns());
+    missingNames.removeIf(name -> IndexNameResolver.isPattern(name) || !selector.isSelected(name));
     ObjectNode root = Json.MAPPER.createObjectNode();
     for (IndexMetadata index : indices) {
-      CurrentTask.pollPreemption();
-      List<String> aliases =
-          index.aliases().stream().filter(alias -> isSelected(alias, patterns)).toList();
+
+      List<String> aliases = selector.selectAliases(index);
       missingNames.removeAll(aliases);
-      if (names == null || !aliases.isEmpty()) {
-        aliases.forEach(root.putObject(index.name()).putObject("aliases")::putObject);
+      if (listsAllIndices || !aliases.isEmpty()) {
+        root.putObject(index.name()).set("aliases", renderAliases(index, aliases));
       }
     }
     if (!missingNames.isEmpty()) {
       root.put("error", "alias " + missingNames + " missing").put("status", 404);
     }
     return RestResponse.ofJson(missingNames.isEmpty() ? 200 : 404, json -> json.writeTree(root));
-  }
-
-  /** The last pattern that matches decides. After the first one, {@code -pattern} excludes. */
-  private static boolean isSelected(String alias, List<String> patterns) {
-    for (int index = patterns.size() - 1; index >= 0; index--) {
-      String pattern = patterns.get(index);
-      boolean isExclusion = index > 0 && pattern.startsWith("-");
-      if (NamePatterns.matches(isExclusion ? pattern.substring(1) : pattern, alias)) {
-        return !isExclusion;
-      }
-    }
-    return false;
-  }
-
-  private static List<String> splitPatterns(String names) {
-    return names.equals("_all") ? List.of("*") : Splitter.on(',').splitToList(names);
   }
 
   /** The timeout of {@code request} starts with this call. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.IndexDefinition;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
@@ -36,8 +37,6 @@ public final class IndexEndpoints {
   private static final List<String> DESCRIPTION_PARAMETERS =
       List.of("flat_settings", "include_defaults", "local");
 
-  private record Definition(JsonNode settings, JsonNode mappings, List<String> aliases) {}
-
   private final ClusterMapSource mapSource;
   private final ClusterAdmin admin;
 
@@ -62,34 +61,46 @@ public final class IndexEndpoints {
         createRoute(Role.SEARCH, "GET", "/{index}").withParameters(DESCRIPTION_PARAMETERS),
         timeouts.limitHandler(this::getIndices));
     router.register(
-        createRoute(Role.SEARCH, "GET", "/_mapping", "/{index}/_mapping"),
+        createRoute(Role.SEARCH, "GET", "/_mapping", "/{index}/_mapping").withParameters("local"),
         timeouts.limitHandler(this::getMappings));
     router.register(
-        createRoute(Role.ADMIN, "PUT POST", "/{index}/_mapping").withBody(),
+        createRoute(Role.ADMIN, "PUT POST", "/{index}/_mapping")
+            .withParameters("write_index_only")
+            .withBody(),
         timeouts.limitHandler(this::putMapping));
     router.register(
         createRoute(Role.SEARCH, "GET", "/_settings", "/{index}/_settings")
             .withParameters(DESCRIPTION_PARAMETERS),
         timeouts.limitHandler(this::getSettings));
     router.register(
-        createRoute(Role.ADMIN, "PUT", "/_settings", "/{index}/_settings").withBody(),
+        createRoute(Role.ADMIN, "PUT", "/_settings", "/{index}/_settings")
+            .withParameters("flat_settings", "preserve_existing")
+            .withBody(),
         timeouts.limitHandler(this::putSettings));
     router.register(
         createRoute(Role.ADMIN, "PUT", "/{index}/_block/write"),
         timeouts.limitHandler(this::blockWrites));
     router.register(
         createRoute(Role.SEARCH, "GET POST", "/_refresh", "/{index}/_refresh"),
-        timeouts.limitHandler(this::refresh));
+        timeouts.limitHandler(this::acknowledgeMaintenance));
     router.register(
-        Route.of(
-                Role.SEARCH,
-                "HEAD",
-                "/_template/{name}",
-                "/_index_template/{name}",
-                "/_component_template/{name}")
-            .withParameters(CONTROLLER_TIMEOUTS)
-            .withParameters(DESCRIPTION_PARAMETERS),
-        _ -> Responses.ofExistence(false).toFuture());
+        createRoute(Role.SEARCH, "GET POST", "/_flush", "/{index}/_flush")
+            .withParameters("force", "wait_if_ongoing"),
+        timeouts.limitHandler(this::acknowledgeMaintenance));
+    router.register(
+        createRoute(Role.SEARCH, "POST", "/_forcemerge", "/{index}/_forcemerge")
+            .withParameters(
+                "flush",
+                "max_num_segments",
+                "only_expunge_deletes",
+                "primary_only",
+                "wait_for_completion"),
+        timeouts.limitHandler(this::acknowledgeMaintenance));
+    router.register(
+        createRoute(
+                Role.SEARCH, "GET", "/_cluster/state/metadata", "/_cluster/state/metadata/{index}")
+            .withParameters("flat_settings", "local"),
+        timeouts.limitHandler(this::getClusterMetadata));
   }
 
   private static Route createRoute(Role role, String methods, String... paths) {
@@ -101,12 +112,12 @@ public final class IndexEndpoints {
   private CompletableFuture<RestResponse> createIndex(RestRequest request) {
     Parameters.checkChoice(request, "wait_for_active_shards", "0", "1");
     String name = request.getPathVariable("index");
-    Definition definition =
+    IndexDefinition definition =
         JsonCursor.parse(
             request.getBody().length == 0 ? new byte[] {'{', '}'} : getDefinitionBody(request),
-            IndexEndpoints::readDefinition);
+            cursor -> IndexDefinition.read(cursor, "create index"));
     return createTimedAdmin(request)
-        .createIndex(name, definition.settings(), definition.mappings(), definition.aliases())
+        .createIndex(name, definition)
         .thenApply(
             _ ->
                 RestResponse.ofJson(
@@ -119,26 +130,11 @@ public final class IndexEndpoints {
                             .writeEndObject()));
   }
 
-  private static Definition readDefinition(JsonCursor cursor) {
-    JsonNode settings = Json.MAPPER.createObjectNode();
-    JsonNode mappings = Json.MAPPER.createObjectNode();
-    List<String> aliases = List.of();
-    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-      switch (key) {
-        case "settings" -> settings = readTree(cursor);
-        case "mappings" -> mappings = readTree(cursor);
-        case "aliases" -> aliases = AliasEndpoints.readAliasNames(cursor);
-        default -> throw JsonCursor.rejectField("create index", key);
-      }
-    }
-    return new Definition(settings, mappings, aliases);
-  }
-
   private static JsonNode readTree(JsonCursor cursor) {
     return Json.MAPPER.readTree(cursor.readRawObject());
   }
 
-  private static byte[] getDefinitionBody(RestRequest request) {
+  static byte[] getDefinitionBody(RestRequest request) {
     byte[] body = request.getRequiredBody();
     if (body.length > MAX_DEFINITION_BYTES) {
       throw ErrorType.TOO_LARGE.createException(
@@ -161,6 +157,7 @@ public final class IndexEndpoints {
   }
 
   private CompletableFuture<RestResponse> putMapping(RestRequest request) {
+    Parameters.checkChoice(request, "write_index_only", "false");
     ClusterAdmin timedAdmin = createTimedAdmin(request);
     JsonNode mappings = JsonCursor.parse(getDefinitionBody(request), IndexEndpoints::readTree);
     return IndexSelector.of(request)
@@ -169,6 +166,7 @@ public final class IndexEndpoints {
   }
 
   private CompletableFuture<RestResponse> putSettings(RestRequest request) {
+    Parameters.checkChoice(request, "preserve_existing", "false");
     ClusterAdmin timedAdmin = createTimedAdmin(request);
     JsonNode body = JsonCursor.parse(getDefinitionBody(request), IndexEndpoints::readTree);
     JsonNode settings = body.size() == 1 && body.has("settings") ? body.get("settings") : body;
@@ -218,7 +216,7 @@ public final class IndexEndpoints {
     return describeIndices(
         request,
         (index, description) -> {
-          index.aliases().forEach(description.putObject("aliases")::putObject);
+          description.set("aliases", AliasEndpoints.renderAliases(index, index.aliases()));
           description.set("mappings", MappingRenderer.render(index.schema().mapping()));
           settingsDescriber.accept(index, description);
         });
@@ -251,23 +249,48 @@ public final class IndexEndpoints {
       RestRequest request, BiConsumer<IndexMetadata, ObjectNode> describer) {
     return IndexSelector.of(request)
         .fetchIndices(request, mapSource)
-        .thenApply(indices -> renderDescriptions(indices, describer));
+        .thenApply(indices -> renderDescriptions(indices, "", describer));
   }
 
   private static RestResponse renderDescriptions(
-      List<IndexMetadata> indices, BiConsumer<IndexMetadata, ObjectNode> describer) {
+      List<IndexMetadata> indices,
+      String parentPointer,
+      BiConsumer<IndexMetadata, ObjectNode> describer) {
     return RestResponse.ofJson(
             200,
             json -> {
               ObjectNode root = Json.MAPPER.createObjectNode();
-              indices.forEach(index -> describer.accept(index, root.putObject(index.name())));
+              ObjectNode parent = parentPointer.isEmpty() ? root : root.withObject(parentPointer);
+              indices.forEach(index -> describer.accept(index, parent.putObject(index.name())));
               json.writeTree(root);
             })
         .asSlow();
   }
 
-  /** Changes nothing, since every acknowledged write is visible, but still checks the names. */
-  private CompletableFuture<RestResponse> refresh(RestRequest request) {
+  private CompletableFuture<RestResponse> getClusterMetadata(RestRequest request) {
+    BiConsumer<IndexMetadata, ObjectNode> settingsDescriber = createSettingsDescriber(request);
+    return IndexSelector.of(request)
+        .fetchIndices(request, mapSource)
+        .thenApply(
+            indices ->
+                renderDescriptions(
+                    indices,
+                    "/metadata/indices",
+                    (index, description) -> {
+                      settingsDescriber.accept(index, description.put("state", "open"));
+                      description
+                          .putObject("mappings")
+                          .set("_doc", MappingRenderer.render(index.schema().mapping()));
+                      index.aliases().forEach(description.putArray("aliases")::add);
+                    }));
+  }
+
+  /**
+   * Only checks the names: every acknowledged write is visible and durable, and merges are
+   * automatic.
+   */
+  private CompletableFuture<RestResponse> acknowledgeMaintenance(RestRequest request) {
+    Parameters.checkChoice(request, "wait_for_completion", "true", "");
     IndexSelector selector = IndexSelector.of(request);
     return request.applyInPart(
         selector.fetchMapWithNames(mapSource),

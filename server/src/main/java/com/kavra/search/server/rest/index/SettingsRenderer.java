@@ -51,7 +51,7 @@ final class SettingsRenderer {
     return renderValues(values, isFlat);
   }
 
-  private static ObjectNode renderValues(SortedMap<String, List<String>> values, boolean isFlat) {
+  static ObjectNode renderValues(SortedMap<String, List<String>> values, boolean isFlat) {
     ObjectNode root = Json.MAPPER.createObjectNode();
     values.forEach((key, value) -> putSetting(root, key, value, isFlat));
     return root;

@@ -46,6 +46,15 @@ public final class DeleteByQueryEndpoint {
                 "wait_for_completion",
                 "requests_per_second")
             .withParameters("refresh", "scroll", "slices", Parameters.ROUTING)
+            .withParameters(
+                "size",
+                "preference",
+                "request_cache",
+                "search_type",
+                "stats",
+                "version",
+                "wait_for_active_shards")
+            .withParameters(Parameters.SOURCE_FILTER)
             .withBody(),
         this::deleteMatches);
   }
@@ -55,6 +64,8 @@ public final class DeleteByQueryEndpoint {
 
     Parameters.checkChoice(request, "wait_for_completion", "true", "");
     Parameters.checkChoice(request, "requests_per_second", "-1", "-1.0");
+    Parameters.checkPreference(request);
+    Parameters.checkChoice(request, "wait_for_active_shards", "1");
     Parameters.checkChoice(request, "conflicts", "abort", "proceed");
     SearchRequestParser.checkBodySize(request.getRequiredBody().length);
     QueryDeletion.Options options =
@@ -66,12 +77,18 @@ public final class DeleteByQueryEndpoint {
 
   private static QueryDeletion.Options readOptions(RestRequest request, JsonCursor cursor) {
     boolean proceedsAfterConflicts = "proceed".equals(request.findParameter("conflicts"));
-    long maxDocumentCount = requireNonNullElse(request.findLong("max_docs"), Long.MAX_VALUE);
+    long maxDocumentCount =
+        Math.min(
+            requireNonNullElse(request.findLong("max_docs"), Long.MAX_VALUE),
+            requireNonNullElse(request.findLong("size"), Long.MAX_VALUE));
     byte[] query = null;
+    long batchSize = DEFAULT_BATCH_SIZE;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "query" -> query = cursor.readRawObject();
         case "conflicts" -> proceedsAfterConflicts = cursor.readChoice("abort", "proceed");
+        case "_source" -> cursor.skipValue();
+        case "size" -> batchSize = cursor.readLong();
         case "max_docs" -> maxDocumentCount = Math.min(maxDocumentCount, cursor.readLong());
         default -> throw JsonCursor.rejectField("delete_by_query", key);
       }
@@ -87,7 +104,7 @@ public final class DeleteByQueryEndpoint {
                 "size",
                 Math.min(
                     maxDocumentCount,
-                    requireNonNullElse(request.findLong("scroll_size"), (long) DEFAULT_BATCH_SIZE)))
+                    requireNonNullElse(request.findLong("scroll_size"), batchSize)))
             .put("sort", "_doc")
             .put("_source", false)
             .put("seq_no_primary_term", true)

@@ -21,7 +21,8 @@ record ExplainEndpoint(SearchCoordinator coordinator) {
   void register(Router router) {
     router.register(
         Route.of(Role.SEARCH, "GET POST", "/{index}/_explain/{id}")
-            .withParameters(Parameters.ROUTING)
+            .withParameters(Parameters.ROUTING, "preference")
+            .withParameters(SearchBodies.QUERY_PARAMETERS)
             .withBody()
             .asSearch(),
         this::explainDocument);
@@ -29,13 +30,15 @@ record ExplainEndpoint(SearchCoordinator coordinator) {
 
   private CompletableFuture<RestResponse> explainDocument(RestRequest request) {
     coordinator.checkAdmission();
+    Parameters.checkPreference(request);
+    byte[] requestBody =
+        request.findParameter("q") == null ? request.getRequiredBody() : request.getBody();
     ObjectNode body = Json.MAPPER.createObjectNode().put("explain", true).put("_source", false);
     // As an optional clause, the query is explained for a document that it does not match too.
     body.withObject("/query/bool")
         .set(
             "should",
-            RequestTrees.parseObject(
-                    SearchBodies.parseCount(request.getRequiredBody(), request).json())
+            RequestTrees.parseObject(SearchBodies.parseCount(requestBody, request).json())
                 .get("query"));
     body.withArray("/query/bool/filter/ids/values").add(request.getPathVariable("id"));
     ParsedSearch search = ParsedSearch.parseDerived(body);

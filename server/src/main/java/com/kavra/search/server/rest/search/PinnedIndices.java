@@ -8,21 +8,48 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Indices by id, so that no other index can take their place by taking over a name or an alias. */
-record PinnedIndices(List<Index> indices, List<UsedStatistics> pinnedStatistics)
+record PinnedIndices(
+    List<Index> indices, List<UsedStatistics> pinnedStatistics, Map<IndexId, String> aliasFilters)
     implements IndexTarget {
   record Index(String name, IndexId id) {}
 
   PinnedIndices(List<Index> indices) {
-    this(indices, List.of());
+    this(indices, List.of(), Map.of());
   }
 
   static PinnedIndices fromMetadata(List<IndexMetadata> indices) {
     return new PinnedIndices(
         indices.stream().map(index -> new Index(index.name(), index.id())).toList());
+  }
+
+  PinnedIndices withStatistics(List<UsedStatistics> statistics) {
+    return new PinnedIndices(indices, statistics, aliasFilters);
+  }
+
+  PinnedIndices withAliasFilters(Map<IndexId, String> filters) {
+    return new PinnedIndices(indices, pinnedStatistics, filters);
+  }
+
+  /** Reads what {@link #writeAliasFilters} wrote at the end of a scroll id. */
+  PinnedIndices readAliasFilters(BinaryReader reader) {
+    Map<IndexId, String> filters = new HashMap<>();
+    for (int i = 0; i < indices.size() && reader.getRemainingBytes() > 0; i++) {
+      filters.put(new IndexId(reader.readLong()), reader.readString());
+    }
+    return withAliasFilters(filters);
+  }
+
+  /** Writes nothing without filters, which is the format of release 0.3.0. */
+  void writeAliasFilters(BinaryWriter writer) {
+    aliasFilters.forEach(
+        (indexId, filter) -> writer.writeLong(indexId.value()).writeString(filter));
   }
 
   static PinnedIndices readFrom(BinaryReader reader) {
@@ -43,6 +70,11 @@ record PinnedIndices(List<Index> indices, List<UsedStatistics> pinnedStatistics)
   @Override
   public List<IndexMetadata> resolveIndices(ClusterMap map) {
     return indices.stream().distinct().map(index -> resolveIndex(map, index)).toList();
+  }
+
+  @Override
+  public @Nullable String findAliasFilter(IndexMetadata index) {
+    return aliasFilters.get(index.id());
   }
 
   private static IndexMetadata resolveIndex(ClusterMap map, Index index) {

@@ -142,7 +142,8 @@ record ScrollCursor(
         response.withHits(
             new TotalHits(count, true), hits.stream().map(this::hideAddedKeys).toList()),
         new ScrollCursor(
-            PinnedIndices.fromMetadata(response.indices()),
+            PinnedIndices.fromMetadata(response.indices())
+                .withAliasFilters(response.aliasFilters()),
             nextBody,
             shownKeyIndexes,
             count,

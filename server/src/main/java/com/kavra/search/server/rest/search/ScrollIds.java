@@ -51,6 +51,7 @@ final class ScrollIds {
         .writeList(
             cursor.remainingHits(),
             (_, key) -> writer.writeVarInt(key.indexOrdinal()).writeString(key.id()));
+    cursor.indices().writeAliasFilters(writer);
     String id =
         Base64.getUrlEncoder().withoutPadding().encodeToString(compressBytes(writer.toByteArray()));
     if (isFirstId && id.length() > MAX_FIRST_ID_LENGTH) {
@@ -85,18 +86,17 @@ final class ScrollIds {
     List<Integer> shownKeyIndexes =
         reader.readList(_ -> Objects.checkIndex(reader.readVarInt(), keyCount));
     checkArgument(keyCount >= Math.max(1, shownKeyIndexes.size()), "the cursor lacks sort keys");
-    return new ScrollCursor(
-        indices,
-        body,
-        shownKeyIndexes,
-        reader.readLong(),
+    long totalHitCount = reader.readLong();
+    List<ScrollCursor.HitKey> remainingHits =
         reader.readList(
             _ -> {
               account.reserve(HIT_KEY_BYTES);
               return new ScrollCursor.HitKey(
                   Objects.checkIndex(reader.readVarInt(), indices.indices().size()),
                   reader.readString());
-            }));
+            });
+    return new ScrollCursor(
+        indices.readAliasFilters(reader), body, shownKeyIndexes, totalHitCount, remainingHits);
   }
 
   private static byte[] compressBytes(byte[] bytes) {

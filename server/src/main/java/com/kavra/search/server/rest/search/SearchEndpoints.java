@@ -30,7 +30,8 @@ public final class SearchEndpoints {
           "batched_reduce_size",
           "max_concurrent_shard_requests",
           "pre_filter_shard_size",
-          "ccs_minimize_roundtrips");
+          "ccs_minimize_roundtrips",
+          "allow_partial_results");
 
   private final ClusterMapSource mapSource;
   private final SearchCoordinator coordinator;
@@ -51,7 +52,7 @@ public final class SearchEndpoints {
             .withParameters(Parameters.SOURCE_FILTER)
             .withParameters(ResponseFormat.PARAMETERS)
             .withParameters(TUNING_PARAMETERS)
-            .withParameters("sort", "scroll"),
+            .withParameters("sort", "scroll", "stats"),
         this::search);
     scrolls.register(router);
     new ExplainEndpoint(coordinator).register(router);

@@ -5,11 +5,13 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.ReadTimeoutException;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RestRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -17,9 +19,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The searches of one request, which run one at a time. The first resolves the names, and the
- * others read the same indices, or get 404 if one has been deleted. They also score with the same
- * term statistics, so that a request's own deletes cannot lift other documents over a {@code
- * min_score}.
+ * others read the same indices with the same alias filters, or get 404 if one has been deleted.
+ * They also score with the same term statistics, so that a request's own deletes cannot lift other
+ * documents over a {@code min_score}.
  */
 final class SearchSequence {
   private static final int MAX_RESTART_COUNT = 8;
@@ -33,6 +35,7 @@ final class SearchSequence {
   private final Searcher searcher;
   private IndexTarget target;
   private List<IndexMetadata> indices = List.of();
+  private Map<IndexId, String> aliasFilters = Map.of();
 
   SearchSequence(Searcher searcher, IndexTarget target) {
     this.searcher = searcher;
@@ -72,9 +75,11 @@ final class SearchSequence {
         .thenApply(
             response -> {
               indices = response.indices();
+              aliasFilters = response.aliasFilters();
               target =
-                  new PinnedIndices(
-                      PinnedIndices.fromMetadata(indices).indices(), response.statistics());
+                  PinnedIndices.fromMetadata(indices)
+                      .withStatistics(response.statistics())
+                      .withAliasFilters(aliasFilters);
               return response;
             });
   }
@@ -87,8 +92,9 @@ final class SearchSequence {
   SearchSequence selectIndices(List<IndexMetadata> selectedIndices) {
     return new SearchSequence(
         searcher,
-        new PinnedIndices(
-            PinnedIndices.fromMetadata(selectedIndices).indices(), target.pinnedStatistics()));
+        PinnedIndices.fromMetadata(selectedIndices)
+            .withStatistics(target.pinnedStatistics())
+            .withAliasFilters(aliasFilters));
   }
 
   /** Returns the indices that the last search has read, always in the same order. */

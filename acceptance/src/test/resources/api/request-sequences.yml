@@ -1,0 +1,82 @@
+# Each step is a request, its body, and the expected status (2xx by default) and values by JSON pointer.
+filtered aliases:
+  - {request: PUT /f1, body: {aliases: {red: {filter: {term: {color: red}}}, cheap: {filter: {range: {price: {lt: 2}}}}}}}
+  - {request: PUT /f2, body: {aliases: {red: {filter: {term: {shade: ruby}}}}}}
+  - {request: PUT /f1/_doc/1, body: {color: red, price: 5, title: desk}}
+  - {request: PUT /f1/_doc/2, body: {color: blue, price: 1, title: desk}}
+  - {request: PUT /f1/_doc/3, body: {color: blue, price: 9, title: desk, shade: ruby}}
+  - {request: PUT /f2/_doc/4, body: {shade: ruby, price: 7, title: lamp}}
+  - {request: PUT /f2/_doc/5, body: {color: red, price: 8, title: lamp}}
+  - {request: POST /_refresh}
+  - {request: GET /red/_count, /count: 2}
+  - {request: 'GET /red,cheap/_count', /count: 3}
+  - {request: 'GET /red,f1/_count', /count: 4}
+  - {request: GET /re*/_count, /count: 2}
+  - {request: 'GET /re*,-f2/_count', /_shards/failed: 0}
+  - {request: POST /red/_count, body: {query: {bool: {should: {term: {title: lamp}}}}}, /count: 1}
+  - {request: POST /red/_count, body: {query: {bool: {filter: {term: {title: desk}}}}}, /count: 1}
+  - {request: POST /red/_search, body: {aggs: {total: {sum: {field: price}}}}, /aggregations/total/value: 12.0, /hits/max_score: 1.0}
+  - {request: POST /red/_search, body: {query: {match: {title: desk}}, highlight: {fields: {title: {}, color: {}}}},
+     /hits/hits/0/highlight: {title: [<em>desk</em>]}, /hits/total/value: 1}
+  - {request: POST /cheap/_explain/2, body: {query: {term: {title: lamp}}}, /matched: false}
+  - {request: 'POST /red/_search?scroll=1m&size=1', /hits/total/value: 2}
+  - {request: 'POST /_search/scroll/SCROLL_ID?scroll=1m', /hits/hits/0/_score: 1.0}
+  - {request: 'POST /_search/scroll/SCROLL_ID?scroll=1m', /hits/hits: []}
+  - {request: GET /f2, /f2/aliases: {red: {filter: {term: {shade: ruby}}}}}
+  - {request: PUT /f1/_alias/cheap, body: {filter: {range: {price: {lt: 6}}}}}
+  - {request: GET /cheap/_count, /count: 2}
+  - {request: 'POST /red/_delete_by_query?scroll_size=1&refresh', body: {query: {match_all: {}}}, /deleted: 2}
+  - {request: PUT /f1/_alias/cheap}
+  - {request: GET /cheap/_count, /count: 2}
+  - {request: PUT /f1/_alias/invalid, body: {filter: {unknown: {}}}, status: 400}
+write index:
+  - {request: PUT /w1, body: {aliases: {writes: {is_write_index: false}}}}
+  - {request: PUT /writes/_doc/1, body: {}, status: 400}
+  - {request: PUT /w2, body: {aliases: {writes: {is_write_index: true}}}}
+  - {request: PUT /writes/_doc/1, body: {stock: 1}, /_index: w2}
+  - {request: POST /_aliases, body: {actions: [{add: {index: w1, alias: writes, is_write_index: true}}, {add: {index: w2, alias: writes}}]}}
+  - {request: PUT /writes/_doc/1, body: {price: 1}, /_index: w1}
+  - {request: POST /writes/_update/1, body: {doc: {price: 2}}, /_index: w1}
+  - {request: 'GET /_cat/aliases/writes?format=json&s=index', /0/is_write_index: 'true', /1/is_write_index: '-'}
+  - {request: POST /_aliases, status: 404,
+     body: {actions: [{remove: {index: w1, alias: writes}}, {remove: {index: w1, alias: absent, must_exist: true}}]}}
+  - {request: DELETE /writes/_doc/1, /_index: w1}
+composable templates:
+  - {request: PUT /_index_template/t, body: {index_patterns: [t-*], composed_of: [base]}, status: 400}
+  - {request: PUT /_component_template/base, body: {template: {settings: {max_result_window: 50},
+     mappings: {properties: {sku: {type: keyword, ignore_above: 5}, raw: {type: object, enabled: false}}}}}}
+  - {request: PUT /_index_template/t, body: {index_patterns: [t-*], composed_of: [base], priority: 2,
+     template: {mappings: {properties: {sku: {type: text}}}, aliases: {'{index}-live': {}}}}}
+  - {request: PUT /_index_template/overlap, body: {index_patterns: [t-a*], priority: 2}, status: 400}
+  - {request: PUT /_index_template/overlap, body: {index_patterns: [t-a*], priority: 3}}
+  - {request: 'PUT /_index_template/overlap?create=true', body: {index_patterns: [u*]}, status: 400}
+  - {request: PUT /t-1/_doc/1, body: {sku: 7, raw: [1, {a: 2}]}}
+  - {request: GET /t-1-live, /t-1/mappings/properties/sku: {type: text}, /t-1/settings/index/max_result_window: '50'}
+  - {request: PUT /t-2, body: {settings: {index: {max_result_window: 60}}, mappings: {properties: {sku: {type: long}}}}}
+  - {request: GET /t-2, /t-2/mappings/properties/sku: {type: long}, /t-2/settings/index/max_result_window: '60'}
+  - {request: PUT /t-a}
+  - {request: GET /t-a, /t-a/aliases: {}}
+  - {request: DELETE /_component_template/base, status: 400}
+  - {request: DELETE /_index_template/t}
+  - {request: DELETE /_index_template/t, status: 404}
+  - {request: DELETE /_component_template/base}
+  - {request: PUT /t-3}
+  - {request: GET /t-3, /t-3/aliases: {}}
+legacy templates:
+  - {request: PUT /_template/high, body: {index_patterns: [l-*], order: 2, mappings: {properties: {sku: {type: keyword}},
+     dynamic_templates: [{high: {match: '*', mapping: {type: keyword}}}]}}}
+  - {request: PUT /_template/low, body: {index_patterns: [l-*], mappings: {properties: {sku: {type: keyword, ignore_above: 5}},
+     dynamic_templates: [{low: {match: '*', mapping: {type: text}}}]}}}
+  - {request: PUT /l-1/_doc/1, body: {name: a}}
+  - {request: GET /l-1, /l-1/mappings/properties: {name: {type: keyword}, sku: {type: keyword, ignore_above: 5}}}
+  - {request: PUT /_template/invalid, body: {index_patterns: [l-*], mappings: {properties: {a: {type: unknown}}}}, status: 400}
+wrapper query:
+  - {request: 'PUT /wrapped/_doc/1?refresh', body: {a: 1}}
+  - {request: 'PUT /wrapped/_doc/2?refresh', body: {a: 2}}
+  - {request: POST /wrapped/_search, body: {query: {bool: {must_not: [{wrapper: {query: eyJ0ZXJtIjp7ImEiOjF9fQ==}}]}}},
+     /hits/total/value: 1, /hits/hits/0/_id: '2'}
+  - {request: POST /wrapped/_search, body: {query: {wrapper: {query: '!'}}}, status: 400}
+delete by query with a size:
+  - {request: 'PUT /sized/_doc/1?refresh', body: {}}
+  - {request: 'PUT /sized/_doc/2?refresh', body: {}}
+  - {request: POST /sized/_delete_by_query, body: {size: 1, _source: false, query: {match_all: {}}}, /deleted: 2}
