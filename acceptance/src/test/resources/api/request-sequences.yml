@@ -12,7 +12,7 @@ filtered aliases:
   - {request: 'GET /red,cheap/_count', /count: 3}
   - {request: 'GET /red,f1/_count', /count: 4}
   - {request: GET /re*/_count, /count: 2}
-  - {request: 'GET /re*,-f2/_count', /_shards/failed: 0}
+  - {request: 'GET /f2,ch*/_count', /count: 3}
   - {request: POST /red/_count, body: {query: {bool: {should: {term: {title: lamp}}}}}, /count: 1}
   - {request: POST /red/_count, body: {query: {bool: {filter: {term: {title: desk}}}}}, /count: 1}
   - {request: POST /red/_search, body: {aggs: {total: {sum: {field: price}}}}, /aggregations/total/value: 12.0, /hits/max_score: 1.0}
@@ -65,10 +65,10 @@ composable templates:
 legacy templates:
   - {request: PUT /_template/high, body: {index_patterns: [l-*], order: 2, mappings: {properties: {sku: {type: keyword}},
      dynamic_templates: [{high: {match: '*', mapping: {type: keyword}}}]}}}
-  - {request: PUT /_template/low, body: {index_patterns: [l-*], mappings: {properties: {sku: {type: keyword, ignore_above: 5}},
+  - {request: PUT /_template/low, body: {index_patterns: [l-*], mappings: {properties: {stock: {type: byte}, sku: {type: keyword, ignore_above: 5}},
      dynamic_templates: [{low: {match: '*', mapping: {type: text}}}]}}}
   - {request: PUT /l-1/_doc/1, body: {name: a}}
-  - {request: GET /l-1, /l-1/mappings/properties: {name: {type: keyword}, sku: {type: keyword, ignore_above: 5}}}
+  - {request: GET /l-1, /l-1/mappings/properties: {name: {type: keyword}, sku: {type: keyword}, stock: {type: byte}}}
   - {request: PUT /_template/invalid, body: {index_patterns: [l-*], mappings: {properties: {a: {type: unknown}}}}, status: 400}
 wrapper query:
   - {request: 'PUT /wrapped/_doc/1?refresh', body: {a: 1}}
@@ -80,3 +80,7 @@ delete by query with a size:
   - {request: 'PUT /sized/_doc/1?refresh', body: {}}
   - {request: 'PUT /sized/_doc/2?refresh', body: {}}
   - {request: POST /sized/_delete_by_query, body: {size: 1, _source: false, query: {match_all: {}}}, /deleted: 2}
+snowball analyzer:
+  - {request: PUT /stemmed, body: {mappings: {properties: {title: {type: text, analyzer: snowball}}}}}
+  - {request: POST /stemmed/_analyze, body: {field: title, text: "The Runner's generously"},
+     /tokens/0/token: runner, /tokens/0/position: 1, /tokens/1/token: generous}

@@ -418,6 +418,7 @@ final class SchemaChangePlanner {
   }
 
   private void putIndex(IndexMetadata index) {
+    IndexAnalyzers.checkSupported(index.schema(), map.getFeatureVersion());
     updatedIndices.put(index.id(), index);
     affectedNames.add(index.name());
   }

@@ -14,8 +14,10 @@ import org.apache.lucene.analysis.core.KeywordAnalyzer;
 import org.apache.lucene.analysis.core.SimpleAnalyzer;
 import org.apache.lucene.analysis.core.StopAnalyzer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
+import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.analysis.miscellaneous.FingerprintFilter;
+import org.apache.lucene.analysis.snowball.SnowballFilter;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,15 @@ import org.jspecify.annotations.Nullable;
 /** The analyzers of every type but {@code custom}. */
 final class BuiltInAnalyzers {
   private static final Set<String> GENERAL_TYPES =
-      Set.of("standard", "simple", "whitespace", "keyword", "stop", "pattern", "fingerprint");
+      Set.of(
+          "standard",
+          "simple",
+          "whitespace",
+          "keyword",
+          "stop",
+          "pattern",
+          "fingerprint",
+          "snowball");
   private static final Map<String, TextAnalyzer> INSTANCES = new ConcurrentHashMap<>();
 
   private BuiltInAnalyzers() {}
@@ -50,7 +60,8 @@ final class BuiltInAnalyzers {
       case "simple", "whitespace", "keyword" -> parameters.checkSupported();
       case "standard" -> parameters.checkSupported("stopwords", "max_token_length");
       case "pattern" -> parameters.checkSupported("stopwords", "pattern", "flags", "lowercase");
-      case "stop", "fingerprint", "cjk", "greek", "thai" -> parameters.checkSupported("stopwords");
+      case "stop", "fingerprint", "snowball", "cjk", "greek", "thai" ->
+          parameters.checkSupported("stopwords");
       default -> parameters.checkSupported("stopwords", "stem_exclusion");
     }
     return switch (type) {
@@ -76,6 +87,16 @@ final class BuiltInAnalyzers {
             List.of(caseFilter, TokenFilters.createStopFilter(parameters, "none")),
             List.of(caseFilter));
       }
+      case "snowball" ->
+          new AnalysisChain(
+              List.of(),
+              StandardTokenizer::new,
+              List.of(
+                  EnglishPossessiveFilter::new,
+                  LowerCaseFilter::new,
+                  TokenFilters.createStopFilter(parameters, "english"),
+                  stream -> new SnowballFilter(stream, "English")),
+              List.of());
       case "fingerprint" ->
           new AnalysisChain(
               List.of(),

@@ -6,13 +6,16 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.HashMap;
 import java.util.List;
@@ -109,6 +112,28 @@ public final class IndexAnalyzers {
         throw ErrorType.MAPPER_PARSING.createException(
             "field [%s]: %s", field.name(), e.getMessage());
       }
+    }
+  }
+
+  /** Throws a 400 if {@code schema} uses a built-in analyzer that {@code version} lacks. */
+  public static void checkSupported(IndexSchema schema, FeatureVersion version) {
+    String type = "snowball";
+    Map<String, Definition> custom = schema.analysis().analyzers();
+    Mapping mapping = schema.mapping();
+    boolean isNamed =
+        Streams.stream(
+                Iterables.concat(
+                    mapping.getVisibleFields(), mapping.getOptions().listSampleFields()))
+            .map(FieldMapping::options)
+            .anyMatch(
+                options ->
+                    type.equals(options.getAnalyzer())
+                        || type.equals(options.getSearchAnalyzer())
+                        || type.equals(options.getSearchQuoteAnalyzer()));
+    if ((isNamed && !custom.containsKey(type))
+        || custom.values().stream()
+            .anyMatch(definition -> definition.getValue("type", "").equals(type))) {
+      version.checkSupports(FeatureVersion.V4, "analyzer [snowball]");
     }
   }
 

@@ -6,7 +6,7 @@ import com.kavra.search.model.mapping.IndexSettings;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 
@@ -42,7 +42,7 @@ public record IndexDefinition(
 
   /** Returns this definition with {@code overrides} taking precedence. */
   IndexDefinition applyOverrides(IndexDefinition overrides, MappingOverlay overlay) {
-    SortedMap<String, List<String>> values = new TreeMap<>(settings.values());
+    NavigableMap<String, List<String>> values = new TreeMap<>(settings.values());
     overrides.settings.resetKeys().forEach(values::remove);
     values.putAll(overrides.settings.values());
     Map<String, AliasOptions> mergedAliases = new LinkedHashMap<>(aliases);

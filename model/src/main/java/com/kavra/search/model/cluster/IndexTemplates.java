@@ -3,7 +3,6 @@ package com.kavra.search.model.cluster;
 import com.google.common.hash.Hashing;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NamePatterns;
-import com.kavra.search.model.cluster.IndexTemplate.Key;
 import com.kavra.search.model.cluster.IndexTemplate.Kind;
 import com.kavra.search.model.codec.Codec;
 import java.util.ArrayList;
@@ -16,9 +15,9 @@ import java.util.Map;
 public final class IndexTemplates {
   private static final Codec<IndexTemplate> CODEC = Codec.ofRecord(IndexTemplate.class);
 
-  private final Map<Key, IndexTemplate> templates;
+  private final Map<IndexTemplate.Key, IndexTemplate> templates;
 
-  IndexTemplates(Map<Key, IndexTemplate> templates) {
+  IndexTemplates(Map<IndexTemplate.Key, IndexTemplate> templates) {
     this.templates = templates;
   }
 
@@ -82,7 +81,7 @@ public final class IndexTemplates {
   private List<IndexTemplate> listLayers(IndexTemplate template) {
     List<IndexTemplate> layers = new ArrayList<>();
     for (String name : template.componentNames()) {
-      IndexTemplate component = templates.get(new Key(Kind.COMPONENT, name));
+      IndexTemplate component = templates.get(new IndexTemplate.Key(Kind.COMPONENT, name));
       if (component == null) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "index template [%s] requires component template [%.255s]",

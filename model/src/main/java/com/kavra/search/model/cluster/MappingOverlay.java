@@ -12,9 +12,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** OpenSearch's two rules for combining the JSON mappings of templates and of a request. */
 enum MappingOverlay {
-  /** A later leaf field replaces an earlier one. Later dynamic templates come last. */
+  /** Object fields are merged, and other fields replaced. Dynamic templates are merged by name. */
   COMPOSABLE,
-  /** The parameters of a field are merged. Later dynamic templates come first. */
+  /** A later top-level field or list of dynamic templates replaces the earlier one. */
   LEGACY;
 
   /** Returns {@code base} with {@code overrides} taking precedence, and modifies neither. */
@@ -32,7 +32,7 @@ enum MappingOverlay {
   }
 
   private JsonNode mergeField(JsonNode base, JsonNode overrides) {
-    return this == LEGACY || (isObjectField(base) && isObjectField(overrides))
+    return this == COMPOSABLE && isObjectField(base) && isObjectField(overrides)
         ? mergeMappings(base, overrides)
         : overrides;
   }
@@ -42,16 +42,12 @@ enum MappingOverlay {
   }
 
   private JsonNode mergeDynamicTemplates(JsonNode base, JsonNode overrides) {
-    if (!overrides.isArray()) {
+    if (this == LEGACY || !overrides.isArray()) {
       return overrides;
     }
     Map<List<String>, JsonNode> entriesByName = new LinkedHashMap<>();
-    for (JsonNode entry :
-        this == LEGACY ? Iterables.concat(overrides, base) : Iterables.concat(base, overrides)) {
-      entriesByName.merge(
-          List.copyOf(entry.propertyNames()),
-          entry,
-          (first, second) -> this == LEGACY ? mergeRecursively(second, first) : second);
+    for (JsonNode entry : Iterables.concat(base, overrides)) {
+      entriesByName.put(List.copyOf(entry.propertyNames()), entry);
     }
     return Json.MAPPER.createArrayNode().addAll(entriesByName.values());
   }

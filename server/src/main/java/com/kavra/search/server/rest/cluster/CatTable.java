@@ -18,7 +18,7 @@ import tools.jackson.core.JsonGenerator;
 
 /** Formats rows of type {@code R} as the parameters of a {@code _cat} request ask. */
 final class CatTable<R> {
-  static final List<String> PARAMETERS = List.of("v", "h", "s", "format", "bytes");
+  static final List<String> PARAMETERS = List.of("v", "h", "s", "format", "bytes", "help");
 
   private static final List<String> BYTE_UNITS = List.of("b", "kb", "mb", "gb", "tb", "pb");
 
@@ -31,6 +31,7 @@ final class CatTable<R> {
   private final List<Column<R>> columns = new ArrayList<>();
   private final boolean isJson;
   private final boolean hasHeader;
+  private final boolean isHelp;
   private final @Nullable String byteUnit;
   private Comparator<R> order = (_, _) -> 0;
 
@@ -41,8 +42,9 @@ final class CatTable<R> {
     isJson = "json".equals(request.findParameter("format"));
     hasHeader = request.getBoolean("v", false);
     byteUnit = request.findParameter("bytes");
+    isHelp = request.getBoolean("help", false);
     List<String> patterns = request.getList("h");
-    for (String pattern : patterns.isEmpty() ? List.of("*") : patterns) {
+    for (String pattern : isHelp || patterns.isEmpty() ? List.of("*") : patterns) {
       columns.addAll(findColumns(request, "h", pattern, allColumns));
     }
     for (String key : request.getList("s")) {
@@ -56,6 +58,10 @@ final class CatTable<R> {
 
   RestResponse render(List<R> rows) {
     List<@Nullable String[]> lines = new ArrayList<>();
+    if (isHelp) {
+      columns.forEach(column -> lines.add(new String[] {column.name()}));
+      return renderText(lines);
+    }
     rows.stream().sorted(order).forEach(row -> lines.add(formatRow(row)));
     if (isJson) {
       return RestResponse.ofJson(200, json -> writeJson(json, lines));
@@ -63,6 +69,10 @@ final class CatTable<R> {
     if (hasHeader) {
       lines.addFirst(columns.stream().map(Column::name).toArray(String[]::new));
     }
+    return renderText(lines);
+  }
+
+  private RestResponse renderText(List<@Nullable String[]> lines) {
     return RestResponse.ofBytes(200, "text/plain; charset=UTF-8", alignText(lines).getBytes(UTF_8));
   }
 
@@ -125,7 +135,7 @@ final class CatTable<R> {
   }
 
   private String alignText(List<@Nullable String[]> lines) {
-    int[] widths = new int[columns.size()];
+    int[] widths = new int[lines.isEmpty() ? 0 : lines.getFirst().length];
     for (@Nullable String[] line : lines) {
       Arrays.setAll(widths, index -> Math.max(widths[index], getText(line, index).length()));
     }

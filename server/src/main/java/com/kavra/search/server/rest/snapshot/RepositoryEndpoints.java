@@ -32,7 +32,8 @@ public record RepositoryEndpoints(ClusterMapSource mapSource, RepositoryAdmin ad
             .withBody(),
         timeouts.limitHandler(this::putRepository));
     router.register(
-        createRoute(Role.SEARCH, "GET", "/_snapshot", "/_snapshot/{repository}"),
+        createRoute(Role.SEARCH, "GET", "/_snapshot", "/_snapshot/{repository}")
+            .withParameters("local"),
         timeouts.limitHandler(this::getRepositories));
     router.register(
         createRoute(Role.ADMIN, "DELETE", "/_snapshot/{repository}"),

@@ -1,0 +1,43 @@
+package com.kavra.search.cluster.controller;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.AliasOptions;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexTemplate;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class ControllerRequestTest {
+  static List<ControllerRequest> listVersion4Requests() {
+    var options = new AliasOptions(null, true);
+    IndexMetadata index =
+        IndexMetadata.create(new IndexId(1), "listings", 0, IndexSettings.DEFAULTS, Mapping.EMPTY);
+    return List.of(
+        new ControllerRequest.DeleteTemplates(IndexTemplate.Kind.LEGACY, "*"),
+        new ControllerRequest.CreateIndex(
+            index.withAliasOptions(Map.of("live", options)), List.of("live"), 0),
+        new ControllerRequest.UpdateAliases(
+            List.of(new AliasAction(AliasAction.Type.ADD, "listings", "live", options, false))),
+        new ControllerRequest.UpdateSettings(
+            "listings",
+            IndexSettings.parse(
+                Json.MAPPER.createObjectNode().put("highlight.escape_html", false))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listVersion4Requests")
+  void requestIsRefusedBeforeFinalization(ControllerRequest request) {
+    request.checkSupportedBy(FeatureVersion.V4);
+    assertThatThrownBy(() -> request.checkSupportedBy(FeatureVersion.V3))
+        .hasMessageContaining("needs feature version 4");
+  }
+}
