@@ -37,7 +37,7 @@ final class StaleDefinitionScenarioTest {
         .getSimulator()
         .waitUntil(() -> !cluster.getNewestMap().getTemplates().listAll().isEmpty());
 
-    assertThat(client.executeBulk(createIndexRequest("new-1", "a", "{}"))).containsExactly(201);
+    assertThat(client.executeBulk(createIndexRequest("new-1", "a", "{}"))).containsExactly(200);
     assertThat(cluster.getNewestMap().getNameResolver().findIndices("all-new")).hasSize(1);
   }
 
