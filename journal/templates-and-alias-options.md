@@ -25,6 +25,9 @@ epoch without serving the previous one. Later searches of a request, and a scrol
 A filter beside a highlight is negated twice, so that its terms are not marked. Neither that nor the rewriting was timed.
 OpenSearch is believed to filter below `global` too, which a rewritten query cannot do, so that gets 400.
 
+elasticdump found a bug: a later action of one `_aliases` request dropped the options that an earlier one had set, because each
+successor was derived from the published definition. It now takes the planned options. `request-sequences.yml` has the case.
+
 ## Wrapper
 
 The coordinator splices the decoded query into the JSON and parses it again. Limits then count it, and a 0.3.0 node never sees one.

@@ -84,3 +84,8 @@ snowball analyzer:
   - {request: PUT /stemmed, body: {mappings: {properties: {title: {type: text, analyzer: snowball}}}}}
   - {request: POST /stemmed/_analyze, body: {field: title, text: "The Runner's generously"},
      /tokens/0/token: runner, /tokens/0/position: 1, /tokens/1/token: generous}
+several alias actions on one index:
+  - {request: PUT /m1, body: {aliases: {old: {is_write_index: true}}}}
+  - {request: POST /_aliases, body: {actions: [{add: {index: m1, alias: first, filter: {term: {a: b}}}},
+     {add: {index: m1, alias: second, is_write_index: true}}, {remove: {index: m1, alias: old}}]}}
+  - {request: GET /m1/_alias, /m1/aliases: {first: {filter: {term: {a: b}}}, second: {is_write_index: true}}}

@@ -396,7 +396,10 @@ final class SchemaChangePlanner {
         || map.needsUpgrade(index)) {
       affectedNames.addAll(index.aliases());
       checkShardsReachable(index);
-      IndexMetadata successor = index.createSuccessor(settings, analysis, mapping, aliases);
+      IndexMetadata successor =
+          index
+              .withAliasOptions(updatedIndices.getOrDefault(index.id(), index).aliasOptions())
+              .createSuccessor(settings, analysis, mapping, aliases);
       putIndex(
           map.needsUpgrade(index)
               ? successor.withFeatureVersion(map.getFeatureVersion())
