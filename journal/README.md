@@ -91,6 +91,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 ## Overload and node health
 
 - [The search scheduler](scheduler.md)
+- [One model for admission](admission.md)
 - [Overload of the main job](overload.md)
 - [Request budgets](request-budgets.md)
 - [The limits on a node's heap](memory-limits.md)
