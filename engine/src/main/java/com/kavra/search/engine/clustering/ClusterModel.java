@@ -5,7 +5,7 @@ import static com.kavra.search.engine.clustering.Classifier.NO_CLUSTER;
 import static com.kavra.search.engine.clustering.Classifier.TERM_STRIDE;
 
 import com.google.common.primitives.Ints;
-import com.kavra.search.engine.clustering.TextField.KnownTerms;
+import com.kavra.search.engine.clustering.TextField.KnownTerm;
 import com.kavra.search.engine.parallel.StepRunner;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -114,7 +114,7 @@ final class ClusterModel {
 
   /** Sets {@code ranks[offset + document]} for every document of {@code field}. */
   void computeRanks(TextField field, int[] ranks, int offset, StepRunner runner) {
-    KnownTerms knownTerms = field.listKnownTerms(termIdsByHash, runner.getCancellationCheck());
+    List<KnownTerm> knownTerms = field.listKnownTerms(termIdsByHash, runner.getCancellationCheck());
     int rangeSize = computeRangeSize(runner);
     List<Runnable> steps = new ArrayList<>();
     for (int start = 0; start < field.documentCount(); start += rangeSize) {

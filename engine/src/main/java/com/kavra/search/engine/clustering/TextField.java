@@ -9,12 +9,10 @@ import com.kavra.search.engine.postings.TermDocuments;
 import com.kavra.search.engine.postings.TermIterator;
 import com.kavra.search.engine.postings.set.BlockSet;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefArray;
-import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.Counter;
 import org.apache.lucene.util.StringHelper;
 
 /**
@@ -22,11 +20,8 @@ import org.apache.lucene.util.StringHelper;
  * identified by a hash, since a collision only makes a cluster less pure.
  */
 record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
-  /**
-   * Terms, and the number of each in a model. A million of them as objects took a collection 30 to
-   * 50 ms to copy.
-   */
-  record KnownTerms(BytesRefArray texts, IntArrayList ids) {}
+  /** A term that has the number {@code id} in a model. */
+  record KnownTerm(BytesRef bytes, int id) {}
 
   /**
    * Returns the terms of one in {@code 1 << strideShift} documents, and numbers new terms up to
@@ -59,16 +54,14 @@ record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
     return builder.build();
   }
 
-  KnownTerms listKnownTerms(Int2IntMap termIdsByHash, Runnable cancellationCheck) {
-    KnownTerms knownTerms =
-        new KnownTerms(new BytesRefArray(Counter.newCounter()), new IntArrayList());
+  List<KnownTerm> listKnownTerms(Int2IntMap termIdsByHash, Runnable cancellationCheck) {
+    List<KnownTerm> knownTerms = new ArrayList<>();
     TermIterator iterator = terms.openIterator();
     for (BytesRef term = iterator.nextTerm(); term != null; term = iterator.nextTerm()) {
       cancellationCheck.run();
       int termId = termIdsByHash.getOrDefault(computeHash(term), -1);
       if (termId >= 0) {
-        knownTerms.texts.append(term);
-        knownTerms.ids.add(termId);
+        knownTerms.add(new KnownTerm(BytesRef.deepCopyOf(term), termId));
       }
     }
     return knownTerms;
@@ -79,7 +72,7 @@ record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
    * tokenCounts}.
    */
   SparseMatrix readRange(
-      int from, int[] tokenCounts, KnownTerms knownTerms, Runnable cancellationCheck) {
+      int from, int[] tokenCounts, List<KnownTerm> knownTerms, Runnable cancellationCheck) {
     int to = from + tokenCounts.length;
     BlockSet allBlocks = BlockSet.coverLeaf(documentCount);
     BlockSet blocks = allBlocks.selectRange(BlockSet.getBlock(from), BlockSet.getBlock(to - 1) + 1);
@@ -88,12 +81,9 @@ record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
     TermDocuments documents = new TermDocuments();
     TermIterator iterator = terms.openIterator();
 
-    BytesRefBuilder textBuffer = new BytesRefBuilder();
-    for (int index = 0; index < knownTerms.ids.size(); index++) {
-      BytesRef text = knownTerms.texts.get(textBuffer, index);
-      int termId = knownTerms.ids.getInt(index);
+    for (KnownTerm term : knownTerms) {
       cancellationCheck.run();
-      checkState(iterator.seekExact(text), "the field lacks its term %s", text);
+      checkState(iterator.seekExact(term.bytes), "the field lacks its term %s", term.bytes);
       if (skipsBlocks) {
         documents.readBlocks(iterator, blocks);
       } else {
@@ -101,7 +91,7 @@ record TextField(FieldTerms terms, FieldLengths lengths, int documentCount) {
       }
       for (int i = 0; i < documents.getCount() && documents.get(i) < to; i++) {
         if (documents.get(i) >= from && !builder.isFull(documents.get(i) - from)) {
-          builder.add(documents.get(i) - from, termId);
+          builder.add(documents.get(i) - from, term.id);
         }
       }
     }
