@@ -326,7 +326,7 @@ public final class LeafColumns {
     columns.firstTombstone = firstTombstone < 0 ? documentCount : firstTombstone;
     VersionedArrayCodec.read(input, columns.revisions);
     for (int ordinal = input.readZInt(); ordinal != END_OF_COLUMNS; ordinal = input.readZInt()) {
-      columns.addColumn(ordinal, MutableColumn.readFrom(input, undoLog, documentCount));
+      columns.addColumn(ordinal, MutableColumn.readFrom(input, undoLog));
     }
     return columns;
   }

@@ -328,13 +328,12 @@ public final class MutableColumn {
   }
 
   /** Inverts {@link #writeTo}. */
-  static MutableColumn readFrom(DataInput input, UndoLog undoLog, int documentCount)
-      throws IOException {
+  static MutableColumn readFrom(DataInput input, UndoLog undoLog) throws IOException {
     MutableColumn column =
         input.readByte() == 0
             ? createDense(undoLog, 0)
             : createSparse(undoLog, SparseDocuments.readFrom(input));
-    column.readValues(input, documentCount);
+    column.readValues(input);
     return column;
   }
 
@@ -352,23 +351,35 @@ public final class MutableColumn {
         + OverflowValues.measureStored(input);
   }
 
-  private void readValues(DataInput input, int documentCount) throws IOException {
+  private void readValues(DataInput input) throws IOException {
     densePrefixLength = input.readVInt();
     VersionedArrayCodec.read(input, flatValues);
     VersionedArrayCodec.read(input, literalFormats);
     OverflowValues storedOverflow = OverflowValues.readFrom(input);
     overflow = storedOverflow;
-    for (int document = findNextCandidate(0);
-        document < documentCount;
-        document = findNextCandidate(document + 1)) {
-      long value = flatValues.get(findEntry(document));
-      if (value != ABSENT) {
-        widenBounds(document, value);
-      }
-    }
+    widenBoundsToFlatValues();
     for (int entry = 0; entry < storedOverflow.documentCount(); entry++) {
       for (int i = storedOverflow.getStart(entry); i < storedOverflow.getStart(entry + 1); i++) {
         widenBounds(storedOverflow.documents()[entry], storedOverflow.getValue(i));
+      }
+    }
+  }
+
+  /** Works by block, because the JIT compiled a loop over all entries without a safepoint poll. */
+  private void widenBoundsToFlatValues() {
+    VersionedArray.Reader reader = flatValues.openReader(VersionedArray.LATEST);
+    long[] values = new long[1 << BLOCK_SHIFT];
+    for (int start = 0; start < reader.getCapacity(); start += values.length) {
+      reader.readBlock(start >>> BLOCK_SHIFT, values);
+      long blockMinimum = Long.MAX_VALUE;
+      long blockMaximum = ABSENT;
+      for (long value : values) {
+        blockMinimum = Math.min(blockMinimum, value == ABSENT ? Long.MAX_VALUE : value);
+        blockMaximum = Math.max(blockMaximum, value);
+      }
+      if (blockMaximum != ABSENT) {
+        widenBounds(start, blockMinimum);
+        widenBounds(start, blockMaximum);
       }
     }
   }
