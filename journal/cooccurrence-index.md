@@ -102,6 +102,9 @@ So the small cluster gains nothing, and loses 3%. That was not profiled.
 The rest of the 150M merge takes about 500 s, and the rest of the shard 51 GB. A field of over 20 tokens gets no index, so real descriptions cost
 nothing, and gain nothing. At 2M listings as the only shard, the index alone takes a query from 156 to 142 µs.
 
+The first writer assumed 40 bytes of heap for each document of a lead, and reserved nothing for the forward index. Building the forward index now counts each lead's pairs, which
+costs one addition a posting. A lead whose pairs do not fit the merge's steps gets no index, and a merge that cannot reserve the forward index writes no file.
+
 ## Wrong guesses
 
 - **That the slices would give five times.** The estimate priced a probe at 5 ns. It is 11 in a bitmap and about 28 in a checked list.

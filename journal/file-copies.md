@@ -69,7 +69,7 @@ A TCP echo with no Kavra Search involved confirmed it:
 
 Pacing the deletion would make it worse, so that was not built.
 
-## Not built
+## The catch-up
 
-The catch-up reads each changed document's old source on the target's writer thread, one page fault at a time: 3,500 a second when the
-sources are not in memory. Sending column updates as such, or reading a batch's pages in parallel, should shorten it severalfold.
+The catch-up read each changed document's old source on the target's writer thread, one page fault at a time: 3,500 a second when the
+sources are not in memory. It now [reads a batch's pages together](source-reads.md#other-readers). Sending column updates as such was not built.

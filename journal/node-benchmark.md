@@ -104,14 +104,56 @@ The long run had about 65 flushes, 62 merges and 4 checkpoints, and no failure. 
 rest at most 14. Two had a pause over the limit of 20 ms, of 22 and 23; the first is that slow window. Each ended a checkpoint
 within 30 s of another, which suggests the end of a large merge. We did not confirm that.
 
+## 150M listings
+
+One segment with its co-occurrence file, on 20 cores that other work shared. The load average was 37 to 98 on 32 cores, and the node got 9 to 11 of them. **So the rates,
+latencies and pauses describe that machine, not the node.** The co-occurrence file lay in tmpfs without huge pages, and most of the postings had none either.
+
+| | No updates; 30 GB heap | 22,500 updates a second; 26 GB heap, young generation of 1.5 GB |
+|---|---|---|
+| Start until green | 28 s with a warm page cache, 40 s without | 52 s |
+| Served of 20,000 a second, for 60 and 110 s | All | 19,637 |
+| p50 / p99, ms | 5.0 / 61 | 12 / 207 |
+| CPU a sub-request, µs: all / workers / source reads | 456 / 341 / 35 | 547 / 431 / 17 |
+| Best 10 s at 30,000 | 28,477 | 19,622 |
+| Longest pause at 20,000, ms | 107 | 105 |
+
+The first run was meant to have updates. Its writer stalled while the machine was short of memory, the node transferred its leadership, and the generator kept sending
+to it. The benchmark now transfers the leadership back.
+
+In the second run a third of the sources was really out of memory. In a sample of 10 s, search workers took no major fault, the source threads 2,400 a second, and the writer 147.
+
+## From 6 to 24 cores
+
+10M listings on an idle machine, 10 s at each rate. A node of 6 cores gets a quarter of the updates, and two cores for its generator.
+
+| Nodes | Offered to each | Served | CPU a sub-request, µs |
+|---|---|---|---|
+| One of 6 cores, one run | 30,000 | 29,752 | 151 |
+| One of 24 cores, three runs | 110,000 | 109,746, 108,304, 109,892 | 188, 194, 170 |
+| Four of 6 cores at once, one run | 30,000 | 23,998, 24,457, 18,663 | 233, 216, 258 |
+
+Neither of the first two rows is saturated. By their CPU, 24 cores serve 3.1 to 3.6 times as much as 6, with a median of 3.2 against a goal of 3.4. Four processes that share no
+lock lose more than one large process, so we attribute the loss to shared hardware. The fourth is omitted: all its updates failed, for an unknown reason.
+
+With `--evicted-source-share 0.67`, one run at 50,000 had a p99 of 32 ms against 11, and 304 µs against 212. 1.2% of its searches failed on their shard. At 150M such failures
+said that the replica was behind its peers, on which a real coordinator asks another replica.
+
+## Huge pages for copies
+
+The kernel caches a file in 2 MiB pages if it is written in blocks of that size, as merges do, or read with a large read-ahead. A copy writes 256 KiB. With the postings and
+terms of 20M listings written that way, the median query took 125, 137 and 125 µs against 112, 117 and 122, side by side.
+
+| Option | Verdict |
+|---|---|
+| `MADV_HUGEPAGE` | It did nothing for a cached file. |
+| Buffer eight chunks | Chunks arrive out of order, and relays read them from the file at once. Not built. |
+| **Extend the file by 2 MiB of zeros before a block's first chunk** | Chosen |
+
+Three alternating copies of 1.6 GB had 100%, 93% and 97% in huge pages, against 0, 59% and 93%. Memory was scarce, so the last two were probably evicted and read again.
+Each took 7.6 to 8.1 s, which is the rate limit.
+
 ## Open
 
-- **Growth from 6 to 24 cores** was about 3.1 times in 0.3.0, against a goal of 3.4. That takes 22,000 as the peak of 6 cores, from
-  20,000 at 90% of their time.
-
-- **Copied segments lose their huge pages.** The kernel caches a file in 2 MiB pages if it is written in blocks of that size, as merges
-  do, or read with a large read-ahead. A copy writes 256 KiB. With the postings and terms of 20M listings written that way, the
-  median query took 125, 137 and 125 µs against 112, 117 and 122, side by side. Mapping an uncached file with `MADV_HUGEPAGE` gave
-  it huge pages; on a cached file it did nothing.
 - **Near saturation the tail is far longer than the queue's target**, and beyond it the served rate falls by 15% while merges wait.
   Deferral by shape is the suspect.

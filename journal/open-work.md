@@ -30,11 +30,10 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## One large node
 
-- `kavra bench node` has run for 10 minutes on 8M listings only. 150M, with a large merge and a checkpoint, is still to run, as is the growth from 6 to 24 cores.
-- Collections paused it for 23 ms, and merges reached safepoints up to 576 ms late. The limit is 20 ms.
-- With uncached sources the rate holds at 81%, but p99 is 24 to 81 ms. Nested hits, long ids and a move's catch-up still read sources serially.
-- A 150M shard was not yet loaded, merged or copied under traffic. A merge's heap grows with its size, and a checkpoint rewrites all columns.
-- [Copied segments lose their huge pages](node-benchmark.md#open).
+- 150M listings were measured only on a [busy machine](node-benchmark.md#150m-listings). Ten minutes at 50,000, a large merge under traffic and a whole copy are still to run.
+- Zeroing a new column [delays safepoints](pauses.md#safepoints-in-merges), and a merge's heap grows with its size. Columns in pages would help both.
+- With evicted sources p99 is 32 ms at 50,000, and some searches fail on their shard. The writer still waits for reads that outlast the commit.
+- Growth from 6 to 24 cores is about 3.2 times, against a goal of 3.4.
 - `kavra bench small` has not been compared with OpenSearch again. The figures of the README and of `performance.md` are from 0.2.0.
 
 ## Growth

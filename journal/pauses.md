@@ -131,3 +131,34 @@ added five objects to a `HashMap` and a `TreeMap`, and one collector thread copi
 
 `ChangedIds` keeps them in a few flat arrays. In a program that only records 200,000 changes between collections, on 4 cores, in three
 alternating runs of six collections, pauses fell from 31 to 71 ms to 1.8 to 4.6. The split was not repeated.
+
+## The young generation of a large heap
+
+With 8M listings, the size of the young generation hardly changed a pause. With 150M, whose cache entries are larger, the median collection of 6 GB copied 290 MB. One of
+1.5 GB copied 103 MB, although that run also had updates. So the young generation is now at most 2 GB. That option replaces G1's limit of 60% on small heaps too, which the
+reserve of 20% makes irrelevant once a fifth of the heap is in use.
+
+`kavra bench node` with 10M listings and a 40 GB heap on 24 idle cores, in three alternating runs. The host delayed the first run of the left column most.
+
+| | 20% to 60% of the heap | At most 2 GB |
+|---|---|---|
+| 50,000 a second: p99, ms | 13.2, 12.3, 12.3 | 11.3, 10.9, 10.7 |
+| 50,000: workers' CPU, µs | 164, 178, 162 | 152, 154, 142 |
+| 50,000: sum of the pauses in 10 s, ms | 44, 39, 40 | 88, 94, 87 |
+| 80,000: p99, ms | 192, 193, 27 | 14, 23, 13 |
+| Longest pause at up to 110,000, ms | 66, 19, 26 | 15, 14, 12 |
+
+We had not expected the lower CPU time, and have not explained it.
+
+## Safepoints in merges
+
+`kavra bench merge` with 40M listings on 6 busy cores, and a heap that was touched in advance. `-XX:+SafepointALot -XX:GuaranteedSafepointInterval=10` shows every stretch
+without a poll, which a collection would meet only by chance.
+
+| Cause | Longest wait, ms | Outcome |
+|---|---|---|
+| The loop that computes the bounds of a loaded column, which a serving node runs when it receives a shard | 118 | C2 had left it without a poll. A plain counted loop still took 109. A loop over blocks has no such wait. |
+| Probably the zeroing of a new column of 320 MB, in a merge or a load | 23 | **Open.** It should be about 85 at 150M. Columns in pages would avoid it. |
+
+Collections in that merge took about 4 ms, and at most 18, except for the first two of the process. We blamed those on the clustering model's list of terms, and put it in
+flat arrays (e597072e). They copied as much as before, so that was reverted. A histogram then showed the benchmark's own vocabulary.

@@ -53,6 +53,7 @@ Source files are mapped for random access, so the kernel evicts their pages befo
 
 `mlock` would be a guarantee, but it needs a raised limit, and turns a shortage of memory into a killed process.
 
-## Not done
+## Other readers
 
-Nested hits, sorts by long ids, and the catch-up of a move still take one page fault at a time.
+Nested and inner hits use the pool. A sort by long ids, a move's catch-up and a digest cannot suspend, so their thread issues a batch of reads and waits in a system call.
+Tests count their page faults; the time that this saves was not measured.
