@@ -135,7 +135,7 @@ class SearchRequestParserTest {
           {'query': {'multi_match': {'query': 'a', 'fields': ['b^c']}}} | got [b^c]
           {'sort': [{'a': 'up'}]}                              | asc or desc, got [up]
           {'sort': 'a', 'search_after': [1, 2]}                | has 2 value(s) but [sort] has 1
-          {'aggs': {'a': {'percentiles': {'field': 'b'}}}}     | aggregation type [percentiles]
+          {'aggs': {'a': {'geohash_grid': {'field': 'b'}}}}    | aggregation type [geohash_grid]
           {'aggs': {'a': {'histogram': {'field': 'b', 'interval': 0}}}} | greater than 0
           {'aggs': {'a': {'terms': {'field': 'b', 'order': {'c': 'asc'}}}}} | got [c]
           """)
