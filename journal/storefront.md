@@ -41,9 +41,19 @@ Each row is one pair of simultaneous runs on a machine with a load average of 60
 | The four together | | 2,432 / 2,155 |
 | A union with 12 documents a sparse block is evaluated as words (32: 2,002) | | 2,165 / 1,982 |
 
+## Completions
+
+A prefix was united in a bitmap of the whole leaf, however few documents it had, so its cost grew with the index.
+`TermUnionLoader` now unites few documents without one. One pair of runs on 20M listings, on the same busy machine, with equal answer hashes:
+
+| Query µs | Before | After |
+|---|---|---|
+| A new completion: mean, median | 2,437, 1,506 | 1,271, 366 |
+| A repeated completion | 1,523 | 754 |
+| The whole mix | 4,943 | 4,261 |
+
 ## Not built
 
 - One vocabulary for a node, with a bitmap for each leaf. Lookups of the largest segment's terms gave most of its gain in a tenth of the code.
 - Keeping the matches of the facets' pass as the filter of the ranking.
 - Facet counts for whole blocks of a category. Live updates would invalidate them.
-- A completion's prefix is united in a bitmap of the whole leaf, however few documents it has.

@@ -10,14 +10,11 @@ import com.kavra.search.engine.search.match.SetMatcher;
 /**
  * The postings of a phrase or a pattern, which a search computed from those of its terms.
  *
- * @param frequencies by rank; empty for a set without scores
+ * @param frequencies by rank
  */
 record ComputedPostings(
     DocumentSet documents, float[] frequencies, float maxFrequency, ImpactTiers tiers)
     implements Postings {
-  static Postings withoutScores(DocumentSet documents) {
-    return new ComputedPostings(documents, new float[0], 1, ImpactTiers.UNBOUNDED);
-  }
 
   @Override
   public Matcher matchDocuments(int maxDocument) {
