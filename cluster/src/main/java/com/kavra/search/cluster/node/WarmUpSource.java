@@ -91,11 +91,6 @@ public final class WarmUpSource {
     return listIdentities(mapSource.getMap()).size() > 1;
   }
 
-  public boolean hasFullWriteBuffer() {
-    return shardService.getReplicas().stream()
-        .anyMatch(replica -> replica.getStateMachine().getEngine().isBufferFull());
-  }
-
   /**
    * Returns an index with text, of which this node has a replica with at least {@code
    * minDocumentCount}.

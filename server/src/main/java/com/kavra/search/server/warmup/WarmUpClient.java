@@ -43,6 +43,7 @@ import java.util.concurrent.atomic.LongAdder;
  */
 final class WarmUpClient implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 10_000;
+  private static final int CONNECTION_COUNT = 8;
 
   private final String apiKey = UUID.randomUUID().toString();
   private final ExecutorService executor =
@@ -94,8 +95,7 @@ final class WarmUpClient implements AutoCloseable {
   }
 
   /** Sends {@code searches}, and blocks until all are answered. */
-  void sendSearches(
-      List<SearchSample.Search> searches, double searchesPerSecond, int connectionCount)
+  void sendSearches(List<SearchSample.Search> searches, double searchesPerSecond)
       throws ExecutionException, InterruptedException {
     RateLimiter limiter = RateLimiter.create(searchesPerSecond);
     Queue<SearchSample.Search> pending = new ConcurrentLinkedQueue<>(searches);
@@ -108,7 +108,7 @@ final class WarmUpClient implements AutoCloseable {
           return true;
         };
     for (Future<Boolean> result :
-        executor.invokeAll(Collections.nCopies(connectionCount, sender))) {
+        executor.invokeAll(Collections.nCopies(CONNECTION_COUNT, sender))) {
       result.get();
     }
   }

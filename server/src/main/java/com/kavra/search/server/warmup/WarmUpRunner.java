@@ -37,7 +37,6 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
   /** The warm-up runs as many searches as a peer serves beyond that rate in this time. */
   private static final int SECONDS_OF_PEER_LOAD = 15;
 
-  private static final int MAX_CONNECTION_COUNT = 8;
   private static final int SEARCHES_PER_BULK_REQUEST = 50;
   private static final int MIN_SEARCH_COUNT = 100;
   private static final double MIN_SEARCHES_PER_SECOND = 300;
@@ -51,7 +50,7 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
   /** Twice the calls after which the JVM optimizes a method. */
   private static final int SYNTHETIC_SEARCH_COUNT = 10_000;
 
-  private static final Duration MAX_SYNTHETIC_DURATION = Duration.ofMinutes(4);
+  private static final Duration MAX_SYNTHETIC_DURATION = Duration.ofMinutes(1);
   private static final Duration SYNTHETIC_RETRY_DELAY = Duration.ofSeconds(1);
 
   /** Synthetic searches end when clients have sent this many, so that they delay few. */
@@ -92,14 +91,14 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
       if (!mayContinue(stopwatch, MAX_OUTAGE_DURATION) || compiler.pollIdleWindow()) {
         return;
       }
-      client.sendSearches(searches, computeRate(sample), MAX_CONNECTION_COUNT);
+      client.sendSearches(searches, computeRate(sample));
       sendWrites(searches);
     }
   }
 
   /**
-   * Searches for the documents of {@code index}, until clients do. Indexing yields to searches that
-   * queue, so these use at most half of the workers, and wait while a write buffer is full.
+   * Searches for the documents of {@code index}, until clients do. Indexing yields to them, so they
+   * slow a load.
    */
   void runSyntheticSearches(IndexMetadata index)
       throws IOException, ExecutionException, InterruptedException {
@@ -115,14 +114,12 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
         && countClientSearches() < maxClientSearchCount
         && !isNodeBusy()) {
       List<SearchSample.Search> searches =
-          node.getWarmUpSource().hasFullWriteBuffer()
-              ? List.of()
-              : generator.deriveSearches(
-                  Json.MAPPER.readTree(client.sendSearch(generator.createDocumentRequest())));
+          generator.deriveSearches(
+              Json.MAPPER.readTree(client.sendSearch(generator.createDocumentRequest())));
       if (searches.isEmpty()) {
         Thread.sleep(SYNTHETIC_RETRY_DELAY);
       }
-      client.sendSearches(searches, rate, Math.clamp(workerCount / 2, 1, MAX_CONNECTION_COUNT));
+      client.sendSearches(searches, rate);
     }
   }
 
@@ -165,8 +162,7 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
     List<SearchSample.Search> searches = sample.searches();
     client.sendSearches(
         searches.subList(0, Math.ceilDiv(searches.size(), nodeCount)),
-        computeRate(sample) / nodeCount,
-        MAX_CONNECTION_COUNT);
+        computeRate(sample) / nodeCount);
     localReplay.get();
   }
 
