@@ -52,3 +52,37 @@ In one pair of runs of `kavra bench engine` and `storage`, the chosen options ch
 
 If a peer serves 1,000 searches a second, the warm-up now ends when the compiler is idle, or after 45 s. The node then opens HTTP, and stays
 yellow until the compiler is idle again, because clients reach code that the warm-up cannot.
+
+## When no peer has searches
+
+One node of 2 cores, 1M listings, 2,400 searches and 4,800 updates a second, from `kavra bench small --nodes 1 --scenario ramp-after-load,cluster-crash`.
+The host was busy, with a load average of 12 to 56, and the peak was not measured. Only two old runs alternated with a new one.
+
+**After a load**, the compilers took about 20 s of CPU while the ramp needed the same cores. Synthetic searches on the loaded documents move that work into the load.
+
+| Variant | Synthetic searches | Load, s | Failed searches | Worst window's search p99, ms |
+|---|---|---|---|---|
+| None | | 23; 24 | 12%; 30% | 440; 4,554 |
+| 8 connections for up to 45 s | 12,864; 6,633 | 68; 41 | 0; 7% | 94; 371 |
+| 1 connection, paused while the write buffer is full | 606 in another run | 28 | 21% | 4,816 |
+| 8 connections, with that pause | 808 | 41 | Not run to its end | |
+| 8 connections, up to 10,000 searches (chosen) | 10,100 | 50 | 0 | 173 |
+| The same, with the admission by cost levels | 5,757 | 38 | 0 | 99 |
+
+The pause was a wrong guess: a saturating load keeps the buffer full. So the first load of a process takes 14 to 27 s longer on 2 cores.
+The ramp still misses 50 ms in four windows of nine, in which the compiler and the deferred merges run.
+
+**After a crash**, the node opened HTTP at once. Its transport, HTTP and control threads then spent most of a core, apparently on the retries of waiting requests,
+and the node needed up to 48 s to become ready. It now keeps the port closed until its replicas serve and it has run its stored searches for 10 s.
+A longer warm-up would lengthen the outage.
+
+| | Failed searches from 30 s after the kill | Within 50 ms from |
+|---|---|---|
+| Before | 62%; 84% | Not within 50 s; 70 s |
+| Stored searches | 37%; 0 | 45 s; 35 s |
+| The same, with the admission by cost levels | 0 | 25 s |
+
+## The bulk endpoint
+
+In a rolling restart of three one-core nodes, the write p99 was 134, 241 and 125 ms in the windows in which a node became ready. The warm-up now
+updates random ids, pinned to the index so that it cannot create one. Those windows then had 155, 65 and 28 ms, in one run each.
