@@ -38,6 +38,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 
 - [Fan-out and exact cover](fan-out.md)
 - [Three round trips for a two-wave search](round-trips.md)
+- [Point in time](point-in-time.md)
 - [Hedging](hedging.md)
 - [Read barrier](read-barrier.md)
 - [Cluster-wide term statistics](statistics.md)

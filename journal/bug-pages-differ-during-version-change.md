@@ -90,6 +90,6 @@ it refuses searches, or no version changes while any node is unreachable, or its
 **Stable across the removal of a shard, with today's counters.** An emptied shard takes its count of changes with it. A history in which it rewrote all
 its documents just before, and one in which it changed none, leave the same readable state. A small index must have new statistics in the first,
 so it has them in the second. Scores then move from the version's to the exact ones, which differ only if there were writes since the build. Counts
-that move with their partition would remove this limit, at the cost of a change to checkpoints and exports. Not tried.
+that move with their partition would remove this limit, at the cost of a change to checkpoints and exports. Not tried. `pagesAgreeIfAShardIsEmptiedBetweenThem` shows the shift, and is expected to fail.
 
 **Test.** The five cases pass unchanged. `statisticsChangeOnlyAtAWrite` checks random growth, shrinkage and edits under delayed messages.

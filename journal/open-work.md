@@ -71,7 +71,7 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - Three round trips for a search, and the run on 40 machines.
 - One model for admission, slow nodes and batch writes, and one memory account.
 - Update scripts, by-query jobs, live reindexing and the connectors' requests.
-- Geo fields, point in time, S3 repositories, further ranking functions, facets and analyzers.
+- Geo fields, S3 repositories, further ranking functions, facets and analyzers.
 - The guide and its test, an index of the journal, and a README of 3 KB.
 - Splitting `GroupReplica`, `ShardStateMachine` and the packages `scheduler`, `server/http` and `replication/group`, and renaming
   `BulkInbox`, `LogOutline`, `RefusalShortcut` and `HeapHolders`.

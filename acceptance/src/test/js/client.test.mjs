@@ -264,6 +264,17 @@ test('copies an index with the scroll and bulk helpers, and deletes by query', a
   assert.deepEqual(listIds((await client.search({ index: 'copy' })).body), ['2']);
 });
 
+test('pages through a point in time, and lists and deletes it', async () => {
+  const id = (await client.createPit({ index, keep_alive: '1m' })).body.pit_id;
+  const body = { pit: { id, keep_alive: '1m' }, query: acme, size: 1, sort: ['price', '_shard_doc'] };
+  const [first] = (await client.search({ body })).body.hits.hits;
+  const [second] = (await client.search({ body: { ...body, search_after: first.sort } })).body.hits.hits;
+  assert.deepEqual([first._source, second._source], listings.slice(0, 2));
+  assert.equal((await client.getAllPits()).body.pits[0].pit_id, id);
+  assert.deepEqual((await client.deletePit({ body: { pit_id: [id] } })).body.pits, [{ successful: true, pit_id: id }]);
+  assert.deepEqual((await client.deleteAllPits()).body.pits, []);
+});
+
 test('searches with the search and msearch helpers', async () => {
   const body = { query: acme, sort: ['price'] };
   assert.deepEqual(await client.helpers.search({ index, body }), listings.slice(0, 2));

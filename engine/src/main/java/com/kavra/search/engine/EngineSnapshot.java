@@ -66,6 +66,26 @@ public interface EngineSnapshot {
     return 0;
   }
 
+  /** Returns the leaves that the engine has replaced or dropped, and this snapshot keeps. */
+  default List<RemovedLeaf> listRemovedLeaves() {
+    return List.of();
+  }
+
+  /** Returns the heap that the old snapshots of this node may keep without slowing its writes. */
+  default long getRetentionLimitBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the free space on the engine's disk. May block, and needs no reference. */
+  default long readFreeDiskBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns whether the engine has closed, after which its files may be deleted. */
+  default boolean isEngineClosed() {
+    return false;
+  }
+
   /** Returns the ids of the live documents whose values this replica has not all indexed. */
   default Set<String> getIncompleteDocumentIds() {
     return Set.of();
@@ -84,4 +104,11 @@ public interface EngineSnapshot {
 
   /** Removes a reference. */
   void release();
+
+  /**
+   * The resources of one leaf.
+   *
+   * @param identity equal in all snapshots that have the leaf
+   */
+  record RemovedLeaf(Object identity, long memoryBytes, long diskBytes) {}
 }

@@ -47,7 +47,9 @@ public enum ErrorType {
    * Not 503, after which clients repeat the search at once on other nodes. Only the REST layer
    * creates it, so it never crosses the transport.
    */
-  SEARCH_TIMEOUT(429, "timeout_exception");
+  SEARCH_TIMEOUT(429, "timeout_exception"),
+  /** A point in time has expired, or was deleted or lost. Release 0.3.0 cannot decode it. */
+  SEARCH_CONTEXT_MISSING(404, "search_context_missing_exception");
 
   private final int httpStatus;
   private final String typeName;

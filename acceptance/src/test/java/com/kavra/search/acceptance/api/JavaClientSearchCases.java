@@ -24,6 +24,7 @@ import org.opensearch.client.opensearch._types.query_dsl.Query;
 import org.opensearch.client.opensearch.core.SearchRequest;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.opensearch.core.search.Pit;
 import org.opensearch.client.util.ObjectBuilder;
 
 /**
@@ -87,6 +88,27 @@ interface JavaClientSearchCases {
     assertThat(searchShirts(s -> s.query(query)).hits().hits())
         .extracting(Hit::id)
         .containsExactlyInAnyOrderElementsOf(expectedIds);
+  }
+
+  @Test
+  default void searchesListsAndDeletesAPointInTime() throws IOException {
+    OpenSearchClient client = getClient();
+    String id = client.createPit(c -> c.index(SHIRT_INDEX).keepAlive(t -> t.time("1m"))).pitId();
+
+    var page =
+        client.search(
+            s ->
+                s.pit(Pit.of(p -> p.id(id).keepAlive("2m")))
+                    .sort(o -> o.field(f -> f.field("_shard_doc"))),
+            Shirt.class);
+
+    assertThat(page.pitId()).isEqualTo(id);
+    assertThat(page.hits().hits()).hasSize(3);
+    assertThat(client.getAllPits().pits())
+        .singleElement()
+        .satisfies(pit -> assertThat(pit.keepAlive()).isEqualTo(120_000));
+    assertThat(client.deletePit(d -> d.pitId(id)).pits().getFirst().successful()).isTrue();
+    assertThat(client.deleteAllPits().pits()).isEmpty();
   }
 
   @Test

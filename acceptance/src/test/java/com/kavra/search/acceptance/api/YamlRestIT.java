@@ -41,6 +41,7 @@ class YamlRestIT {
           "search.inner_hits",
           "suggest",
           "scroll",
+          "pit",
           "indices.analyze");
 
   record Exclusions(List<String> adapted, List<Group> excluded) {}

@@ -42,6 +42,7 @@ record BinaryFormat(String name, Type valueType, Codec<Object> codec) {
             fromConstant("embedded.write_operation", "WriteOperation"),
             fromConstant("embedded.item_result", "ItemResult"),
             fromConstant("embedded.document_state", "DocumentState"),
+            fromConstant("embedded.point_in_time", "PointInTimeDefinition"),
             fromMethods("file.group_checkpoint", "GroupCheckpoint"),
             fromConstant("file.shard_metadata", "ShardMetadata$StoredFields"),
             fromConstant("file.metadata_checkpoint", "MetadataStateMachine$Checkpoint"),

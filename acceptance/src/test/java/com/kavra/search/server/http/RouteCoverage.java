@@ -7,6 +7,7 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.document.WriteEndpoints;
+import com.kavra.search.server.rest.search.PointInTimeEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
 import java.util.Optional;
@@ -56,6 +57,7 @@ public final class RouteCoverage {
     SearchCoordinator searches = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
     RestApi.register(
         router, "node", null, null, new WriteEndpoints(null, null, null, null), searches);
+    new PointInTimeEndpoints(null).register(router);
     new RepositoryEndpoints(null, null).register(router);
     new SnapshotEndpoints(null, null).register(router);
     return router;

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.search.fanout.RetentionCheck;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.cluster.search.get.GetService;
+import com.kavra.search.cluster.search.pointintime.PointInTimeService;
 import com.kavra.search.cluster.search.query.QueryMetrics;
 import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.query.SearchReplay;
@@ -85,6 +86,10 @@ public final class SearchService implements SearchCoordinator {
   /** See {@link ReadServer#setServingShare}. */
   void setServingShare(double share) {
     server.setServingShare(share);
+  }
+
+  public PointInTimeService getPointsInTime() {
+    return queries.getPointsInTime();
   }
 
   public SearchReplay getReplay() {

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.search.PointInTimeReference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,14 @@ public interface IndexTarget {
    */
   default boolean needsLatestMap(ClusterMap map) {
     return IndexNameResolver.isPattern(expression());
+  }
+
+  /**
+   * Returns the point in time that selects the indices and their state, or null for the latest
+   * state.
+   */
+  default @Nullable PointInTimeReference findPointInTime() {
+    return null;
   }
 
   /** Returns the statistics of an earlier search that take the place of the current ones. */

@@ -22,6 +22,7 @@ import com.kavra.search.engine.search.rank.ElementValuePruning;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.Pruning;
 import com.kavra.search.engine.search.rank.ScorePruning;
+import com.kavra.search.engine.search.rank.ShardDocPruning;
 import com.kavra.search.engine.search.rank.TieKeyTierSource;
 import com.kavra.search.engine.search.rank.TierSource;
 import com.kavra.search.engine.search.rank.ValuePruning;
@@ -30,6 +31,7 @@ import com.kavra.search.engine.search.sort.CombinedSortColumn;
 import com.kavra.search.engine.search.sort.DistanceSortColumn;
 import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
+import com.kavra.search.engine.search.sort.ShardDocColumn;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.engine.search.sort.TopHits;
 import com.kavra.search.model.search.SortKey;
@@ -192,6 +194,9 @@ final class LeafPlanner {
         && sort.keys().getFirst() instanceof SortKey.Doc(boolean descending)
         && !descending) {
       return TieKeyTierSource.createPruning(leaf, scorer, collector);
+    }
+    if (!sort.needsAllScores() && sort.columns().getFirst() instanceof ShardDocColumn position) {
+      return new ShardDocPruning(context, position, scorer, collector);
     }
     if (!sort.needsAllScores()
         && sort.columns().getFirst() instanceof CombinedSortColumn combined) {

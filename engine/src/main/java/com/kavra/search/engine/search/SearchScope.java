@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param threshold hits that rank after this one may be left out, so the result is right only up to
  *     it. It affects neither the count nor the aggregations.
  * @param terms limits the buckets of terms aggregations
+ * @param snapshotOrdinal tells the snapshots of one point in time apart; 0 in any other search
  */
 public record SearchScope(
     Predicate<PartitionId> partitions,
@@ -31,7 +32,8 @@ public record SearchScope(
     boolean isOnlyResult,
     int hitLimit,
     @Nullable RankedHit threshold,
-    TermsSelection terms) {
+    TermsSelection terms,
+    int snapshotOrdinal) {
   /** Selects every partition of a snapshot, and is recognized without being evaluated. */
   public static final Predicate<PartitionId> ALL_PARTITIONS = _ -> true;
 
@@ -48,6 +50,24 @@ public record SearchScope(
       int hitLimit,
       @Nullable RankedHit threshold) {
     this(partitions, hitCountLimit, isOnlyResult, hitLimit, threshold, TermsSelection.ALL);
+  }
+
+  /** Creates a scope outside a point in time. */
+  public SearchScope(
+      Predicate<PartitionId> partitions,
+      int hitCountLimit,
+      boolean isOnlyResult,
+      int hitLimit,
+      @Nullable RankedHit threshold,
+      TermsSelection terms) {
+    this(
+        partitions,
+        hitCountLimit,
+        isOnlyResult,
+        hitLimit,
+        threshold,
+        terms,
+        /* snapshotOrdinal= */ 0);
   }
 
   /** Returns the live documents of {@code partitions} in {@code leaf}. */

@@ -86,7 +86,10 @@ record SearchState(
     if (limit == 0) {
       return null;
     }
-    SortPlan sort = search.getSort();
+    SortPlan sort =
+        scope.snapshotOrdinal() == 0
+            ? search.getSort()
+            : search.getSort().withSnapshotOrdinal(scope.snapshotOrdinal());
     FieldMapping collapseField = search.getCollapseField();
     HitCollector topHits =
         collapseField != null

@@ -3,6 +3,7 @@ package com.kavra.search.model.search;
 import com.kavra.search.model.codec.Json;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -19,7 +20,8 @@ public record ParsedSearch(
     byte[] json,
     Map<Aggregation, byte[]> aggregationMetadata,
     boolean isProfiled,
-    List<Suggestion> suggestions) {
+    List<Suggestion> suggestions,
+    @Nullable PointInTimeReference pointInTime) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
     return SearchRequestParser.parseSearch(json, /* isDerived= */ false);

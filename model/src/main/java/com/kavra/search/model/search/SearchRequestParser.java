@@ -6,6 +6,8 @@ import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.mapping.TimeValues;
@@ -74,6 +76,7 @@ public final class SearchRequestParser {
   private @Nullable Collapse collapse;
   private List<Rescore.Stage> rescoreStages = List.of();
   private boolean explain;
+  private @Nullable PointInTimeReference pointInTime;
   private boolean isDerived;
   private final List<InnerHitsClause> innerHits = new ArrayList<>();
 
@@ -107,7 +110,12 @@ public final class SearchRequestParser {
           SearchRequest request = parser.readRequest(isDerived);
           request.checkWindow(SearchRequest.MAX_RESULT_WINDOW);
           return new ParsedSearch(
-              request, json, parser.aggregationMetadata, parser.isProfiled, parser.suggestions);
+              request,
+              json,
+              parser.aggregationMetadata,
+              parser.isProfiled,
+              parser.suggestions,
+              parser.pointInTime);
         };
     ParsedSearch search =
         isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);
@@ -229,6 +237,7 @@ public final class SearchRequestParser {
       case "collapse" -> collapse = Collapse.read(cursor);
       case "rescore" -> rescoreStages = Rescore.readStages(cursor, queryParser);
       case "explain" -> explain = cursor.readBoolean();
+      case "pit" -> pointInTime = PointInTimeReference.read(cursor);
       case "profile" -> isProfiled = cursor.readBoolean();
       default -> throw rejectField("search", key);
     }
@@ -289,6 +298,10 @@ public final class SearchRequestParser {
   }
 
   private void checkPaging() {
+    if (pointInTime == null && Iterables.any(sort, SortKey.ShardDoc.class::isInstance)) {
+      throw ErrorType.VALIDATION.createException(
+          "[_shard_doc] is only supported with point-in-time, in the top-level [sort]; add [pit] or sort by [_id]");
+    }
 
     if (searchAfter.isEmpty()) {
       return;

@@ -16,6 +16,9 @@ public sealed interface SortKey {
   /** {@code _doc}: an arbitrary order that is the same on every replica. */
   record Doc(boolean descending) implements SortKey {}
 
+  /** {@code _shard_doc}: an arbitrary order in which no two documents of a point in time tie. */
+  record ShardDoc(boolean descending) implements SortKey {}
+
   /**
    * A field, or {@code _id}.
    *

@@ -189,13 +189,14 @@ record SortParser(JsonCursor cursor, QueryParser queryParser) {
     return switch (field) {
       case "_score" -> new SortKey.Score(descending);
       case "_doc" -> new SortKey.Doc(descending);
+      case "_shard_doc" -> new SortKey.ShardDoc(descending);
 
       default -> SortKey.Field.of(field, descending);
     };
   }
 
   private static void checkSupported(String field) {
-    if (field.equals("_script") || field.equals("_geo_distance") || field.equals("_shard_doc")) {
+    if (field.equals("_script") || field.equals("_geo_distance")) {
       throw rejectField("sort", field);
     }
   }

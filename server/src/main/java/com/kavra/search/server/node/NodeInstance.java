@@ -34,6 +34,7 @@ import com.kavra.search.server.metrics.WriteMetrics;
 import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.cluster.DocumentCounter;
 import com.kavra.search.server.rest.document.WriteEndpoints;
+import com.kavra.search.server.rest.search.PointInTimeEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
 import com.kavra.search.server.warmup.NodeWarmUp;
@@ -265,6 +266,7 @@ final class NodeInstance implements Closeable {
         node.getSearchService());
     ClusterEndpoints.register(
         router, node.getMapSource(), node.getAdmin(), new DocumentCounter(node.getSearchService()));
+    new PointInTimeEndpoints(node.getSearchService().getPointsInTime()).register(router);
     new RepositoryEndpoints(node.getMapSource(), node.getRepositoryAdmin()).register(router);
     new SnapshotEndpoints(node.getMapSource(), node.getSnapshotAdmin()).register(router);
     new RecoveryEndpoints(node.getRecoveryAdmin()).register(router);

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.fanout;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.search.protocol.PartitionCoverage;
+import com.kavra.search.cluster.search.protocol.PointInTimeRequest;
 import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
@@ -219,8 +220,15 @@ final class FanOut<Q, R> {
             operation.bodyFactory().createBody(outgoing.coversPlan()));
     BiConsumer<@Nullable ReadResponse<R>, @Nullable Throwable> handler =
         (response, failure) -> handleOutcome(request, response, failure);
-    // A later request may follow a redirect, and must see the state that the redirect implies.
-    if (preparation == null || hasStarted) {
+    ReadPlan.PointInTime pointInTime = plan.pointInTime();
+    if (pointInTime != null) {
+      scope.send(
+          request,
+          requireNonNull(operation.pointInTimeType()),
+          new PointInTimeRequest<>(pointInTime.reference(), message),
+          handler);
+    } else if (preparation == null || hasStarted) {
+      // A later request may follow a redirect, and must see the state that the redirect implies.
       scope.send(request, operation.type(), message, handler);
     } else {
       scope.send(
@@ -378,13 +386,26 @@ final class FanOut<Q, R> {
     Duration delay = backoff.computeNextDelay(dispatcher.getNowNanos());
     if (delay == null) {
       throw ErrorType.UNAVAILABLE.createException(
-          "not every partition of index [%s] is available: %s", plan.index().name(), lastFailure);
+          "not every partition of index [%s] is available: %s",
+          plan.index().name(),
+          plan.pointInTime() == null ? lastFailure : ReadPlan.PointInTime.UNAVAILABLE_MESSAGE);
     }
     backoffPending = true;
     dispatcher.scheduleWithFreshMap(delay, () -> scope.execute(this::endBackoff));
   }
 
   private void endBackoff() {
+    if (plan.pointInTime() != null) {
+      // No change of the map gives the snapshots another node or another schema.
+      backoffPending = false;
+      removeLostRequests().forEach(scope::releaseRequest);
+      if (claims.stream().noneMatch(PendingPartitions::needsRequest)) {
+        backoff = null;
+      }
+      claims.forEach(claim -> claim.resetReplicas(claim.getReplicas()));
+      advance();
+      return;
+    }
     ClusterMap map = dispatcher.getMap();
     IndexMetadata index = map.findIndex(plan.index().id());
     if (index == null || index.schema().epoch() != plan.index().schema().epoch()) {

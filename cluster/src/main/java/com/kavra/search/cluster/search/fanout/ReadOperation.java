@@ -1,21 +1,34 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.kavra.search.cluster.search.protocol.PointInTimeRequest;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.transport.MessageType;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a fan-out asks each node to do with its partitions.
  *
+ * @param pointInTimeType null if the operation never reads a point in time
  * @param affinityKey reads with equal keys prefer the same replicas, whose caches then serve them
  */
 public record ReadOperation<Q, R>(
     MessageType<ReadRequest<Q>, ReadResponse<R>> type,
+    @Nullable MessageType<PointInTimeRequest<Q>, ReadResponse<R>> pointInTimeType,
     int affinityKey,
     ToLongFunction<R> memoryEstimator,
     BodyFactory<Q> bodyFactory) {
   public static final int NO_AFFINITY = 0;
+
+  /** Creates an operation that reads only the latest state. */
+  public ReadOperation(
+      MessageType<ReadRequest<Q>, ReadResponse<R>> type,
+      int affinityKey,
+      ToLongFunction<R> memoryEstimator,
+      BodyFactory<Q> bodyFactory) {
+    this(type, null, affinityKey, memoryEstimator, bodyFactory);
+  }
 
   /** Creates an operation without affinity, whose results are not charged to the read's memory. */
   public ReadOperation(

@@ -9,25 +9,42 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexRouting;
+import com.kavra.search.model.search.PointInTimeReference;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one cluster map places the partitions that a read must cover. Immutable.
  *
  * @param newestGeneration the newest generation among the routes; later ones are found by following
  *     sealed partitions
+ * @param pointInTime not null if each route names the one node that has its snapshot
  */
-public record ReadPlan(IndexMetadata index, int newestGeneration, List<Route> routes) {
+public record ReadPlan(
+    IndexMetadata index,
+    int newestGeneration,
+    List<Route> routes,
+    @Nullable PointInTime pointInTime) {
+  /** The point in time that a plan reads, and the size of the plan's index in it. */
+  public record PointInTime(PointInTimeReference reference, long documentCount) {
+    public static final String UNAVAILABLE_MESSAGE =
+        "a node that holds a part of the point in time does not respond; retry, or create a new point in time";
+  }
+
+  /** Creates a plan that reads the latest state. */
+  public ReadPlan(IndexMetadata index, int newestGeneration, List<Route> routes) {
+    this(index, newestGeneration, routes, null);
+  }
 
   /** The partitions of one shard, and the nodes that host it. */
   public record Route(ShardTarget target, List<NodeId> replicas) {}
 
   /** Returns the plan that covers all of {@code index}. */
-  static ReadPlan createForIndex(ClusterMap map, IndexMetadata index) {
+  public static ReadPlan createForIndex(ClusterMap map, IndexMetadata index) {
     return create(map, index, map.getRouting(index.id()).getPartitionsByShard());
   }
 
@@ -47,12 +64,12 @@ public record ReadPlan(IndexMetadata index, int newestGeneration, List<Route> ro
 
   /** Returns the plan for some of this plan's routes, and the later generations of their slots. */
   public ReadPlan selectRoutes(List<Route> selectedRoutes) {
-    return new ReadPlan(index, newestGeneration, selectedRoutes);
+    return new ReadPlan(index, newestGeneration, selectedRoutes, pointInTime);
   }
 
   /** Returns the plan that reads again what {@code reply} covered, and no later generation. */
   public ReadPlan selectCoverOf(NodeReply<?> reply) {
-    return new ReadPlan(index, Integer.MAX_VALUE, reply.routes());
+    return new ReadPlan(index, Integer.MAX_VALUE, reply.routes(), pointInTime);
   }
 
   private static ReadPlan create(

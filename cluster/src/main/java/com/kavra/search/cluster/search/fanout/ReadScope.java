@@ -129,7 +129,8 @@ public final class ReadScope implements Executor {
       ReadOperation<Q, R> operation,
       MessageType<PreparedRequest<Q>, ReadResponse<R>> preparedType) {
     FanOut<Q, R> fanOut = new FanOut<>(dispatcher, this, plan, operation);
-    if (dispatcher.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+    if (plan.pointInTime() == null
+        && dispatcher.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
       fanOut.prepare(preparedType);
       barrierStart.set(
           new BarrierStart(fanOut, dispatcher.getNowNanos() + BARRIER_START_DELAY_NANOS));

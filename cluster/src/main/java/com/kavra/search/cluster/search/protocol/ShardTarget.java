@@ -18,7 +18,7 @@ public record ShardTarget(
     ShardId shardId, PartitionSet partitions, long permittedFenceEpoch, boolean isWarmUp) {
   public static final long NO_FENCE = 0;
 
-  static final Codec<ShardTarget> CODEC =
+  public static final Codec<ShardTarget> CODEC =
       Codec.of(
           (writer, target) -> {
             writer.writeVarInt(target.shardId.value());

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.search.UsedStatistics;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.cluster.search.pointintime.PointInTimeDefinition;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
@@ -19,6 +20,7 @@ import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,13 +37,18 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
 
   private final QueryService service;
   private final StatisticsService statistics;
-  private final IndexTarget target;
+  private final @Nullable PointInTimeReference pointInTime;
   private final ParsedSearch search;
-  private final long nowMillis;
+
   private final TraceRecorder trace;
   private volatile SearchClass searchClass = SearchClass.SIMPLE;
   private volatile @Nullable ReadScope startedScope;
   private volatile List<IndexMetadata> resolvedIndices = List.of();
+
+  /** Replaced by the definition of {@link #pointInTime}, once that is known. */
+  private IndexTarget target;
+
+  private long nowMillis;
 
   /** How often the statistics proved wrong. */
   private int repeatCount;
@@ -50,6 +57,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     this.service = service;
     this.target = target;
     this.search = search;
+    pointInTime = target.findPointInTime();
     statistics = service.getStatistics();
     nowMillis = service.getEnvironment().executor().getEpochMillis();
     trace = new TraceRecorder(service.getEnvironment().executor(), search.isProfiled());
@@ -59,6 +67,17 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   public CompletableFuture<SearchResponse> start(ReadScope scope, ClusterMap map) {
     startedScope = scope;
     repeatCount = 0;
+    if (pointInTime != null) {
+      return service
+          .getPointsInTime()
+          .resolveDefinition(scope, map, pointInTime)
+          .thenCompose(
+              definition -> {
+                target = definition;
+                nowMillis = definition.creationEpochMillis();
+                return runPhases(scope, map);
+              });
+    }
     if (!target.needsLatestMap(map)) {
       return runPhases(scope, map);
     }
@@ -102,7 +121,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
             compiled -> {
               List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(compiled.size());
               for (int i = 0; i < compiled.size(); i++) {
-                ReadPlan plan = service.getDispatcher().getPlan(map, metadata.get(i));
+                ReadPlan plan =
+                    pointInTime != null && target instanceof PointInTimeDefinition definition
+                        ? definition.createPlan(i, pointInTime)
+                        : service.getDispatcher().getPlan(map, metadata.get(i));
                 pending.add(prepareIndex(scope, plan, compiled.get(i)));
               }
               return Futures.collectUntilFailure(pending);
@@ -136,7 +158,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                   indexSearch.json(),
                   indexSearch.aliasFilter(),
                   values,
-                  statistics.estimateDocumentCount(index.id()));
+                  statistics.estimateDocumentCount(plan));
             });
   }
 
@@ -164,7 +186,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         .thenCompose(results -> awaitSchedules(scope, indices).thenApply(_ -> results))
         .thenCompose(
             results -> {
-              if (confirmStatistics(indices, results)) {
+              if (pointInTime != null || confirmStatistics(indices, results)) {
                 CompletableFuture<SearchResponse> response =
                     new ResultPhases(context, indices, new NodeResults(context, query, results))
                         .createResponse();
@@ -185,7 +207,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private CompletableFuture<?> awaitSchedules(ReadScope scope, List<SearchedIndex> indices) {
     CompletableFuture<Void> validity = completedFuture(null);
     for (SearchedIndex index : indices) {
-      if (index.statistics().values().length > 0) {
+      if (pointInTime == null && index.statistics().values().length > 0) {
         validity = validity.thenCompose(_ -> statistics.awaitSchedule(scope, index.getIndexId()));
       }
     }

@@ -110,7 +110,8 @@ final class NodeSearch {
                       isOnlyShard(),
                       0,
                       null,
-                      selection));
+                      selection,
+                      view.snapshotOrdinal()));
             })
         .thenCompose(this::mergeResults)
         .thenApply(PartialResult::result);
@@ -149,7 +150,8 @@ final class NodeSearch {
             isOnlyShard(),
             ShardLimits.computeHitLimit(search.from() + search.size(), share),
             request.limits().threshold(),
-            TermsSelection.selectAll(request.limits().bucketLimit())));
+            TermsSelection.selectAll(request.limits().bucketLimit()),
+            view.snapshotOrdinal()));
   }
 
   private CompletableFuture<PartialResult> extendShardResult(
@@ -165,7 +167,9 @@ final class NodeSearch {
             extension.needsCount() ? search.trackTotalHitsUpTo() : SearchRequest.TRACK_NO_HITS,
             /* isOnlyResult= */ false,
             extension.needsHits() ? search.from() + search.size() : 0,
-            extension.threshold());
+            extension.threshold(),
+            TermsSelection.ALL,
+            view.snapshotOrdinal());
     return read.submitTask(view, request.searchClass(), () -> startSearch(view, scope));
   }
 

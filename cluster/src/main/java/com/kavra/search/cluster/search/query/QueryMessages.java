@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.cluster.search.protocol.PointInTimeRequest;
 import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
@@ -23,6 +24,9 @@ public final class QueryMessages {
   /** The query of a second wave. Needs feature version 4. */
   public static final MessageType<PreparedRequest<QueryRequest>, ReadResponse<QueryReply>>
       PREPARED_QUERY = ReadMessages.createPreparedType("search.prepared_query", QUERY);
+
+  public static final MessageType<PointInTimeRequest<QueryRequest>, ReadResponse<QueryReply>>
+      POINT_IN_TIME_QUERY = PointInTimeRequest.createType("point_in_time.query", QUERY);
 
   /** Only the requested parts of the response are valid. */
   public static final MessageType<FollowUp<Extension>, PartialResult> EXTEND =

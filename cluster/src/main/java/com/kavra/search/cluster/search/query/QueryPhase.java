@@ -201,6 +201,7 @@ final class QueryPhase {
         Suppliers.memoize(() -> Optional.ofNullable(CompactSearch.encodeSearch(compiled)));
     return new ReadOperation<>(
         QueryMessages.QUERY,
+        QueryMessages.POINT_IN_TIME_QUERY,
         index.computeAffinityKey(),
         QueryReply::estimateMemoryBytes,
         coversPlan ->

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.pointintime.PointInTimeService;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.serving.ActiveRead;
 import com.kavra.search.cluster.search.serving.ReadHandler;
@@ -12,6 +13,7 @@ import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.transport.MessageType;
@@ -33,6 +35,7 @@ public final class QueryService {
   private final ExpensiveAdmission admission;
   private final SearchReplay replay;
   private final SlowLog slowLog;
+  private final PointInTimeService pointsInTime;
   private final SearchCompiler compiler;
   private final DocumentSizes documentSizes = new DocumentSizes();
   private final QueryMetrics simpleMetrics = new QueryMetrics();
@@ -51,7 +54,14 @@ public final class QueryService {
     slowLog = new SlowLog(environment.mapSource());
     replay = new SearchReplay(environment, dispatcher);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
-    QueryHandler handler = new QueryHandler();
+    pointsInTime = new PointInTimeService(environment, dispatcher, server);
+    statistics.registerPointsInTime(server, pointsInTime.getViewSource());
+    // A replay reads the latest schema, which a search of a point in time need not fit.
+    server.registerPointInTime(
+        QueryMessages.POINT_IN_TIME_QUERY,
+        pointsInTime.getViewSource(),
+        new QueryHandler(/* recordsSearches= */ false));
+    QueryHandler handler = new QueryHandler(/* recordsSearches= */ true);
     server.register(QueryMessages.QUERY, handler);
     server.registerPrepared(QueryMessages.PREPARED_QUERY, handler);
     registerFollowUp(QueryMessages.EXTEND, NodeSearch::extendResult);
@@ -107,6 +117,10 @@ public final class QueryService {
         (_, failure) -> {
           long endNanos = environment.executor().getMonotonicNanos();
           recordOutcome(coordinated.getSearchClass(), endNanos - startNanos, failure);
+          PointInTimeReference pointInTime = target.findPointInTime();
+          if (failure != null && pointInTime != null) {
+            pointsInTime.recordSearchFailure(pointInTime.id(), failure);
+          }
           slowLog.recordSearch(
               target.expression(), search, coordinated, startNanos, endNanos, failure);
         });
@@ -115,6 +129,10 @@ public final class QueryService {
 
   public QueryMetrics getMetrics(SearchClass searchClass) {
     return searchClass == SearchClass.SIMPLE ? simpleMetrics : expensiveMetrics;
+  }
+
+  public PointInTimeService getPointsInTime() {
+    return pointsInTime;
   }
 
   public SearchReplay getReplay() {
@@ -173,9 +191,17 @@ public final class QueryService {
   }
 
   private final class QueryHandler implements ReadHandler<QueryRequest, QueryReply> {
+    private final boolean recordsSearches;
+
+    QueryHandler(boolean recordsSearches) {
+      this.recordsSearches = recordsSearches;
+    }
+
     @Override
     public CompletableFuture<QueryReply> executeRead(ActiveRead read, QueryRequest request) {
-      replay.recordSearch(read, request);
+      if (recordsSearches) {
+        replay.recordSearch(read, request);
+      }
 
       return new NodeSearch(environment.searcher(), read, request).runQuery();
     }

@@ -84,9 +84,12 @@ final class ResultPhases {
         new RetentionCheck(context.service().getEnvironment().tombstoneRetention());
     Map<IndexId, List<NodeReply<?>>> repliesByIndex = new HashMap<>();
     for (NodeResult result : results) {
-      repliesByIndex
-          .computeIfAbsent(result.getIndex().getIndexId(), _ -> new ArrayList<>())
-          .add(result.getReply());
+      // A point in time was checked at its creation.
+      if (result.getIndex().plan().pointInTime() == null) {
+        repliesByIndex
+            .computeIfAbsent(result.getIndex().getIndexId(), _ -> new ArrayList<>())
+            .add(result.getReply());
+      }
     }
     repliesByIndex.values().forEach(check::checkReplies);
   }

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.serving;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.kavra.search.cluster.search.protocol.PartitionCoverage;
+import com.kavra.search.cluster.search.protocol.PointInTimeRequest;
 import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
@@ -24,6 +25,7 @@ import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -89,7 +91,7 @@ public final class ReadServer {
   public <Q, R> void register(
       MessageType<ReadRequest<Q>, ReadResponse<R>> type, ReadHandler<Q, R> handler) {
     transport.register(
-        type, (sender, request) -> handleRead(sender, request.requestId(), request, handler));
+        type, (sender, request) -> handleLatestRead(sender, request.requestId(), request, handler));
   }
 
   /** Like {@link #register}, for reads whose barriers may have passed before they arrive. */
@@ -98,7 +100,22 @@ public final class ReadServer {
     transport.register(
         type,
         (sender, prepared) ->
-            handleRead(sender, prepared.planningId(), prepared.request(), handler));
+            handleLatestRead(sender, prepared.planningId(), prepared.request(), handler));
+  }
+
+  /** Like {@link #register}, for reads of the snapshots that {@code source} keeps. */
+  public <Q, R> void registerPointInTime(
+      MessageType<PointInTimeRequest<Q>, ReadResponse<R>> type,
+      ViewSource source,
+      ReadHandler<Q, R> handler) {
+    transport.register(
+        type,
+        (sender, message) ->
+            handleRead(
+                sender,
+                message.request(),
+                handler,
+                read -> runPhase(read, () -> servePointInTime(read, message, source, handler))));
   }
 
   /**
@@ -146,8 +163,45 @@ public final class ReadServer {
     return reads.size();
   }
 
-  private <Q, R> CompletableFuture<ReadResponse<R>> handleRead(
+  private <Q, R> CompletableFuture<ReadResponse<R>> handleLatestRead(
       NodeId sender, long planningId, ReadRequest<Q> request, ReadHandler<Q, R> handler) {
+    return handleRead(
+        sender,
+        request,
+        handler,
+        read -> {
+          List<CompletableFuture<BarrierOutcome>> barriers =
+              new ArrayList<>(request.targets().size());
+          for (ShardTarget target : request.targets()) {
+            barriers.add(passBarrier(target, sender, planningId, request.requestId()));
+          }
+          return Futures.collectAll(barriers)
+              .thenCompose(
+                  outcomes -> runPhase(read, () -> serveRead(read, request, outcomes, handler)));
+        });
+  }
+
+  private <Q, R> CompletableFuture<ReadResponse<R>> servePointInTime(
+      ActiveRead read,
+      PointInTimeRequest<Q> message,
+      ViewSource source,
+      ReadHandler<Q, R> handler) {
+    List<ShardTarget> targets = message.request().targets();
+    source.acquireViews(message.reference(), targets).forEach(read::addView);
+    read.finishViews(/* isCoverComplete= */ true);
+    List<PartitionCoverage> covers =
+        Collections.nCopies(targets.size(), PartitionCoverage.COMPLETE);
+    return handler
+        .executeRead(read, message.request().body())
+        .thenApply(body -> createResponse(read, covers, body));
+  }
+
+  /** Admits and registers a read, which {@code starter} then serves. */
+  private <Q, R> CompletableFuture<ReadResponse<R>> handleRead(
+      NodeId sender,
+      ReadRequest<Q> request,
+      ReadHandler<Q, R> handler,
+      Function<ActiveRead, CompletableFuture<ReadResponse<R>>> starter) {
     releaseReads(sender, request.releasedIds());
     if (areWorkersStalled()) {
       return failAsStalled();
@@ -178,12 +232,8 @@ public final class ReadServer {
       return CompletableFuture.failedFuture(ActiveRead.createClosedException());
     }
     scheduleSweep();
-    List<CompletableFuture<BarrierOutcome>> barriers = new ArrayList<>(request.targets().size());
-    for (ShardTarget target : request.targets()) {
-      barriers.add(passBarrier(target, sender, planningId, request.requestId()));
-    }
-    return Futures.collectAll(barriers)
-        .thenCompose(outcomes -> runPhase(read, () -> serveRead(read, request, outcomes, handler)))
+    return starter
+        .apply(read)
         .whenComplete(
             (response, _) -> {
               if (response == null || !response.pinned()) {
@@ -272,7 +322,8 @@ public final class ReadServer {
               target.shardId(),
               snapshot.withSchemaOf(request.schemaEpoch()),
               resolution.readable(),
-              resolution.wholeShard()));
+              resolution.wholeShard(),
+              /* snapshotOrdinal= */ 0));
     }
     return resolution.cover();
   }

@@ -11,9 +11,14 @@ import java.util.function.Predicate;
  * The partitions that a read covers in one snapshot.
  *
  * @param wholeShard whether the snapshot holds no document outside {@code partitions}
+ * @param snapshotOrdinal distinct among the views of one point in time; 0 in any other read
  */
 public record ShardView(
-    ShardId shardId, ShardSnapshot snapshot, PartitionSet partitions, boolean wholeShard) {
+    ShardId shardId,
+    ShardSnapshot snapshot,
+    PartitionSet partitions,
+    boolean wholeShard,
+    int snapshotOrdinal) {
 
   /** Returns the filter that the engine must apply to the snapshot's documents. */
   public Predicate<PartitionId> getPartitionFilter() {

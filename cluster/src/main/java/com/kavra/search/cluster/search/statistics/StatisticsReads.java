@@ -5,6 +5,7 @@ import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.cluster.search.protocol.PointInTimeRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -12,6 +13,7 @@ import com.kavra.search.cluster.search.serving.ActiveRead;
 import com.kavra.search.cluster.search.serving.ReadHandler;
 import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.serving.ShardView;
+import com.kavra.search.cluster.search.serving.ViewSource;
 import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountTable;
@@ -43,6 +45,11 @@ final class StatisticsReads {
                   (writer, keys) -> writer.writeList(keys, StatisticsKey.CODEC::write),
                   reader -> reader.readList(StatisticsKey.CODEC::read)),
               CountTable.CODEC);
+
+  private static final MessageType<
+          PointInTimeRequest<List<StatisticsKey>>, ReadResponse<CountTable>>
+      POINT_IN_TIME_COUNT_KEYS =
+          PointInTimeRequest.createType("point_in_time.count_keys", COUNT_KEYS);
 
   private static final MessageType<ReadRequest<Summarize>, ReadResponse<CorpusSummary>> SUMMARIZE =
       ReadMessages.createReadType(
@@ -98,6 +105,10 @@ final class StatisticsReads {
     server.register(READ_PROGRESS, new ProgressHandler());
   }
 
+  void registerPointsInTime(ReadServer server, ViewSource source) {
+    server.registerPointInTime(POINT_IN_TIME_COUNT_KEYS, source, new CountKeysHandler());
+  }
+
   /** Returns the exact value of each of {@code keys} over the partitions of {@code plan}. */
   CompletableFuture<long[]> countKeys(ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
     return countTable(scope, plan, keys)
@@ -108,7 +119,10 @@ final class StatisticsReads {
   CompletableFuture<CountTable> countTable(
       ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
     return scope
-        .readPartitions(plan, new ReadOperation<>(COUNT_KEYS, _ -> keys))
+        .readPartitions(
+            plan,
+            new ReadOperation<>(
+                COUNT_KEYS, POINT_IN_TIME_COUNT_KEYS, ReadOperation.NO_AFFINITY, _ -> 0, _ -> keys))
         .thenCompose(
             replies ->
                 scope.submitTask(new TableSum(replies.stream().map(NodeReply::body).toList())));

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.cluster.search.serving.ViewSource;
 import com.kavra.search.cluster.search.statistics.CorpusSummary.Freshness;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.plan.StatisticsKey;
@@ -38,6 +39,7 @@ import java.util.stream.IntStream;
  */
 public final class StatisticsService {
   private final StatisticsReads reads;
+  private final PointInTimeCounts pointInTimeCounts;
   private final VersionStore store = new VersionStore(Runtime.getRuntime().maxMemory() / 16);
   private final VersionExchange exchange;
   private final AtomicReference<ClusterMap> lastMap = new AtomicReference<>(ClusterMap.EMPTY);
@@ -52,9 +54,15 @@ public final class StatisticsService {
             environment.searcher(),
             environment.scheduler(),
             environment.executor());
+    pointInTimeCounts = new PointInTimeCounts(reads);
     exchange = new VersionExchange(environment, dispatcher, reads, store);
     environment.mapSource().addListener(store::retainIndices);
     environment.mapSource().addListener(this::markVersionsOfEmptiedShards);
+  }
+
+  /** Lets other nodes count terms in the snapshots of {@code source}. */
+  public void registerPointsInTime(ReadServer server, ViewSource source) {
+    reads.registerPointsInTime(server, source);
   }
 
   /** Returns the heap of the versions of all indices. */
@@ -90,6 +98,12 @@ public final class StatisticsService {
     if (keys.isEmpty()) {
       return completedFuture(new SearchStatistics(new long[0], null));
     }
+    ReadPlan.PointInTime pointInTime = plan.pointInTime();
+    if (pointInTime != null) {
+      return pointInTimeCounts
+          .countKeys(scope, plan, pointInTime.reference().id(), keys)
+          .thenApply(values -> new SearchStatistics(values, null));
+    }
     return awaitSchedule(scope, plan.index().id())
         .thenCompose(_ -> lookUpKeys(scope, plan, keys, mayUseVersion));
   }
@@ -122,7 +136,7 @@ public final class StatisticsService {
     return new CountSource() {
       @Override
       public long getDocumentCount() {
-        return estimateDocumentCount(plan.index().id());
+        return estimateDocumentCount(plan);
       }
 
       @Override
@@ -210,9 +224,14 @@ public final class StatisticsService {
     store.setDocumentCount(indexId, documentCount);
   }
 
-  /** Returns the size of an index when this node last searched it, or 0. */
-  public long estimateDocumentCount(IndexId indexId) {
-    return store.getDocumentCount(indexId);
+  /**
+   * Returns the size of an index in its point in time, or when this node last searched it, or 0.
+   */
+  public long estimateDocumentCount(ReadPlan plan) {
+    ReadPlan.PointInTime pointInTime = plan.pointInTime();
+    return pointInTime == null
+        ? store.getDocumentCount(plan.index().id())
+        : pointInTime.documentCount();
   }
 
   /** Returns how many searches have needed the extra round. */

@@ -13,6 +13,7 @@ import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,11 @@ final class FakeShard {
   /** The size of all values that have been overwritten. */
   long overwrittenBytes;
 
+  final List<EngineSnapshot.RemovedLeaf> removedLeaves = new ArrayList<>();
+  long retentionLimitBytes = Long.MAX_VALUE;
+  long freeDiskBytes = Long.MAX_VALUE;
+  boolean isEngineClosed;
+
   FakeShard(ShardLocation location, IndexSchema schema) {
     this.location = location;
     this.schema = schema;
@@ -59,7 +65,28 @@ final class FakeShard {
   final class Content implements EngineSnapshot {
     private final Map<PartitionId, Long> frozenWriteCounts = new TreeMap<>(writeCounts);
     private final long startOverwrittenBytes = overwrittenBytes;
-    private boolean released;
+    private final int startRemovedLeafCount = removedLeaves.size();
+    private int referenceCount = 1;
+
+    @Override
+    public List<EngineSnapshot.RemovedLeaf> listRemovedLeaves() {
+      return removedLeaves.subList(startRemovedLeafCount, removedLeaves.size());
+    }
+
+    @Override
+    public long getRetentionLimitBytes() {
+      return retentionLimitBytes;
+    }
+
+    @Override
+    public long readFreeDiskBytes() {
+      return freeDiskBytes;
+    }
+
+    @Override
+    public boolean isEngineClosed() {
+      return isEngineClosed;
+    }
 
     @Override
     public long getUndoBytes() {
@@ -71,20 +98,21 @@ final class FakeShard {
     }
 
     long getWriteCount(PartitionId partition) {
-      checkState(!released, "the snapshot was read after its release");
+      checkState(referenceCount > 0, "the snapshot was read after its release");
       return frozenWriteCounts.getOrDefault(partition, 0L);
     }
 
     @Override
     public void release() {
-      checkState(!released, "the snapshot was released twice");
-      released = true;
-      openSnapshotCount--;
+      checkState(referenceCount > 0, "the snapshot was released twice");
+      referenceCount--;
+      openSnapshotCount -= referenceCount == 0 ? 1 : 0;
     }
 
     @Override
     public boolean tryRetain() {
-      throw new UnsupportedOperationException();
+      checkState(referenceCount++ > 0, "the snapshot was retained after its release");
+      return true;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -91,6 +93,19 @@ final class ReadNode implements ClusterMapSource, Scheduler {
     dispatcher = new ReadDispatcher(transport, executor, this, this, cluster.simulator.getRandom());
     server = new ReadServer(transport, executor, this, this::findReplica);
     server.register(READ, ReadNode::serveRead);
+  }
+
+  SearchEnvironment createEnvironment(FakeSearcher searcher) {
+    return new SearchEnvironment(
+        transport,
+        process.createSerialExecutor(),
+        this,
+        process.getFileExecutor(),
+        this,
+        searcher,
+        WaveSettings.DEFAULT,
+        /* tombstoneRetention= */ Duration.ofSeconds(1),
+        cluster.simulator.getRandom());
   }
 
   /** Installs the cluster's newest map, and passes it to the listeners. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.SearchResponse;
-import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.engine.search.result.RankedHit;
@@ -57,17 +56,7 @@ class SearchPhasesTest {
     cluster.writeEverywhere();
     for (ReadNode node : cluster.nodes) {
       node.refreshMap();
-      SearchEnvironment environment =
-          new SearchEnvironment(
-              node.transport,
-              node.process.createSerialExecutor(),
-              node,
-              node.process.getFileExecutor(),
-              node,
-              searcher,
-              WaveSettings.DEFAULT,
-              /* tombstoneRetention= */ Duration.ofSeconds(1),
-              cluster.simulator.getRandom());
+      SearchEnvironment environment = node.createEnvironment(searcher);
       coordinator =
           new QueryService(
               environment,

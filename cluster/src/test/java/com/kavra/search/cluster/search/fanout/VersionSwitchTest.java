@@ -3,7 +3,6 @@ package com.kavra.search.cluster.search.fanout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
-import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replacement of the statistics of an index that is large enough for the old ones to serve. */
 final class VersionSwitchTest {
@@ -213,6 +213,19 @@ final class VersionSwitchTest {
   }
 
   @Test
+  @ExpectedToFail("an emptied shard takes its count of changes with it, which ends the version")
+  void pagesAgreeIfAShardIsEmptiedBetweenThem() {
+    editDocuments(1);
+    long firstPageValue = runSearch(lastNode);
+
+    emptyShard(2);
+
+    // The two remaining shards hold the 600 tokens that the three had after the edit.
+    searcher.tokenCount = 300;
+    assertPagesAgree(firstPageValue);
+  }
+
+  @Test
   void pagesAgreeOnANodeThatHasJustStarted() {
     ReadNode newNode = new ReadNode(cluster, new NodeId(cluster.nodes.size()));
     for (ReadNode peer : cluster.nodes) {
@@ -296,17 +309,7 @@ final class VersionSwitchTest {
   }
 
   private void startService(ReadNode node) {
-    SearchEnvironment environment =
-        new SearchEnvironment(
-            node.transport,
-            node.process.createSerialExecutor(),
-            node,
-            node.process.getFileExecutor(),
-            node,
-            searcher,
-            WaveSettings.DEFAULT,
-            /* tombstoneRetention= */ Duration.ofSeconds(1),
-            cluster.simulator.getRandom());
+    SearchEnvironment environment = node.createEnvironment(searcher);
     services.put(node, new StatisticsService(environment, node.dispatcher, node.server));
   }
 

@@ -74,6 +74,23 @@ public record SortPlan(
         keys, columns, searchAfter, !request.sort().isEmpty(), needsScores, request.trackScores());
   }
 
+  /** Returns this order for the snapshot of a point in time that has {@code snapshotOrdinal}. */
+  public SortPlan withSnapshotOrdinal(int snapshotOrdinal) {
+    return new SortPlan(
+        keys,
+        columns.stream()
+            .map(
+                column ->
+                    column instanceof ShardDocColumn position
+                        ? new ShardDocColumn(position.descending(), snapshotOrdinal)
+                        : column)
+            .toList(),
+        searchAfter,
+        showsValues,
+        needsScores,
+        tracksScores);
+  }
+
   /** Compares two hits; the result is negative if {@code left} is first. */
   public int compareHits(RankedHit left, RankedHit right) {
     return ResultMerger.compareHits(showsValues ? keys : List.of(), left, right);
@@ -115,6 +132,7 @@ public record SortPlan(
     return switch (key) {
       case SortKey.Score score -> new ScoreColumn(score.descending());
       case SortKey.Doc doc -> new TieKeyColumn(doc.descending());
+      case SortKey.ShardDoc doc -> new ShardDocColumn(doc.descending(), /* snapshotOrdinal= */ 0);
       case SortKey.Distance distance -> DistanceSortColumn.compile(distance, compiler);
       case SortKey.Field id when id.field().equals("_id") -> new IdColumn(id.descending());
       case SortKey.Field fieldKey -> {

@@ -16,6 +16,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -187,6 +188,30 @@ public final class LeafSnapshot implements EngineSnapshot {
   @Override
   public long getUndoBytes() {
     return context.undoLog().getBytesSince(version);
+  }
+
+  @Override
+  public List<RemovedLeaf> listRemovedLeaves() {
+    return views.stream()
+        .map(view -> view.getOpenLeaf().findRemoval())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Undo logs count as backlog, and chunks are frozen earlier from a quarter of its limit on. */
+  @Override
+  public long getRetentionLimitBytes() {
+    return context.memory().getBufferLimitBytes() / 5;
+  }
+
+  @Override
+  public long readFreeDiskBytes() {
+    return context.workingDirectory().readFreeBytes();
+  }
+
+  @Override
+  public boolean isEngineClosed() {
+    return context.closed().get();
   }
 
   @Override

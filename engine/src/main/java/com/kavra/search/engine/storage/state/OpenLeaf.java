@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage.state;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.google.common.collect.ImmutableSet;
+import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.IdHashIndex;
 import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.DocumentStatus;
@@ -56,7 +57,7 @@ public final class OpenLeaf {
 
   private @Nullable Set<PartitionId> cachedPartitions;
 
-  private volatile boolean isRemoved;
+  private volatile EngineSnapshot.@Nullable RemovedLeaf removal;
   private volatile Runnable closeListener = () -> {};
   private long frozenNanos = System.nanoTime();
   private long verifiedNanos = System.nanoTime();
@@ -312,7 +313,12 @@ public final class OpenLeaf {
 
   /** Returns whether the engine no longer has this leaf. Thread-safe. */
   public boolean isRemoved() {
-    return isRemoved;
+    return removal != null;
+  }
+
+  /** Returns what the leaf held when the engine removed it, or null before that. Thread-safe. */
+  EngineSnapshot.@Nullable RemovedLeaf findRemoval() {
+    return removal;
   }
 
   /** Counts the leaf in {@code memory} until it is closed. The caller must hold a reference. */
@@ -320,7 +326,7 @@ public final class OpenLeaf {
     long memoryBytes = getMemoryBytes();
     memory.addRemovedLeafBytes(memoryBytes);
     closeListener = () -> memory.addRemovedLeafBytes(-memoryBytes);
-    isRemoved = true;
+    removal = new EngineSnapshot.RemovedLeaf(this, memoryBytes, content.getDiskBytes());
   }
 
   public void retain() {

@@ -87,6 +87,8 @@ public final class NaiveSearch {
             case SortKey.Score _ -> new SortValue.OfFloat(score);
             case SortKey.Doc _ ->
                 new SortValue.OfLong(DocumentIds.computeHash(document.getId()) >> 11);
+            case SortKey.ShardDoc _ ->
+                throw new UnsupportedOperationException("[_shard_doc] depends on the leaves");
             case SortKey.Distance _ ->
                 throw new UnsupportedOperationException("not modelled: " + key);
             case SortKey.Field field -> getFieldValue(field, document);

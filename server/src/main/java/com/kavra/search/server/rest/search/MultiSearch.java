@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.search;
 
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -34,7 +35,7 @@ final class MultiSearch {
 
   private static final int DEFAULT_CONCURRENCY = 8;
 
-  private record Item(IndexSelector selector, ParsedSearch search) {}
+  private record Item(IndexTarget target, ParsedSearch search) {}
 
   /** The result of one search, as the fields of its entry in {@code responses}. */
   private sealed interface Outcome {
@@ -44,7 +45,7 @@ final class MultiSearch {
   }
 
   private final long startNanos = System.nanoTime();
-  private final BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher;
+  private final BiFunction<IndexTarget, ParsedSearch, CompletableFuture<SearchResponse>> searcher;
   private final AtomicLong resultBytes = new AtomicLong();
   private final ResponseFormat format;
   private final RestRequest request;
@@ -55,7 +56,7 @@ final class MultiSearch {
   MultiSearch(
       RestRequest request,
       ClusterMap map,
-      BiFunction<IndexSelector, ParsedSearch, CompletableFuture<SearchResponse>> searcher) {
+      BiFunction<IndexTarget, ParsedSearch, CompletableFuture<SearchResponse>> searcher) {
     this.request = request;
     this.map = map;
     this.searcher = searcher;
@@ -100,7 +101,7 @@ final class MultiSearch {
     }
     long searchStartNanos = System.nanoTime();
     return searcher
-        .apply(item.selector(), item.search())
+        .apply(item.target(), item.search())
         .handle(
             (response, failure) ->
                 failure != null
@@ -180,7 +181,7 @@ final class MultiSearch {
       byte[] line =
           Arrays.copyOfRange(body, lines.getOffset(), lines.getOffset() + lines.getLength());
       ParsedSearch search = SearchBodies.parseSearch(line, request, format);
-      items.add(new Item(selector, search));
+      items.add(new Item(PointInTimeEndpoints.selectTarget(selector, search), search));
 
       if (items.size() > MAX_SEARCH_COUNT) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(

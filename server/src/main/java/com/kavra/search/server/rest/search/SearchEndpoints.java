@@ -1,8 +1,10 @@
 package com.kavra.search.server.rest.search;
 
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
@@ -81,9 +83,14 @@ public final class SearchEndpoints {
     ResponseFormat format = ResponseFormat.read(request);
     ParsedSearch search = SearchBodies.parseSearch(request.getBody(), request, format);
     if (request.findParameter("scroll") != null) {
+      if (search.pointInTime() != null) {
+        throw ErrorType.VALIDATION.createException(
+            "using [point in time] is not allowed in a scroll context");
+      }
       return scrolls.startScroll(request, search);
     }
-    return startSearch(request, IndexSelector.of(request), search)
+    return startSearch(
+            request, PointInTimeEndpoints.selectTarget(IndexSelector.of(request), search), search)
         .thenApply(
             response -> {
               SearchResponseWriter writer =
@@ -122,9 +129,7 @@ public final class SearchEndpoints {
   private CompletableFuture<RestResponse> searchMany(RestRequest request) {
     checkParameters(request);
     return new MultiSearch(
-            request,
-            mapSource.getMap(),
-            (selector, search) -> startSearch(request, selector, search))
+            request, mapSource.getMap(), (target, search) -> startSearch(request, target, search))
         .start();
   }
 
@@ -136,10 +141,10 @@ public final class SearchEndpoints {
   }
 
   private CompletableFuture<SearchResponse> startSearch(
-      RestRequest request, IndexSelector selector, ParsedSearch search) {
+      RestRequest request, IndexTarget target, ParsedSearch search) {
     return SearchSequence.runWithRestarts(
         SearchSequence.createSearcher(coordinator, request),
-        selector,
+        target,
         searches -> GroupExpansion.searchAndExpand(search, searches));
   }
 }

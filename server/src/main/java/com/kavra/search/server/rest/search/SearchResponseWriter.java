@@ -6,6 +6,7 @@ import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.server.rest.common.Responses;
 import java.io.StringWriter;
 import tools.jackson.core.JsonGenerator;
@@ -40,6 +41,10 @@ record SearchResponseWriter(
 
   /** Writes the fields of the response into an open object. */
   void writeFields(JsonGenerator json) {
+    PointInTimeReference pointInTime = search.pointInTime();
+    if (pointInTime != null) {
+      json.writeStringProperty("pit_id", pointInTime.id().toString());
+    }
     json.writeNumberProperty("took", tookMillis).writeBooleanProperty("timed_out", false);
     Responses.writeShards(json, response.shardCount());
     new HitsWriter(json, format, search.request())

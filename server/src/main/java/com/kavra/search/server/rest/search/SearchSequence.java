@@ -76,6 +76,9 @@ final class SearchSequence {
             response -> {
               indices = response.indices();
               aliasFilters = response.aliasFilters();
+              if (target.findPointInTime() != null) {
+                return response;
+              }
               target =
                   PinnedIndices.fromMetadata(indices)
                       .withStatistics(response.statistics())
