@@ -21,6 +21,24 @@ A sweep every 500 ms charges points in time from newest to oldest, each for what
 
 A closed engine's directory is deleted while mapped files still read correctly. The store checks for that at each search, and does not rely on it.
 
+## Measured
+
+One run of one node with a 1 GB heap, sharing 3 cores of a busy machine with a Python client. It had 500,000 small documents, and bulks changed the
+prices of log-uniformly chosen ids. Times are medians of 9 pages of 20, with a new connection for each.
+
+| Updates since the creation | `_shard_doc`, ms | Word by price | Two words by score |
+|---|---|---|---|
+| 0 | 2.1 | 3.2 | 4.4 |
+| 250,000 | 1.7 | 3.3 | 3.5 |
+| 500,000 | 2.7 | 3.3 | 3.4 |
+| 750,000 | 3.4 | 4.3 | 4.7 |
+| 1,000,000 | 404 | 404 | 404 |
+
+Every page equalled the first, and no write was refused. The point in time ended at 72.8 MB against a limit of 71.5 MB, which is 73 to 97 bytes
+an update. A creation took 3.1 ms, and all 500 pages of 1,000 took 4.2 s.
+
+An ordinary search gains a few null checks and one lambda for each sub-request. That cost was not measured.
+
 ## Mistakes
 
 - At first only a coordinator that had cached the definition told the other nodes that a part had ended. When the home node's part ended first,
@@ -30,3 +48,4 @@ A closed engine's directory is deleted while mapped files still read correctly. 
 ## Open
 
 - There is no metric of open points in time, no `slice`, and no quota for each API key.
+- Reading an old value reverts every later update of its block, in a step that does not yield. A large heap permits longer chains than those above.
