@@ -54,13 +54,10 @@ public final class DynamicTemplate {
       String path, @Nullable FieldMapping inferred, FeatureVersion version) {
     String inferredType = inferred == null ? "object" : inferred.type().toString();
     String quotedName = Json.MAPPER.writeValueAsString(getLastName(path));
+    String escapedName = quotedName.substring(1, quotedName.length() - 1);
     ObjectNode definition =
         (ObjectNode)
-            Json.MAPPER.readTree(
-                mapping
-                    .toString()
-                    .replace(TYPE_VARIABLE, inferredType)
-                    .replace(NAME_VARIABLE, quotedName.substring(1, quotedName.length() - 1)));
+            Json.MAPPER.readTree(replaceVariables(mapping.toString(), inferredType, escapedName));
     if (!hasFixedType()) {
       definition.put("type", inferredType);
     }
@@ -82,7 +79,7 @@ public final class DynamicTemplate {
     }
     MappingBuilder builder = new MappingBuilder(member);
     for (FieldMapping field : member.getVisibleFields()) {
-      if (hasDynamicType(field, version)) {
+      if (hasDynamicType(field, inferredType, version)) {
         builder.replaceField(
             LongWidening.isWidened(inferred)
                 ? LongWidening.widenField(markInferred(field))
@@ -92,12 +89,20 @@ public final class DynamicTemplate {
     return builder.build();
   }
 
-  private boolean hasDynamicType(FieldMapping field, FeatureVersion version) {
+  private static String replaceVariables(String text, String inferredType, String fieldName) {
+    return text.replace(TYPE_VARIABLE, inferredType).replace(NAME_VARIABLE, fieldName);
+  }
+
+  private boolean hasDynamicType(FieldMapping field, String inferredType, FeatureVersion version) {
     if (field.parentName() == null) {
       return !hasFixedType();
     }
-    JsonNode type = mapping.path("fields").path(getLastName(field.name())).path("type");
-    return version.isAtLeast(FeatureVersion.V4) && type.asString("").equals(TYPE_VARIABLE);
+    String parentName = getLastName(field.parentName());
+    return version.isAtLeast(FeatureVersion.V4)
+        && mapping.path("fields").properties().stream()
+            .filter(entry -> entry.getValue().path("type").asString("").equals(TYPE_VARIABLE))
+            .map(entry -> replaceVariables(entry.getKey(), inferredType, parentName))
+            .anyMatch(getLastName(field.name())::equals);
   }
 
   private static FieldMapping markInferred(FieldMapping field) {

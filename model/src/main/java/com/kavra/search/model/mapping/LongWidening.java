@@ -68,7 +68,7 @@ public final class LongWidening {
     if (isWidened(field)) {
       checkArgument(
           !isUnsafeInteger(text),
-          "a fraction changed the inferred type from [long], and [double] would round an integer beyond 2^53");
+          "a fraction made the inferred type [double], which would round an integer beyond 2^53");
       return null;
     }
     if (field.type() != FieldType.LONG || !field.options().isInferred()) {

@@ -128,14 +128,16 @@ final class InferenceContextTest {
     assertThat(field.decodeValue(field.encodeValue("16777217"))).isEqualTo(16_777_217);
   }
 
-  @Test
-  void subFieldOfTheDynamicTypeKeepsAFraction() {
+  @ParameterizedTest
+  @ValueSource(strings = {"number", "{name}", "as_{dynamic_type}"})
+  void subFieldOfTheDynamicTypeKeepsAFraction(String subFieldName) {
     Mapping templates =
         MappingParser.parse(
             Json.MAPPER.readTree(
                 """
                 {"dynamic_templates": [{"all": {"match": "*", "mapping":
-                  {"fields": {"number": {"type": "{dynamic_type}"}}}}}]}"""));
+                  {"fields": {"%s": {"type": "{dynamic_type}"}}}}}]}"""
+                    .formatted(subFieldName)));
     byte[] source = "{\"n\": 1.5}".getBytes(UTF_8);
     InferenceContext inference = new InferenceContext(100);
     Mapping mapping =
