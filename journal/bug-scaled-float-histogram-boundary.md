@@ -22,6 +22,8 @@ From feature version 4 on, the interval and the offset are converted to the fiel
 The test has the cases 0.15 and 0.3. A bound between two units still differed, because `range` rounds it like a stored value.
 Rounding the buckets' bounds likewise was rejected at first: with a factor of 1 and an interval of 0.1, the value 5 would be in bucket 5.4.
 They are now rounded if the interval has at least one unit (`histogramBoundBetweenTwoUnitsAgreesWithARangeQuery`).
+An independent tester (a model) then sent each returned key to `range`. Of 240 histograms, most with fractional units, 54 differed, since a bound at half a unit
+has a key such as 0.38499999999999995. The key itself is now rounded (`histogramKeyJustBelowHalfAUnitAgreesWithARangeQuery`).
 `extended_bounds` is still divided as a double, as in OpenSearch, so a `min` of 0.15 adds the empty bucket 0.1.
 
 A `missing` of 0.149 moved the stored 0.15 back to bucket 0.1, because such a value makes the aggregation read doubles. They are now converted back to units.

@@ -314,6 +314,19 @@ class SearchFeaturesTest {
   }
 
   @Test
+  void histogramKeyJustBelowHalfAUnitAgreesWithARangeQuery() {
+    fixture.addDocuments("{\"fee\": 0.38}");
+    SearchFixture.Response response =
+        fixture.search(
+            """
+            {"aggs": {"a": {"histogram": {"field": "fee", "interval": 0.011}}},
+             "query": {"range": {"fee": {"gte": 0.38499999999999995}}}}""");
+
+    assertThat(NaiveAggregations.describeResults(response.aggregations()))
+        .contains("[0.38499999999999995=1");
+  }
+
+  @Test
   void wildcardThatMatchesNoTermStillYields() {
     addNumberedDocuments(20_000);
     SearchFixture.Response response =

@@ -37,15 +37,11 @@ final class HistogramAggregator extends KeyedAggregator {
   @Override
   int getKeyId(long value) {
     double number = usesEncodedUnits ? readEncodedUnits(value) : decodeValue(value);
-    // A range query rounds its bounds to whole units, so the last bound below number + 0.5 starts
-    // the bucket.
     boolean roundsBounds =
         usesEncodedUnits && interval >= 1 && Math.rint(number) == number && Math.ulp(number) < 1;
     // Adding 0 turns -0 into 0.
     double intervalCount =
-        (roundsBounds
-                ? Math.ceil((number + 0.5 - offset) / interval) - 1
-                : Math.floor((number - offset) / interval))
+        (roundsBounds ? countRoundedIntervals(number) : Math.floor((number - offset) / interval))
             + 0.0;
     return keys.getOrAssignId(Double.doubleToRawLongBits(intervalCount));
   }
@@ -58,6 +54,18 @@ final class HistogramAggregator extends KeyedAggregator {
   @Override
   PartialAggregation build(int parent, boolean isOnlyResult) {
     return buildHistogram(parent, definition.minDocCount(), isOnlyResult);
+  }
+
+  /**
+   * A range query rounds its bounds to whole units, so the last key that rounds to at most {@code
+   * units} starts the bucket. At half a unit, the key's floating-point error decides.
+   */
+  private double countRoundedIntervals(double units) {
+    double nearestCount = Math.rint((units + 0.5 - offset) / interval);
+    double key = nearestCount * definition.interval() + definition.offset();
+    return Math.round(key * plan.values().storedField().getScalingFactor()) <= units
+        ? nearestCount
+        : nearestCount - 1;
   }
 
   /** A {@code missing} between two units makes every value a double. Only it keeps its fraction. */
