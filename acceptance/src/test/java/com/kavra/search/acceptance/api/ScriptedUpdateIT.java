@@ -148,6 +148,65 @@ final class ScriptedUpdateIT {
         .isEqualTo(Collections.frequency(statuses, "200"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{'doc':{'price':2}}", "{'script':'ctx._source.price = 2'}"})
+  void returnedSourceOmitsTheFieldsThatTheMappingExcludes(String body) {
+    client
+        .put("/excluded", "{\"mappings\":{\"_source\":{\"excludes\":[\"cost\"]}}}")
+        .requireSuccess();
+    postJson("/excluded/_doc/1", "{'price':1,'cost':1}").requireSuccess();
+
+    JsonNode single = postJson("/excluded/_update/1?_source=true", body).requireSuccess();
+    JsonNode bulk =
+        postJson("/excluded/_bulk?_source=price,cost", "{'update':{'_id':'1'}}\n" + body + "\n")
+            .requireSuccess();
+    client.delete("/excluded").requireSuccess();
+
+    assertJson(single.findValue("_source"), "{'price':2}");
+    assertJson(bulk.findValue("_source"), "{'price':2}");
+  }
+
+  @Test
+  void updateThatWouldReturnADocumentOverTheLimitChangesNothing() {
+    client.put("/oversized", "{\"mappings\":{\"dynamic\":false}}").requireSuccess();
+    String text = "'" + "x".repeat(1100 << 10) + "'";
+    String document = "{'first':" + text + ",'second':" + text + "}";
+    postJson("/oversized/_doc/small", "{'first':" + text + "}").requireSuccess();
+    postJson("/oversized/_doc/large", document).requireSuccess();
+    String bulk =
+        """
+        {'update':{'_id':'large'}}
+        {'script':'ctx.op = `none`'}
+        {'update':{'_id':'large'}}
+        {'doc':{'count':1}}
+        {'update':{'_id':'small'}}
+        {'script':'ctx._source.second = ctx._source.first'}
+        {'update':{'_id':'small'}}
+        {'doc':{'second':%1$s}}
+        {'update':{'_id':'new'}}
+        {'script':'ctx.op = `none`','upsert':%2$s}
+        {'update':{'_id':'new'}}
+        {'doc':{},'upsert':%2$s}
+        """
+            .formatted(text, document);
+
+    JsonNode refused = postJson("/oversized/_bulk?_source=count", bulk).requireSuccess();
+    JsonNode applied = postJson("/oversized/_bulk", bulk).requireSuccess();
+
+    assertThat(refused.findValuesAsString("status")).containsOnly("413");
+    assertJson(applied.findValues("_version"), "[1, 2, 2, 2, 1, 1]");
+  }
+
+  @Test
+  void conditionalScriptRefusesAnUpsert() {
+    RestResponse response =
+        postJson(
+            "/conditional/_update/1?if_seq_no=0&if_primary_term=1",
+            "{'script':'ctx._source.count++','upsert':{'count':1}}");
+
+    assertThat(response.status()).as(response.body()).isEqualTo(400);
+  }
+
   private static int countMatches(String index, String query) {
     postJson("/" + index + "/_refresh", "").requireSuccess();
     return postJson("/" + index + "/_count", "{'query':" + query + "}")

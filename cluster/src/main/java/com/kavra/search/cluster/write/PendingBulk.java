@@ -45,13 +45,14 @@ final class PendingBulk {
   /** The number of mapping changes that a request takes before it does work to avoid more. */
   static final int PARTIAL_CHANGE_THRESHOLD = 16;
 
-  /** A request sends no more writes once its outcomes hold this much of their documents. */
-  static final long MAX_RETURNED_SOURCE_BYTES = 16 << 20;
-
   private final List<PendingWrite> writes;
   private final long deadlineNanos;
   private final Duration timeout;
   private final Context context;
+
+  /** Null unless a write of the request returns its source. */
+  private final @Nullable ReturnedSourceAccount sourceAccount;
+
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
   private @Nullable Map<IndexId, InferenceContext> laterChunkScans;
   private int firstUnfinishedPosition;
@@ -63,13 +64,18 @@ final class PendingBulk {
   private boolean isPaced;
   private long chunkStartNanos;
   private int partialChangeCount;
-  private long returnedSourceBytes;
   private long orderingDeadlineNanos;
   private @Nullable CompletableFuture<Void> progress;
   private boolean hasUnknownOutcome;
   private @Nullable CompletableFuture<ClusterMap> mapConfirmation;
 
-  PendingBulk(List<PendingWrite> writes, long deadlineNanos, Duration timeout, Context context) {
+  PendingBulk(
+      List<PendingWrite> writes,
+      long deadlineNanos,
+      Duration timeout,
+      Context context,
+      @Nullable ReturnedSourceAccount sourceAccount) {
+    this.sourceAccount = sourceAccount;
     this.timeout = timeout;
     this.writes = writes;
     this.deadlineNanos = deadlineNanos;
@@ -122,13 +128,19 @@ final class PendingBulk {
   }
 
   void recordOutcome(WriteOutcome outcome) {
-    if (outcome instanceof WriteOutcome.Success success && success.source() != null) {
-      returnedSourceBytes += success.source().length;
+    if (sourceAccount != null
+        && outcome instanceof WriteOutcome.Success success
+        && success.source() != null) {
+      sourceAccount.addBytes(success.source().length);
     }
   }
 
-  boolean isReturnedSourceLimitReached() {
-    return returnedSourceBytes >= MAX_RETURNED_SOURCE_BYTES;
+  boolean returnsSource() {
+    return sourceAccount != null;
+  }
+
+  @Nullable KavraException findSourceLimitRefusal() {
+    return sourceAccount == null ? null : sourceAccount.findRefusal();
   }
 
   boolean hasManyPartialChanges() {
@@ -257,14 +269,13 @@ final class PendingBulk {
    * with a 503 if an outcome is unknown, since no later write to the same id may then be sent.
    */
   CompletableFuture<Void> executeNested(List<PendingWrite> nestedWrites) {
-    PendingBulk nested = new PendingBulk(nestedWrites, deadlineNanos, timeout, context);
+    PendingBulk nested =
+        new PendingBulk(nestedWrites, deadlineNanos, timeout, context, sourceAccount);
     nested.copyPartialChanges(this);
-    nested.returnedSourceBytes = returnedSourceBytes;
     nested.startNextChunk();
     return nested.result.thenRun(
         () -> {
           copyPartialChanges(nested);
-          returnedSourceBytes = Math.max(returnedSourceBytes, nested.returnedSourceBytes);
           if (nested.hasUnknownOutcome) {
             markOutcomeUnknown();
             throw createOrderError();

@@ -64,6 +64,9 @@ final class ShardChannel {
   private long lastSessionUseNanos;
   private long lastProbeNanos;
 
+  /** The last batch that returns sources. */
+  private long sourceBatchSequenceNumber = -1;
+
   /** The route that the last successful probe found, and when. */
   private @Nullable LeaderRoute confirmedRoute;
 
@@ -105,7 +108,11 @@ final class ShardChannel {
   private void enqueueGroup(WriteGroup group, boolean isRetriedDelete) {
     queue.add(new QueuedGroup(group, executor.getMonotonicNanos(), isRetriedDelete));
     scheduleTick();
-    if (!isFlushScheduled) {
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && !queue.isEmpty()) {
       // Deferred, so that the groups which the current task adds leave in one batch.
       isFlushScheduled = true;
       executor.execute(
@@ -126,8 +133,39 @@ final class ShardChannel {
     } else if (sessionId == NO_SESSION || isSessionNearExpiry()) {
       openSession(leader.route());
     } else {
-      while (!queue.isEmpty()) {
-        sendAttempt(createBatch(), leader.route());
+      sendQueuedGroups(leader.route());
+    }
+  }
+
+  /**
+   * The sources in a reply take megabytes, and are counted only on arrival. So one batch at a time
+   * may return any, and the other groups that do stay queued.
+   */
+  private void sendQueuedGroups(LeaderRoute route) {
+    refuseGroupsOverSourceLimit();
+    List<QueuedGroup> postponedGroups = new ArrayList<>();
+    while (!queue.isEmpty()) {
+      if (awaitsSourceBatch(queue.element().group())) {
+        postponedGroups.add(queue.remove());
+      } else {
+        sendAttempt(createBatch(), route);
+      }
+    }
+    queue.addAll(postponedGroups);
+  }
+
+  private boolean awaitsSourceBatch(WriteGroup group) {
+    return group.bulk().returnsSource() && outstanding.containsKey(sourceBatchSequenceNumber);
+  }
+
+  private void refuseGroupsOverSourceLimit() {
+    for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
+      QueuedGroup queued = queue.remove();
+      KavraException refusal = queued.group().bulk().findSourceLimitRefusal();
+      if (refusal == null) {
+        queue.add(queued);
+      } else {
+        queued.group().fail(refusal);
       }
     }
   }
@@ -139,7 +177,8 @@ final class ShardChannel {
     int batchBytes = 0;
     while (!queue.isEmpty()
         && queue.element().group().getIndex().schema().epoch() == schemaEpoch
-        && queue.element().isRetriedDelete() == isRetriedDelete) {
+        && queue.element().isRetriedDelete() == isRetriedDelete
+        && !awaitsSourceBatch(queue.element().group())) {
       int groupBytes = queue.element().group().computeEncodedBytes();
       if (!groups.isEmpty() && batchBytes + groupBytes > MAX_BATCH_BYTES) {
         break;
@@ -148,6 +187,9 @@ final class ShardChannel {
       batchBytes += groupBytes;
     }
     long sequenceNumber = nextSequenceNumber++;
+    if (groups.stream().anyMatch(group -> group.bulk().returnsSource())) {
+      sourceBatchSequenceNumber = sequenceNumber;
+    }
     long lowWatermark = outstanding.isEmpty() ? sequenceNumber : outstanding.firstKey();
     OutstandingBatch batch =
         new OutstandingBatch(sessionId, sequenceNumber, lowWatermark, groups, batchBytes);
@@ -185,6 +227,9 @@ final class ShardChannel {
     switch (reply) {
       case LeaderReply.Accepted<BatchResult>(BatchResult result) -> handleResult(batch, result);
       case LeaderReply.Failed<BatchResult> failure -> handleFailure(batch, route, failure);
+    }
+    if (sequenceNumber == sourceBatchSequenceNumber) {
+      scheduleFlush();
     }
   }
 

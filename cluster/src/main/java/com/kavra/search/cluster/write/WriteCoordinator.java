@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -51,6 +52,9 @@ public final class WriteCoordinator {
   /** A larger request counts as this size, so that the mapping decides whether it is slow. */
   private static final long MAX_COSTED_REQUEST_BYTES = 16 << 10;
 
+  /** The node's limit of returned sources, relative to {@link WriteSettings#maxPendingBytes}. */
+  private static final int RETURNED_SOURCE_LIMIT_FACTOR = 2;
+
   /** The state that is confined to one executor. */
   private record Pipeline(PendingBulk.Context bulkContext, BulkRequestQueue queue) {}
 
@@ -69,6 +73,8 @@ public final class WriteCoordinator {
   private final AdmissionQueue batchQueue;
 
   private final LongAdder rejectedWriteCount = new LongAdder();
+  private final AtomicLong returnedSourceBytes = new AtomicLong();
+  private final long maxReturnedSourceBytes;
 
   /**
    * @param random used only during this call
@@ -86,6 +92,7 @@ public final class WriteCoordinator {
       Supplier<SearchLoad> searchLoad) {
     this.mapSource = mapSource;
     this.executor = executor;
+    maxReturnedSourceBytes = RETURNED_SOURCE_LIMIT_FACTOR * settings.maxPendingBytes();
 
     long nowNanos = executor.getMonotonicNanos();
     ordinaryQueue =
@@ -128,9 +135,11 @@ public final class WriteCoordinator {
     }
     long sizeBytes = 0;
     long maxWriteBytes = 0;
+    boolean returnsSource = false;
     for (WriteRequest request : requests) {
       long writeBytes = PendingWrite.estimateSizeBytes(request);
       sizeBytes += writeBytes;
+      returnsSource |= request.action().returnsSource();
       maxWriteBytes = Math.max(maxWriteBytes, writeBytes);
     }
     long startNanos = executor.getMonotonicNanos();
@@ -168,8 +177,13 @@ public final class WriteCoordinator {
                 mapSource.getMap(), requests, Math.min(sizeBytes, MAX_COSTED_REQUEST_BYTES))
             ? slowPipeline.get()
             : ordinaryPipeline;
+    ReturnedSourceAccount sourceAccount =
+        returnsSource
+            ? new ReturnedSourceAccount(returnedSourceBytes, maxReturnedSourceBytes)
+            : null;
     PendingBulk bulk =
-        new PendingBulk(writes, startNanos + timeout.toNanos(), timeout, pipeline.bulkContext());
+        new PendingBulk(
+            writes, startNanos + timeout.toNanos(), timeout, pipeline.bulkContext(), sourceAccount);
     if (isBatch) {
       bulk.enablePacing(sizeBytes);
     }
@@ -183,6 +197,9 @@ public final class WriteCoordinator {
         .whenComplete(
             (_, _) -> {
               reservation.close();
+              if (sourceAccount != null) {
+                sourceAccount.releaseBytes();
+              }
               releaseAdmission.accept(executor.getMonotonicNanos() - startNanos);
             });
   }

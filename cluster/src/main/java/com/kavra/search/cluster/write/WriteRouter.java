@@ -78,7 +78,7 @@ final class WriteRouter implements ShardChannel.Listener {
         }
         case ItemResult.Finished(OperationOutcome outcome) -> {
           WriteOutcome result = outcome.toWriteOutcome(validated.index().name(), validated.id());
-          write.setOutcome(result);
+          write.setOutcome(filterSource(result, validated.index().schema().mapping()));
           group.bulk().recordOutcome(result);
         }
         case ItemResult.Redirected redirect -> recordRedirect(write, shardId, redirect, map);
@@ -86,6 +86,13 @@ final class WriteRouter implements ShardChannel.Listener {
       }
     }
     group.continueUnfinished(needsFields ? this::submitGroup : this::routeAfterRedirect);
+  }
+
+  private static WriteOutcome filterSource(WriteOutcome outcome, Mapping mapping) {
+    return outcome instanceof WriteOutcome.Success success && success.source() != null
+        ? success.withSource(
+            mapping.getOptions().getSourceFilter().apply(success.source(), () -> {}))
+        : outcome;
   }
 
   @Override
@@ -114,13 +121,6 @@ final class WriteRouter implements ShardChannel.Listener {
     if (group.bulk().isExpired(context.executor().getMonotonicNanos())) {
       group.fail(
           ErrorType.UNAVAILABLE.createException("no shard accepted the write within the timeout"));
-      return;
-    }
-    if (group.bulk().isReturnedSourceLimitReached()) {
-      group.fail(
-          ErrorType.BUSY.createException(
-              "not attempted, because the other items of this request already return over %d bytes of [_source]; send the item again",
-              PendingBulk.MAX_RETURNED_SOURCE_BYTES));
       return;
     }
     ClusterMap map = context.mapSource().getMap();

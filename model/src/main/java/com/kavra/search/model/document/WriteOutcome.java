@@ -24,6 +24,10 @@ public sealed interface WriteOutcome {
     public Success(String index, String id, WriteResult result, long version, long seqNo) {
       this(index, id, result, version, seqNo, null);
     }
+
+    public Success withSource(byte[] newSource) {
+      return new Success(index, id, result, version, seqNo, newSource);
+    }
   }
 
   /** The write failed, or its outcome is unknown, as the error's type says. */

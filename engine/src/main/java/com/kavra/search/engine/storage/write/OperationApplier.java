@@ -31,6 +31,9 @@ final class OperationApplier {
   private static final OperationOutcome NOOP_WITHOUT_DOCUMENT =
       new OperationOutcome.Success(WriteResult.NOOP, /* version= */ -1, /* sequenceNumber= */ -2);
 
+  /** Every shard of a request can return one such document before the coordinator counts any. */
+  private static final int MAX_RETURNED_DOCUMENT_BYTES = 2 << 20;
+
   private final DocumentStore store;
   private final BudgetMeter meter;
   private final PartitionCounters partition;
@@ -176,10 +179,14 @@ final class OperationApplier {
     } else {
       // A conflict takes precedence over the script's no-op or error.
       var _ = computeNextVersion();
+      checkReturnedSize(current.getSourceRecordLength());
       result = resolver.resolveUpdate(current);
     }
     if (result == null) {
       return current != null && isLive ? createNoop(current) : NOOP_WITHOUT_DOCUMENT;
+    }
+    if (result.action() instanceof WriteAction.Index(byte[] source)) {
+      checkReturnedSize(source.length);
     }
     return apply(
         store,
@@ -188,6 +195,14 @@ final class OperationApplier {
         write.withScriptResult(result),
         current,
         timestampMillis);
+  }
+
+  private void checkReturnedSize(long documentBytes) {
+    if (documentBytes > MAX_RETURNED_DOCUMENT_BYTES && operation.action().returnsSource()) {
+      throw ErrorType.TOO_LARGE.createException(
+          "[%s]: an update returns [_source] only for a document of at most %d bytes, got %d; send it without [_source]",
+          operation.id(), MAX_RETURNED_DOCUMENT_BYTES, documentBytes);
+    }
   }
 
   private OperationOutcome addSource(OperationOutcome.Success success) {
@@ -210,9 +225,14 @@ final class OperationApplier {
 
   private OperationOutcome applyUpdate(WriteAction.Update update) {
     if (current == null || !isLive) {
-      return applyIndex(requireUpsert(update.upsert()), null);
+      byte[] upsert = requireUpsert(update.upsert());
+      checkReturnedSize(upsert.length);
+      return applyIndex(upsert, null);
     }
     long version = computeNextVersion();
+    if (update.returnsSource()) {
+      checkReturnedSize((long) current.getSourceRecordLength() + update.patch().length);
+    }
     ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
     long sourceBytes = computeSourceBytes(store, current, update, comparison);
     return sourceBytes == 0

@@ -168,7 +168,8 @@ final class WriteBuilder {
       throw VALIDATION.createException(
           "%s operations do not support [%s], use index instead", kind.getActionName(), parameter);
     }
-    if (action instanceof WriteAction.Update update && update.upsert() != null) {
+    if ((action instanceof WriteAction.Update update && update.upsert() != null)
+        || (action instanceof WriteAction.ScriptedUpdate script && script.upsert() != null)) {
       throw VALIDATION.createException("[if_seq_no] cannot be combined with an upsert");
     }
   }

@@ -1,0 +1,52 @@
+package com.kavra.search.cluster.write;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the {@code _source} in the outcomes of one request, against its own limit and its node's.
+ * A size is known only once its write has applied, so a limit refuses later writes. Thread-safe.
+ */
+final class ReturnedSourceAccount {
+  private static final long MAX_REQUEST_BYTES = 16 << 20;
+
+  private final AtomicLong nodeBytes;
+  private final long maxNodeBytes;
+  private long requestBytes;
+  private boolean isClosed;
+
+  ReturnedSourceAccount(AtomicLong nodeBytes, long maxNodeBytes) {
+    this.nodeBytes = nodeBytes;
+    this.maxNodeBytes = maxNodeBytes;
+  }
+
+  synchronized void addBytes(int byteCount) {
+    if (!isClosed) {
+      requestBytes += byteCount;
+      nodeBytes.addAndGet(byteCount);
+    }
+  }
+
+  /** Returns the 429 for the unsent writes of the request, or null below both limits. */
+  synchronized @Nullable KavraException findRefusal() {
+    if (requestBytes >= MAX_REQUEST_BYTES) {
+      return createRefusal("the other items of this request", MAX_REQUEST_BYTES);
+    }
+    return nodeBytes.get() >= maxNodeBytes
+        ? createRefusal("the unanswered requests of this node", maxNodeBytes)
+        : null;
+  }
+
+  synchronized void releaseBytes() {
+    isClosed = true;
+    nodeBytes.addAndGet(-requestBytes);
+  }
+
+  private static KavraException createRefusal(String scope, long limitBytes) {
+    return ErrorType.BUSY.createException(
+        "not attempted, because %s already return over %d bytes of [_source]; send the item again",
+        scope, limitBytes);
+  }
+}
