@@ -34,3 +34,20 @@ The condition only steers traffic, so a wrong decision costs capacity and never 
 
 `strace` can delay `fsync`, but attached to a running process it stops every system call. The benchmark instead loads a Java agent that
 adds a sleep to `FileChannel.force`. That needs no code in the node, and works on older releases.
+
+## Result
+
+Three nodes of one core with the serial collector, 100,000 listings, 900 searches and 1,800 updates a second, and a slowdown of 15 s. One run of each
+build, on a host with a load average of 40 to 68. The p99 figures are those of the two windows after the first 5 s, in ms.
+
+| Slowdown | Unready, leaderless and yellow after, s | Returned after, s | Search p99, before; now | Write p99, before; now |
+|---|---|---|---|---|
+| Stalls | 3.0 | 6 | 167, 169; **331, 262** | 239, 194; **103, 112** |
+| Busy processes | 3.0 | 6 | 134, 148; 34, 37 | 178, 220; 28, **315** |
+| Slow disk | 3.8 | 12 | 25, 21; 28, 37 | 79, 29; 35, 33 |
+
+The old build detected none. In the run with stalls, 0.9% of the searches also failed, against none before, and the cause was not traced. Four earlier runs of it had a worst
+search p99 of 283, 25, 18 and 20 ms in those windows, and took 5.0, 3.1, 2.3 and 2.7 s to make health yellow. In the one run with a safepoint log, the spike
+coincided with collections of 200 ms on both healthy nodes.
+
+Once, a node left without an injected fault, at a measured loss of 43% of its CPU. Nothing checks that the other nodes have the capacity for its traffic.
