@@ -11,7 +11,11 @@ An answer must not depend on the replica, the segments or the order of merging.
 | Exact, in several passes | More round trips, and none below a `terms` aggregation |
 | **Exact counts of up to 8,192 values, then fewer bits** | Chosen. Values over seven decades are within 0.2% in the test. |
 
-A percentile is the value at rank `floor(percent × count / 100)`, with no interpolation.
+A percentile is the value at rank `floor(percent × count / 100)`, with no interpolation. With `hdr` the rank is `ceil(percent × count / 100) - 1`, as in HdrHistogram.
+
+The rounding bounds the error of the value, and not that of the rank. Of 60,000 dates, with 70% in one day and the others spread over 54 years, the
+50th and 95th percentiles were equal, and 9 and 25 hours early. OpenSearch was within 3 minutes. On normal and log-normal values the error was under 0.1%,
+and below OpenSearch's. A second pass over the keys that hold the requested ranks would make the result exact, and is untried.
 
 ## Composite
 

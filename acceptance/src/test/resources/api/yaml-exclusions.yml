@@ -26,7 +26,6 @@ excluded:
       - "*nsigned long*"
       - "*nsigned Long*"
       - "*match_only_text*"
-      - "*geo_point*"
       - "*date_nanos*"
       - "*half float*"
       - "index/115_constant_keyword: *"
@@ -41,13 +40,12 @@ excluded:
       - "search/90_search_after: numeric skipping logic*"
       - "search.aggregation/10_histogram: histogram with hard bounds"
       - "search.aggregation/20_terms: IP test"
+      - "search.aggregation/230_composite: Mixed ip *"
   - reason: Other aggregations
     cases:
       - "*auto_date_histogram*"
       - "search.aggregation/40_range: Filter query w/ aggregation test"
       - "search.aggregation/80_typed_keys: *pipeline aggregation"
-      - "*percentile*"
-      - "search.aggregation/230_composite: *"
       - "search.aggregation/250_moving_fn: *"
       - "search.aggregation/260_weighted_avg: *"
       - "search.aggregation/270_median_absolute_deviation_metric: *"
@@ -55,12 +53,12 @@ excluded:
       - "search.aggregation/300_pipeline: *"
       - "search.aggregation/30_sig_terms: *"
       - "search.aggregation/320_missing: *"
-      - "search.aggregation/340_geo_distance: *"
       - "search.aggregation/370_multi_terms: *"
       - "search.aggregation/40_range: IP *"
-      - "search.aggregation/40_range: Date *"
       - "search.aggregation/70_adjacency_matrix: *"
       - "search.aggregation/90_sig_text: *"
+      - "*percentile_ranks*"
+      - "search.aggregation/340_geo_distance: avg_bucket"
   - reason: Other queries
     cases:
       - "search/190_index_prefix_search: *span_multi"
@@ -68,6 +66,7 @@ excluded:
       - "search/250_distance_feature: *"
       - "search/150_rewrite_on_coordinator: *"
       - "search.aggregation/50_filter: *terms lookup*"
+      - "index/80_geo_point: *"
   - reason: "Other search features: two-level collapse, sliced scroll, profiles of clauses, named queries, index boosts, `fields`, and stored or script fields"
     cases:
       - "*get/20_stored_fields: *"
@@ -92,6 +91,7 @@ excluded:
       - "search/200_ignore_malformed: *"
       - "search/320_disallow_queries: *"
       - "search.aggregation/240_max_buckets: *"
+      - "search.aggregation/230_composite: Terms source from *sorted"
   - reason: "Other options of supported features: `value_type`, `format`, `fuzzy_rewrite`, partitions, metadata fields"
     cases:
       - "search/10_source_filtering: docvalue_fields with explicit format"
@@ -101,6 +101,8 @@ excluded:
       - "search.aggregation/10_histogram: Format test"
       - "search.aggregation/20_terms: Partitioned*"
       - "search.aggregation/20_terms: Unmapped*"
+      - "search.aggregation/230_composite: *date_histogram offset"
+      - "search.aggregation/230_composite: date_histogram with time_zone"
   - reason: "Other write options: routing, pipelines, `require_alias`, write aliases"
     cases:
       - "*_routing: *"
@@ -121,6 +123,7 @@ excluded:
       - "search/80_indices_options: *date math*"
       - "search.aggregation/20_terms: Global ordinals*"
       - "search.aggregation/50_filter: *cached"
+      - "search.aggregation/230_composite: *profile*"
   - reason: The request is refused as expected, but the case matches OpenSearch's wording, which suggests a spelling or an unsupported feature, or comes from its JSON library
     cases:
       - "search.aggregation/160_extended_stats_metric: Bad sigma test"
@@ -134,6 +137,9 @@ excluded:
       - "search/30_limits: Request with size exceeding max integer value"
       - "search.aggregation/20_terms: No field or script"
       - "update/90_error: *"
+      - "search.aggregation/230_composite: *array size"
+      - "search.aggregation/230_composite: Missing source"
+      - "search.aggregation/230_composite: Duplicate sources"
   - reason: The case expects a scroll to hold a snapshot
     cases:
       - "scroll/10_basic*: Basic scroll*"
@@ -143,3 +149,13 @@ excluded:
     cases:
       - "search.aggregation/200_top_hits_metric: *sequence numbers"
       - "search/260_sort_long: *"
+  - reason: The case expects the rounding errors or the limits of OpenSearch's percentile sketches
+    cases:
+      - "search.aggregation/*_percentiles_*: Invalid params test"
+      - "search.aggregation/190_percentiles_hdr_metric: Basic test"
+      - "search.aggregation/190_percentiles_hdr_metric: Only aggs test"
+      - "search.aggregation/190_percentiles_hdr_metric: Filtered test"
+      - "search.aggregation/190_percentiles_hdr_metric: Metadata test"
+      - "search.aggregation/190_percentiles_hdr_metric: Explicit Percents test"
+      - "search.aggregation/190_percentiles_hdr_metric: Non-keyed test"
+      - "search.aggregation/190_percentiles_hdr_metric: Negative values test"

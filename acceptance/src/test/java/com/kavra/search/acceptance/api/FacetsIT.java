@@ -27,8 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Composite, percentiles and date range aggregations. OpenSearch passes these tests too: see {@link
- * ApiTarget}.
+ * Composite, percentiles and date range aggregations. OpenSearch passes these tests too, except
+ * that of incompatible field types: see {@link ApiTarget}.
  */
 final class FacetsIT {
   private static final long DAY_MILLIS = 86_400_000;
@@ -149,6 +149,17 @@ final class FacetsIT {
   }
 
   @Test
+  void hdrPercentileBetweenTwoValuesIsTheLowerOne() {
+    int[] prices = LISTINGS.stream().mapToInt(Listing::price).sorted().toArray();
+
+    JsonNode values =
+        aggregate("'percentiles':{'field':'price','percents':[25,50,75],'hdr':{}}").get("values");
+
+    assertThat(values.valueStream().map(value -> (int) value.asDouble()))
+        .containsExactly(prices[74], prices[149], prices[224]);
+  }
+
+  @Test
   void dateRangesUseDateMathInTheirZoneAndFormat() {
     long boundMillis = 3 * DAY_MILLIS - 3_600_000;
     long earlierCount = LISTINGS.stream().filter(listing -> listing.created < boundMillis).count();
@@ -163,6 +174,56 @@ final class FacetsIT {
             quote("{'key':'*-04.01.1970','to':%s,'to_as_string':'04.01.1970','doc_count':%d}")
                 .formatted((double) boundMillis, earlierCount));
     assertThat(buckets.get(1).get("doc_count").asLong()).isEqualTo(LISTINGS.size() - earlierCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"epoch_second, 259200", "yyyyMMdd, 19700104", "epoch_millis, 259200000"})
+  void dateRangeParsesNumericBoundWithFormat(String format, long bound) {
+    JsonNode bucket =
+        aggregate(
+                "'date_range':{'field':'created','format':'%s','ranges':[{'to':%d}]}"
+                    .formatted(format, bound))
+            .at("/buckets/0");
+
+    assertThat(bucket.get("to").asLong()).isEqualTo(3 * DAY_MILLIS);
+    assertThat(bucket.get("doc_count").asLong())
+        .isEqualTo(LISTINGS.stream().filter(listing -> listing.created < 3 * DAY_MILLIS).count());
+  }
+
+  @Test
+  void dateRangeOfNumericFieldDoesNotParseBoundAsYear() {
+    JsonNode bucket =
+        aggregate("'date_range':{'field':'price','ranges':[{'to':1900}]}").at("/buckets/0");
+
+    assertThat(bucket.get("doc_count").asLong()).isEqualTo(LISTINGS.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"keyword, long", "boolean, long", "keyword, boolean"})
+  void compositeRefusesIncompatibleFieldTypes(String firstType, String secondType) {
+    String prefix = "/mixed-" + firstType + "-" + secondType + "-";
+    for (String type : List.of(firstType, secondType)) {
+      target
+          .client()
+          .put(prefix + type, quote("{'mappings':{'properties':{'f':{'type':'" + type + "'}}}}"))
+          .requireSuccess();
+      target
+          .client()
+          .put(
+              prefix + type + "/_doc/1?refresh=true",
+              quote(type.equals("boolean") ? "{'f':true}" : "{'f':3}"))
+          .requireSuccess();
+    }
+
+    RestResponse response =
+        target
+            .client()
+            .post(
+                prefix + "*/_search",
+                quote(
+                    "{'aggs':{'a':{'composite':{'size':1,'sources':[{'s':{'terms':{'field':'f'}}}]}}}}"));
+
+    assertThat(response.status()).isEqualTo(400);
   }
 
   @ParameterizedTest

@@ -21,8 +21,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 record YamlSuite(Map<String, JsonNode> apis, List<YamlSuite.Case> cases) {
   static final YAMLMapper YAML = new YAMLMapper();
 
-  private static final List<String> UNSUPPORTED_TYPES =
-      List.of("ip", "binary", "geo_point", "half_float");
+  private static final List<String> UNSUPPORTED_TYPES = List.of("ip", "binary", "half_float");
   private static final List<String> UNSUPPORTED_SETTINGS =
       List.of(
           "number_of_routing_shards",

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,5 +60,53 @@ class CompositeAggregationTest {
                               (long) Collections.frequency(sellers, seller)))
                   .toList());
     }
+  }
+
+  /** As doubles, 0.15 / 0.05 is below 3. */
+  @Test
+  void histogramOfScaledFloatCountsBoundInItsOwnBucket(@TempDir Path directory) throws IOException {
+    try (SearchFixture fixture =
+        new SearchFixture(
+            directory,
+            "{\"price\": {\"type\": \"scaled_float\", \"scaling_factor\": 100}}",
+            "{}",
+            128,
+            16)) {
+      fixture.addDocuments(
+          IntStream.range(0, 100)
+              .mapToObj("{\"price\": 0.%02d}"::formatted)
+              .toArray(String[]::new));
+
+      assertThat(listBuckets(fixture, "{'p':{'histogram':{'field':'price','interval':0.05}}}"))
+          .map(AggregationResult.Bucket::docCount)
+          .isEqualTo(Collections.nCopies(20, 5L));
+    }
+  }
+
+  /** The document has 10^15 combinations of values before the source that excludes it. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void skipsCombinationsOfDocumentWithoutValueInLastSource(@TempDir Path directory)
+      throws IOException {
+    try (SearchFixture fixture =
+        new SearchFixture(directory, "{\"sizes\": {\"type\": \"long\"}}", "{}", 128, 16)) {
+      fixture.addDocuments("{\"sizes\": [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]}");
+      String sources =
+          String.join(
+              "",
+              IntStream.range(0, 15)
+                  .mapToObj("{'s%d':{'terms':{'field':'sizes'}}},"::formatted)
+                  .toList());
+
+      assertThat(listBuckets(fixture, sources + "{'last':{'terms':{'field':'unmapped'}}}"))
+          .isEmpty();
+    }
+  }
+
+  private static List<AggregationResult.Bucket> listBuckets(SearchFixture fixture, String sources) {
+    String request = "{'aggs':{'a':{'composite':{'size':100,'sources':[" + sources + "]}}}}";
+    return ((AggregationResult.CompositeResult)
+            fixture.search(request.replace('\'', '"')).aggregations().getFirst())
+        .buckets();
   }
 }

@@ -241,7 +241,12 @@ public sealed interface Aggregation {
       boolean keyed,
       @Nullable Scalar missing,
       String typeName)
-      implements Aggregation {}
+      implements Aggregation {
+    /** Returns whether ranks are those of HdrHistogram, and not those of t-digest. */
+    public boolean usesNearestRank() {
+      return typeName.equals("hdr_percentiles");
+    }
+  }
 
   /**
    * One page of the combinations of keys that occur.

@@ -125,8 +125,11 @@ final class RangeParser {
 
   private Aggregation.Bound readBound() {
     String quotedText = Scalar.read(cursor) instanceof Scalar.Text text ? text.asText() : null;
+    if (!type.equals("date_range")) {
+      return new Aggregation.Bound(cursor.readDouble(), quotedText);
+    }
+    // The format applies to a number too: with epoch_second, it is in seconds.
     return new Aggregation.Bound(
-        quotedText != null && type.equals("date_range") ? Double.NaN : cursor.readDouble(),
-        quotedText);
+        Double.NaN, quotedText == null ? Long.toString((long) cursor.readDouble()) : quotedText);
   }
 }

@@ -7,6 +7,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.Scalar;
@@ -28,6 +29,10 @@ record AggregationCompiler(
     FallbackFields fallbackFields,
     QueryCompiler queries,
     Supplier<QueryPlan> scoredQuery) {
+  /** The default pattern would parse a number of four digits as a year. */
+  private static final String NUMERIC_FIELD_DATE_PATTERN =
+      "epoch_millis||strict_date_optional_time";
+
   /**
    * @param hasFixedParents whether the buckets of the ancestors exist whatever the documents are
    */
@@ -151,9 +156,13 @@ record AggregationCompiler(
     return switch (range.scale()) {
       case Aggregation.RangeScale.Numbers _ ->
           FieldValues.resolve(field, range.field(), range.missing());
-      case Aggregation.RangeScale.Dates dates ->
-          FieldValues.resolveDates(field, range.field(), dates.format())
-              .withMissingDate(range.missing(), range, dates.zone(), queries.getNowMillis());
+      case Aggregation.RangeScale.Dates dates -> {
+        boolean holdsMillis =
+            dates.format() == null && field != null && field.type() != FieldType.DATE;
+        yield FieldValues.resolveDates(
+                field, range.field(), holdsMillis ? NUMERIC_FIELD_DATE_PATTERN : dates.format())
+            .withMissingDate(range.missing(), range, dates.zone(), queries.getNowMillis());
+      }
       case Aggregation.RangeScale.Distances(DistanceMeasure measure) -> {
         FieldMapping points = queries.findPointField(range.field(), /* ignoresUnmapped= */ true);
         yield FieldValues.measureDistances(points == null ? range.field() : points.name(), measure);

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.aggregation;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.result.BucketLimits;
@@ -133,24 +134,28 @@ final class CompositeAggregator extends BucketAggregator {
             .toList());
   }
 
-  /** Completes {@link #tuple} from {@code sourceIndex} on in each way that may be on the page. */
-  private void visitTuples(int document, int sourceIndex, RowBatch rows) {
+  /**
+   * Completes {@link #tuple} from {@code sourceIndex} on in each way that may be on the page.
+   * Returns false if a source excludes the document, since no other prefix can then be completed.
+   */
+  @CanIgnoreReturnValue
+  private boolean visitTuples(int document, int sourceIndex, RowBatch rows) {
     int length = 2 * sourceIndex;
     if (comparePrefix(highestTuple, length) > 0 || comparePrefix(lowestTuple, length) < 0) {
-      return;
+      return true;
     }
     if (sourceIndex == columns.size()) {
       addDocument(document, rows);
-      return;
+      return true;
     }
     CompositeSource source = definition.sources().get(sourceIndex);
     LongArrayList codes = codesBySource.get(sourceIndex);
     codes.clear();
     columns.get(sourceIndex).readCodes(document, codes);
-    if (codes.isEmpty() && source.hasMissingBucket()) {
+    if (codes.isEmpty()) {
       tuple[length] = source.missingFirst() ? -1 : 1;
       tuple[length + 1] = 0;
-      visitTuples(document, sourceIndex + 1, rows);
+      return source.hasMissingBucket() && visitTuples(document, sourceIndex + 1, rows);
     }
     if (source.descending()) {
       codes.replaceAll(code -> ~code);
@@ -163,9 +168,12 @@ final class CompositeAggregator extends BucketAggregator {
       if (i == 0 || codes.getLong(i) != codes.getLong(i - 1)) {
         tuple[length] = 0;
         tuple[length + 1] = codes.getLong(i);
-        visitTuples(document, sourceIndex + 1, rows);
+        if (!visitTuples(document, sourceIndex + 1, rows)) {
+          return false;
+        }
       }
     }
+    return true;
   }
 
   private int comparePrefix(long[] bound, int length) {

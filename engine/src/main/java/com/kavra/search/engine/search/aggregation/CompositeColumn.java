@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.Aggregation;
@@ -15,6 +16,7 @@ import com.kavra.search.model.search.CompositeSource;
 import com.kavra.search.model.search.DateRounding;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.ZoneOffset;
+import java.util.function.LongUnaryOperator;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class CompositeColumn {
   private final CompositeSource source;
   private final FieldValues values;
   private final boolean hasDoubleKeys;
+  private final LongUnaryOperator codeFunction;
   private @Nullable KeywordOrdinals ordinals;
   private @Nullable NumericColumn numbers;
 
@@ -35,6 +38,7 @@ final class CompositeColumn {
     this.hasDoubleKeys =
         source.grouping() instanceof CompositeSource.Grouping.Histogram
             || values.format().kind() == ValueFormat.Kind.DECIMAL;
+    this.codeFunction = createCodeFunction();
   }
 
   /**
@@ -102,7 +106,7 @@ final class CompositeColumn {
       ordinals.visitOrdinals(document, ordinal -> codes.add(2L * ordinal + 1));
     }
     for (int i = 0, count = numbers == null ? 0 : numbers.getValueCount(document); i < count; i++) {
-      codes.add(computeCode(requireNonNull(numbers).getValue(document, i)));
+      codes.add(codeFunction.applyAsLong(requireNonNull(numbers).getValue(document, i)));
     }
   }
 
@@ -131,16 +135,20 @@ final class CompositeColumn {
         : new SortValue.OfLong(code);
   }
 
-  private long computeCode(long value) {
-    double number = values.field().decodeValue(value);
+  private LongUnaryOperator createCodeFunction() {
+    FieldMapping field = values.field();
     return switch (source.grouping()) {
       case CompositeSource.Grouping.Terms _ ->
-          hasDoubleKeys ? FieldMapping.encodeDouble(number) : value;
-      // Adding 0 turns -0 into 0.
-      case CompositeSource.Grouping.Histogram(double interval) ->
-          FieldMapping.encodeDouble(Math.floor(number / interval) * interval + 0.0);
+          value -> hasDoubleKeys ? FieldMapping.encodeDouble(field.decodeValue(value)) : value;
+      case CompositeSource.Grouping.Histogram(double interval) -> {
+        // No earlier version has composite aggregations.
+        HistogramRounding rounding =
+            new HistogramRounding(values, interval, /* offset= */ 0, FeatureVersion.V4);
+        yield value -> FieldMapping.encodeDouble(rounding.countIntervals(value) * interval);
+      }
       case CompositeSource.Grouping.DateHistogram dates ->
-          dates.rounding().roundDown(DateRounding.clampMillis((long) number));
+          value ->
+              dates.rounding().roundDown(DateRounding.clampMillis((long) field.decodeValue(value)));
     };
   }
 }

@@ -11,6 +11,7 @@ import com.kavra.search.engine.search.result.AggregationResult.RangeResult;
 import com.kavra.search.engine.search.result.AggregationResult.TermsResult;
 import com.kavra.search.engine.search.result.PartialAggregation.Buckets;
 import com.kavra.search.engine.search.result.PartialAggregation.PartialBucket;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
@@ -25,6 +26,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
@@ -76,7 +79,8 @@ final class AggregationReducer {
           new AggregationResult.PercentilesResult(
               percentiles,
               partial.format(),
-              ((ValueDistribution) partial).computePercentiles(percentiles.percents()));
+              ((ValueDistribution) partial)
+                  .computePercentiles(percentiles.percents(), percentiles.usesNearestRank()));
       case Aggregation.Composite composite -> reduceComposite(composite, (Buckets) partial);
       case Aggregation.Terms terms -> reduceTerms(terms, (Buckets) partial);
       case Aggregation.Histogram histogram -> reduceHistogram(histogram, (Buckets) partial);
@@ -149,6 +153,9 @@ final class AggregationReducer {
 
   private AggregationResult reduceComposite(Aggregation.Composite composite, Buckets partial) {
     List<CompositeSource> sources = composite.sources();
+    for (int i = 0; i < sources.size(); i++) {
+      checkKeyTypes(composite, i, partial);
+    }
     List<PartialBucket> page =
         partial.buckets().stream()
             .collect(
@@ -173,6 +180,27 @@ final class AggregationReducer {
     }
     return new AggregationResult.CompositeResult(
         composite.name(), sources.stream().map(CompositeSource::name).toList(), buckets);
+  }
+
+  /**
+   * Throws a 400 if the indices would parse the {@code after} key of a source as different types.
+   */
+  private static void checkKeyTypes(
+      Aggregation.Composite composite, int sourceIndex, Buckets partial) {
+    Set<String> typeNames = new TreeSet<>();
+    for (PartialBucket bucket : partial.buckets()) {
+      switch (((SortValue.OfTuple) bucket.key()).values().get(sourceIndex)) {
+        case SortValue.Missing _ -> {}
+        case SortValue.OfString _ -> typeNames.add("string");
+        case SortValue.OfBoolean _ -> typeNames.add("boolean");
+        default -> typeNames.add("number");
+      }
+    }
+    if (typeNames.size() > 1) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "field [%s] of aggregation [%s] has the incompatible types %s in the searched indices",
+          composite.sources().get(sourceIndex).field(), composite.name(), typeNames);
+    }
   }
 
   private static SortValue formatKey(CompositeSource source, SortValue key) {

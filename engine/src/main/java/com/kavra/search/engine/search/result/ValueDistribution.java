@@ -51,15 +51,21 @@ public final class ValueDistribution implements PartialAggregation {
     return EMPTY_BYTES + KEY_BYTES * countsByKey.size();
   }
 
-  /** Returns the number at each of {@code ascendingPercents}, or NaN if there is none. */
-  List<Double> computePercentiles(List<Double> ascendingPercents) {
+  /**
+   * Returns the number at each of {@code ascendingPercents}, or NaN if there is none.
+   *
+   * @param usesNearestRank whether a percent exactly between two numbers gives the lower one
+   */
+  List<Double> computePercentiles(List<Double> ascendingPercents, boolean usesNearestRank) {
     long[] keys = listSortedKeys();
     long totalCount = countsByKey.values().longStream().sum();
     List<Double> values = new ArrayList<>();
     int keyCount = 0;
     long passedCount = 0;
     for (double percent : ascendingPercents) {
-      long rank = Math.min(totalCount - 1, (long) (percent * (double) totalCount / 100));
+      double position = percent * (double) totalCount / 100;
+      long rank =
+          Math.min(totalCount - 1, (long) (usesNearestRank ? Math.nextDown(position) : position));
       while (passedCount <= rank) {
         passedCount += countsByKey.get(keys[keyCount++]);
       }

@@ -35,8 +35,8 @@ class ValueDistributionTest {
             .reduce(ValueDistribution::mergeDistribution)
             .orElseThrow();
 
-    List<Double> actual = merged.computePercentiles(PERCENTS);
-    assertThat(actual).isEqualTo(whole.computePercentiles(PERCENTS));
+    List<Double> actual = merged.computePercentiles(PERCENTS, /* usesNearestRank= */ false);
+    assertThat(actual).isEqualTo(whole.computePercentiles(PERCENTS, /* usesNearestRank= */ false));
     for (int i = 0; i < PERCENTS.size(); i++) {
       double expected =
           values[Math.min(valueCount - 1, (int) (PERCENTS.get(i) * valueCount / 100))];
