@@ -89,3 +89,37 @@ several alias actions on one index:
   - {request: POST /_aliases, body: {actions: [{add: {index: m1, alias: first, filter: {term: {a: b}}}},
      {add: {index: m1, alias: second, is_write_index: true}}, {remove: {index: m1, alias: old}}]}}
   - {request: GET /m1/_alias, /m1/aliases: {first: {filter: {term: {a: b}}}, second: {is_write_index: true}}}
+exclusion of a filtered alias:
+  - {request: PUT /e1, body: {aliases: {shop1: {filter: {term: {shop: 1}}}, shop2: {filter: {term: {shop: 2}}},
+     shop3: {filter: {term: {shop: 2}}}, outlet: {filter: {term: {shop: 4}}}}}}
+  - {request: PUT /e1/_doc/1, body: {shop: 1}}
+  - {request: PUT /e1/_doc/2, body: {shop: 2}}
+  - {request: 'PUT /e1/_doc/4?refresh', body: {shop: 4}}
+  - {request: 'GET /shop*,-shop1/_search', /hits/total/value: 1, /hits/hits/0/_id: '2'}
+  - {request: 'GET /shop*,-shop3/_count', /count: 2}
+  - {request: 'GET /shop*,-outlet/_count', /count: 2}
+  - {request: 'GET /shop*,-e1/_count', /count: 0}
+suggestions without a query through a filtered alias:
+  - {request: PUT /s1, body: {aliases: {titled: {filter: {exists: {field: title}}}}}}
+  - {request: 'PUT /s1/_doc/1?refresh', body: {title: desk}}
+  - {request: POST /titled/_search, body: {min_score: 0.5, suggest: {s: {text: dexk, term: {field: title}}}},
+     /hits/hits: [], /suggest/s/0/options/0/text: desk}
+explanation of a document outside a filtered alias:
+  - {request: PUT /x1, body: {aliases: {active: {filter: {term: {active: true}}}}}}
+  - {request: 'PUT /x1/_doc/1?refresh', body: {active: false}}
+  - {request: POST /active/_explain/1, body: {query: {match_all: {}}}, /matched: false, /_index: x1}
+  - {request: POST /active/_explain/2, body: {query: {match_all: {}}}, status: 404}
+must_exist is false:
+  - {request: PUT /optional}
+  - {request: POST /_aliases, body: {actions: [{remove: {index: optional, alias: absent}}]}, status: 404}
+  - {request: POST /_aliases, body: {actions: [{remove: {index: optional, alias: absent, must_exist: false}}]}}
+must_exist applies to each index:
+  - {request: PUT /n1, body: {aliases: {partial: {}}}}
+  - {request: PUT /n2}
+  - {request: POST /_aliases, body: {actions: [{remove: {indices: [n1, n2], alias: partial, must_exist: true}}]}, status: 404}
+  - {request: GET /n1/_alias, /n1/aliases: {partial: {}}}
+source filter replaces that of a composable template:
+  - {request: PUT /_index_template/source, body: {index_patterns: [source-*], template: {mappings: {_source: {includes: [a]}}}}}
+  - {request: PUT /source-1, body: {mappings: {_source: {excludes: [c]}}}}
+  - {request: PUT /source-1/_doc/1, body: {a: 1, b: 2, c: 3}}
+  - {request: GET /source-1/_doc/1, /_source: {a: 1, b: 2}}

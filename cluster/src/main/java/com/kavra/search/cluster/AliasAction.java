@@ -1,8 +1,6 @@
 package com.kavra.search.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.model.cluster.AliasOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -13,21 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param alias the alias; may hold wildcards for {@link Type#REMOVE}, and is ignored for {@link
  *     Type#REMOVE_INDEX}
  * @param options those of an added alias, or null if it has none
- * @param mustExist whether a removal that matches no alias fails the request
+ * @param mustExist whether a removal fails the request if one of its indices has no matching alias.
+ *     If null, the request fails only if all its actions are such removals and match nothing.
  */
 public record AliasAction(
     Type type,
     String indexExpression,
     String alias,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AliasOptions options,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean mustExist) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean mustExist) {
   public AliasAction {
     options = AliasOptions.NONE.equals(options) ? null : options;
   }
 
   public AliasAction(Type type, String indexExpression, String alias) {
-    this(type, indexExpression, alias, null, false);
+    this(type, indexExpression, alias, null, null);
   }
 
   /** What the action does. */

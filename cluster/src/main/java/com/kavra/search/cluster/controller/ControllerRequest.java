@@ -45,7 +45,7 @@ sealed interface ControllerRequest {
               .forEach(index -> index.definition().settings().checkSupportedBy(version));
       case UpdateAliases update
           when update.actions().stream()
-              .anyMatch(action -> action.options() != null || action.mustExist()) ->
+              .anyMatch(action -> action.options() != null || action.mustExist() != null) ->
           version.checkSupports(
               FeatureVersion.V4, "an alias action with [filter], [is_write_index] or [must_exist]");
       default -> {}

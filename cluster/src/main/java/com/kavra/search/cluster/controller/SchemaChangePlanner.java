@@ -73,6 +73,7 @@ final class SchemaChangePlanner {
 
   void createIndex(IndexMetadata index, List<String> aliases) {
     checkNewIndexName(index);
+    checkAliasCount(index, aliases);
     new MappingBuilder(index.schema().mapping()).checkFieldLimit(getFieldLimit(index));
     addIndex(index.withFeatureVersion(map.getFeatureVersion()), aliases);
   }
@@ -238,11 +239,9 @@ final class SchemaChangePlanner {
     for (AliasAction action : actions) {
       if (action.type() == AliasAction.Type.ADD) {
         addAlias(action);
-      } else if (action.type() == AliasAction.Type.REMOVE && !removeAliases(action)) {
-        if (action.mustExist()) {
-          affectedNames.add(action.alias());
-          throw ErrorType.NOT_FOUND.createException("aliases [%s] missing", action.alias());
-        }
+      } else if (action.type() == AliasAction.Type.REMOVE
+          && !removeAliases(action)
+          && action.mustExist() == null) {
         missingAliases.add(action.alias());
       }
     }
@@ -291,15 +290,19 @@ final class SchemaChangePlanner {
               .distinct()
               .sorted()
               .toList();
-      if (aliases.size() > MAX_ALIASES_PER_INDEX) {
-        throw ErrorType.VALIDATION.createException(
-            "index [%s] has reached its limit of %d aliases", index.name(), MAX_ALIASES_PER_INDEX);
-      }
+      checkAliasCount(index, aliases);
       changeIndex(index, index.settings(), index.schema().mapping(), aliases);
       setAliasOptions(
           index, action.alias(), Objects.requireNonNullElse(action.options(), AliasOptions.NONE));
     }
     checkNewAlias(action.alias());
+  }
+
+  private static void checkAliasCount(IndexMetadata index, List<String> aliases) {
+    if (aliases.size() > MAX_ALIASES_PER_INDEX) {
+      throw ErrorType.VALIDATION.createException(
+          "index [%s] has reached its limit of %d aliases", index.name(), MAX_ALIASES_PER_INDEX);
+    }
   }
 
   private void setAliasOptions(IndexMetadata index, String alias, AliasOptions options) {
@@ -344,6 +347,11 @@ final class SchemaChangePlanner {
                   alias ->
                       action.alias().equals("_all") || NamePatterns.matches(action.alias(), alias))
               .toList();
+      if (matches.isEmpty() && Boolean.TRUE.equals(action.mustExist())) {
+        affectedNames.add(index.name());
+        throw ErrorType.NOT_FOUND.createException(
+            "aliases [%s] missing from index [%s]", action.alias(), index.name());
+      }
       List<String> remaining = new ArrayList<>(getPlannedAliases(index));
       remaining.removeAll(Set.copyOf(matches));
       hasMatch |= !matches.isEmpty();

@@ -26,7 +26,9 @@ final class ControllerRequestTest {
         new ControllerRequest.CreateIndex(
             index.withAliasOptions(Map.of("live", options)), List.of("live"), 0),
         new ControllerRequest.UpdateAliases(
-            List.of(new AliasAction(AliasAction.Type.ADD, "listings", "live", options, false))),
+            List.of(new AliasAction(AliasAction.Type.ADD, "listings", "live", options, null))),
+        new ControllerRequest.UpdateAliases(
+            List.of(new AliasAction(AliasAction.Type.REMOVE, "listings", "live", null, false))),
         new ControllerRequest.UpdateSettings(
             "listings",
             IndexSettings.parse(

@@ -8,6 +8,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NamePatterns;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class IndexNameResolver {
   /** The most characters of an expression, times the number of names, for an I/O thread. */
   private static final int MAX_FAST_COMPARISON_COUNT = 20_000;
+
+  /** Bounds the JSON that a search parses for one index before it reserves memory. */
+  private static final int MAX_TOTAL_FILTER_LENGTH = 256 << 10;
 
   private final Map<String, List<IndexMetadata>> indicesByNameOrAlias = new LinkedHashMap<>();
 
@@ -72,10 +76,18 @@ public final class IndexNameResolver {
       return exactMatches;
     }
     Map<IndexId, IndexMetadata> resolved = new LinkedHashMap<>();
+    Set<IndexId> partlyExcluded = new HashSet<>();
     boolean patternSeen = false;
     for (String term : Splitter.on(',').split(expression)) {
       if (patternSeen && term.startsWith("-")) {
-        findMatches(term.substring(1)).forEach(index -> resolved.remove(index.id()));
+        String excluded = term.substring(1);
+        for (IndexMetadata index : findMatches(excluded)) {
+          if (isFilteredAlias(excluded, index)) {
+            partlyExcluded.add(index.id());
+          } else {
+            resolved.remove(index.id());
+          }
+        }
         continue;
       }
       List<IndexMetadata> matches = findMatches(term);
@@ -86,6 +98,11 @@ public final class IndexNameResolver {
       }
       matches.forEach(index -> resolved.put(index.id(), index));
     }
+    resolved
+        .values()
+        .removeIf(
+            index ->
+                partlyExcluded.contains(index.id()) && selectNames(expression, index).isEmpty());
     return List.copyOf(resolved.values());
   }
 
@@ -115,28 +132,64 @@ public final class IndexNameResolver {
   /**
    * Returns the JSON of the query that restricts {@code index} under {@code expression}: the union
    * of the filters of the aliases that select it. Returns null if a name without a filter selects
-   * it.
+   * it. Throws a 400 if the union is too large.
    */
   public static @Nullable String findAliasFilter(String expression, IndexMetadata index) {
     if (index.aliasOptions().isEmpty()) {
       return null;
     }
-    Set<@Nullable String> filters = new LinkedHashSet<>();
-    for (String term : Splitter.on(',').split(expression)) {
-      boolean isExclusion = term.startsWith("-");
-      for (String name : Iterables.concat(List.of(index.name()), index.aliases())) {
-        if (isExclusion && matchesTerm(term.substring(1), name)) {
-          filters.clear();
-        } else if (matchesTerm(term, name)) {
-          filters.add(index.getAliasOptions(name).filter());
-        }
+    Set<String> filters = new LinkedHashSet<>();
+    long totalLength = 0;
+    for (String name : selectNames(expression, index)) {
+      String filter = index.getAliasOptions(name).filter();
+      if (filter == null) {
+        return null;
+      } else if (filters.add(filter)) {
+        totalLength += filter.length();
       }
     }
-    if (filters.isEmpty() || filters.contains(null)) {
+    if (filters.isEmpty()) {
       return null;
+    } else if (totalLength > MAX_TOTAL_FILTER_LENGTH) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the filters of the selected aliases of index [%s] may have at most %d characters in total, got %d",
+          index.name(), MAX_TOTAL_FILTER_LENGTH, totalLength);
     }
     String queries = String.join(",", filters);
     return filters.size() == 1 ? queries : "{\"bool\":{\"should\":[" + queries + "]}}";
+  }
+
+  /**
+   * Returns the names of {@code index} that {@code expression} selects. An exclusion removes them
+   * all, except that the name of a filtered alias removes only itself from a set of filtered
+   * aliases.
+   */
+  private static Set<String> selectNames(String expression, IndexMetadata index) {
+    Set<String> names = new LinkedHashSet<>();
+    boolean isUnfiltered = false;
+    for (String term : Splitter.on(',').split(expression)) {
+      boolean isExclusion = term.startsWith("-");
+      String pattern = isExclusion ? term.substring(1) : term;
+      for (String name : Iterables.concat(List.of(index.name()), index.aliases())) {
+        if (!matchesTerm(pattern, name)) {
+          continue;
+        }
+        if (!isExclusion) {
+          names.add(name);
+          isUnfiltered |= !isFilteredAlias(name, index);
+        } else if (!isUnfiltered && isFilteredAlias(pattern, index)) {
+          names.remove(name);
+        } else {
+          names.clear();
+          isUnfiltered = false;
+        }
+      }
+    }
+    return names;
+  }
+
+  private static boolean isFilteredAlias(String name, IndexMetadata index) {
+    return index.getAliasOptions(name).filter() != null;
   }
 
   private static boolean matchesTerm(String term, String name) {

@@ -12,7 +12,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** OpenSearch's two rules for combining the JSON mappings of templates and of a request. */
 enum MappingOverlay {
-  /** Object fields are merged, and other fields replaced. Dynamic templates are merged by name. */
+  /**
+   * Object fields are merged, and other fields and {@code _source} replaced. Dynamic templates are
+   * merged by name.
+   */
   COMPOSABLE,
   /** A later top-level field or list of dynamic templates replaces the earlier one. */
   LEGACY;
@@ -27,6 +30,8 @@ enum MappingOverlay {
               case "properties" ->
                   (first, second) -> mergeMembers(first, second, _ -> this::mergeField);
               case "dynamic_templates" -> this::mergeDynamicTemplates;
+              case "_source" ->
+                  this == LEGACY ? MappingOverlay::mergeRecursively : (_, second) -> second;
               default -> MappingOverlay::mergeRecursively;
             });
   }

@@ -4,7 +4,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.mapping.IndexSettings;
-import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.ParsedSearch;
 import java.nio.charset.StandardCharsets;
@@ -25,16 +24,16 @@ final class IndexSearchRewriter {
   /** Returns {@code search} itself unless the index changes it. */
   static ParsedSearch rewriteSearch(
       ParsedSearch search, IndexSettings settings, @Nullable String aliasFilter) {
-    // A search of only suggestions has no query in its JSON, and must still match nothing.
-    String filter =
-        search.request().query() instanceof SearchQuery.MatchNone
-                && search.request().aggregations().isEmpty()
-            ? null
-            : aliasFilter;
-    if (filter == null && settings.escapesHighlights()) {
+    if (aliasFilter == null && settings.escapesHighlights()) {
       return search;
     }
     ObjectNode body = JsonCursor.parseDerived(search.json(), RequestTrees::readObject);
+    // Such a search matches nothing, unless it is given a query.
+    boolean hasOnlySuggestions =
+        !body.has("query")
+            && search.request().aggregations().isEmpty()
+            && !search.suggestions().isEmpty();
+    String filter = hasOnlySuggestions ? null : aliasFilter;
     List<ObjectNode> highlights = new ArrayList<>();
     collectHighlights(body, /* hasHitOptions= */ true, highlights);
     if (!settings.escapesHighlights()) {

@@ -24,6 +24,7 @@ import com.kavra.search.server.rest.common.TimeoutEnforcer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Lists and changes aliases. */
@@ -99,7 +100,7 @@ public final class AliasEndpoints {
     List<String> indices = new ArrayList<>();
     List<String> aliases = new ArrayList<>();
     AliasOptions options = AliasOptions.NONE;
-    boolean mustExist = false;
+    Boolean mustExist = null;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "index", "indices" -> indices.addAll(cursor.readList(cursor::readString));
@@ -127,7 +128,7 @@ public final class AliasEndpoints {
       String indexExpression,
       List<String> aliases,
       AliasOptions options,
-      boolean mustExist) {
+      @Nullable Boolean mustExist) {
     for (String alias : aliases) {
       if (type == AliasAction.Type.REMOVE && alias.startsWith("-")) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
@@ -152,7 +153,7 @@ public final class AliasEndpoints {
             request.getPathVariable("index"),
             List.of(name),
             options,
-            /* mustExist= */ false));
+            /* mustExist= */ null));
   }
 
   private CompletableFuture<RestResponse> deleteAliases(RestRequest request) {
@@ -163,7 +164,7 @@ public final class AliasEndpoints {
             request.getPathVariable("index"),
             AliasSelector.of(request).patterns(),
             AliasOptions.NONE,
-            /* mustExist= */ false));
+            /* mustExist= */ null));
   }
 
   private CompletableFuture<RestResponse> update(RestRequest request, List<AliasAction> actions) {

@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.search;
 
+import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.Explanation;
@@ -42,16 +43,34 @@ record ExplainEndpoint(SearchCoordinator coordinator) {
                 .get("query"));
     body.withArray("/query/bool/filter/ids/values").add(request.getPathVariable("id"));
     ParsedSearch search = ParsedSearch.parseDerived(body);
-    return request
-        .cancelOnDisconnect(
-            coordinator.search(
-                () -> request.getPathVariable("index"), search, request.getMemoryAccount()))
-        .thenApply(response -> renderResult(request, response.hits()));
+    return runSearch(request, () -> request.getPathVariable("index"), search)
+        .thenCompose(
+            response -> {
+              if (!response.hits().isEmpty() || response.aliasFilters().isEmpty()) {
+                return renderResult(request, response.hits(), /* passesFilter= */ true).toFuture();
+              }
+              // A document outside the alias filter exists, and does not match.
+              return runSearch(request, PinnedIndices.fromMetadata(response.indices()), search)
+                  .thenApply(
+                      unfiltered ->
+                          renderResult(request, unfiltered.hits(), /* passesFilter= */ false));
+            });
   }
 
-  private static RestResponse renderResult(RestRequest request, List<SearchResponse.Hit> hits) {
+  private CompletableFuture<SearchResponse> runSearch(
+      RestRequest request, IndexTarget target, ParsedSearch search) {
+    return request.startPart(
+        () ->
+            request.cancelOnDisconnect(
+                coordinator.search(target, search, request.getMemoryAccount())));
+  }
+
+  private static RestResponse renderResult(
+      RestRequest request, List<SearchResponse.Hit> hits, boolean passesFilter) {
     List<Explanation> matches =
-        hits.isEmpty() ? List.of() : hits.getFirst().document().explanations().getFirst().details();
+        hits.isEmpty() || !passesFilter
+            ? List.of()
+            : hits.getFirst().document().explanations().getFirst().details();
     ObjectNode result =
         Json.MAPPER
             .createObjectNode()
