@@ -108,6 +108,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Assumptions about clients, load balancers and the platform](client-and-platform-assumptions.md)
 - [The features that shops send](shop-features.md)
 - [Nested fields](nested.md)
+- [Templates, alias options and the wrapper query](templates-and-alias-options.md)
 - [Update scripts](update-scripts.md)
 - [Points in a column](geo-points.md)
 - [Composite and percentiles aggregations](composite-and-percentiles.md)

@@ -55,11 +55,19 @@ The tests use invented fingerprints, and no second JDK.
 | `RollingUpgradeIT`, 3 nodes on 4 cores, 274 s | 259,499 writes (105,324 refused and 917 unknown, from clients that also address stopped nodes), 20,646 reads and 240 moves: no violation. 3,156 writes and searches through ready nodes: no failure. |
 | The same with 5 nodes, 737 s | 632,555 writes (245,177 refused, 11,873 unknown), 63,322 reads and 648 moves: no violation. 5,530 writes and searches through ready nodes: no failure. |
 
-Latency during a roll at half of peak load has not been measured.
-
 ## The roll as a benchmark
 
-`--scenario rolling-upgrade` has run once, as a functional check: five nodes and the load generator on three overloaded cores, with
+`--scenario rolling-upgrade` first ran as a functional check: five nodes and the load generator on three overloaded cores, with
 20,000 listings and 50 searches a second. All 15 restarts and the finalization completed with no wrong answer. 58 searches timed out in the
 first 5 s, on cold nodes of 0.3.0 before any restart, and no request failed later. The phases' p99 of 61 to 778 ms for searches and
-171 to 639 ms for writes says nothing about the limit of 50 ms at half of the peak, which is unmeasured.
+171 to 639 ms for writes says nothing about the limit of 50 ms at half of the peak.
+
+It then ran once on a quiet machine: five nodes of 4 cores and 8 GB, at 6,709 searches and about 13,400 updates a second, half of the peak of 0.3.0.
+Our time limit ended it during the second roll forward, so that phase, the finalization and the final check of the documents are missing.
+
+| Phase | Failed requests | p99 of searches, writes, ms | Worst 5 s window | Windows over 50 ms |
+|---|---|---|---|---|
+| Roll forward, 240 s | 0 | 26.9, 41.5 | 86, 942 | 7 |
+| Roll back, 255 s | 0 | 19.7, 45.8 | 34, 926 | 7 |
+
+Each phase meets the limit as a whole. Most missed windows follow the start of a move, a snapshot and a stop. Once in each phase, writes waited about a second.

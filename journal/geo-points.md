@@ -25,3 +25,18 @@ until the threshold lies inside the last one or they have cost half of a scan. D
 Its tables are built with `StrictMath`, so every node gets the same values.
 
 Not built: pruning a decay by distance, which now scores every match of its query.
+
+## Speed
+
+One run on a busy machine, with 3M listings clustered in cities. Counts were equal. It preceded the shortcut for points well inside a circle.
+
+| Search, ms | Kavra Search | OpenSearch 3.5 |
+|---|---|---|
+| A word within a radius, nearest first | 2.35 | 5.72 |
+| A word within a radius | 2.53 | 5.51 |
+| A word, nearest first | 1.98 | 8.01 |
+| A radius, nearest first | 3.98 | 10.06 |
+| Decay by distance | 7.7 | 15.0 |
+| Facet of rings | 4.9 | 13.6 |
+
+The goal is five times OpenSearch's rate on 20M listings, for the first row. That size has not run.
