@@ -50,6 +50,12 @@ A copy takes about 20 µs an update ([search-replicas.md](search-replicas.md#res
 So by estimate one cluster reaches about 60% of four independent ones that each apply a quarter of the updates, and no number of groups does much better.
 Reaching 90% needs under 4 µs an update on a search replica, which means shipping segments. With a fixed update rate, as at full size, this limit does not arise.
 
+## A node that is too small for its copy
+
+Three nodes joined three, and one had a heap of 256 MB for 165 MB of columns. It downloaded and deleted the shard about every 12 s, health alternated between
+green and yellow, and the drain of another node did not end, because the planned number of copies was never reached. Such a copy is now omitted where plans
+are carried out. Removing the node from the layout's candidates was rejected by reasoning: a layout without further copies would admit it again, and so oscillate.
+
 ## 1,000 nodes
 
 [capacity.md](../docs/operations/capacity.md#the-control-plane) has the figures. The guess that statistics gossip connects all pairs was wrong: it goes only to the first shard's copies.

@@ -40,7 +40,7 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 - `bin/bench-growth` [missed by far](copies-or-partitions.md#the-first-measurement-missed-by-far), and was not repeated after the cost model was corrected.
 - A split takes copies from the old groups before their partitions have moved. Warm-up searches count as load.
-- A search replica that does not fit a small node is not replaced. 160 and 320 real processes have not run with this planner.
+- 160 and 320 real processes have not run with this planner.
 
 ## Upgrades
 

@@ -212,6 +212,11 @@ final class LoadReports implements ReplicaStates {
   }
 
   @Override
+  public boolean lacksMemoryFor(NodeId nodeId, GroupId groupId) {
+    return memoryReports.lacksRoomFor(nodeId, groupId);
+  }
+
+  @Override
   public boolean shouldFreeMemory(NodeId nodeId, GroupId groupId) {
     return memoryReports.shouldFreeMemory(nodeId, groupId);
   }

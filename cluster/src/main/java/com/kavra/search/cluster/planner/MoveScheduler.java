@@ -161,7 +161,7 @@ public final class MoveScheduler {
     ShardInfo target = map.getShard(move.target());
     return countUsableCopies(target, states)
         >= Math.min(
-            target.getPlannedHosts().size(),
+            SearchReplicaPlanner.omitFullHosts(map, target, states).getPlannedHosts().size(),
             countUsableCopies(map.getShard(move.source()), states));
   }
 

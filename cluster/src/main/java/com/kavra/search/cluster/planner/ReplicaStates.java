@@ -26,6 +26,9 @@ public interface ReplicaStates {
    */
   boolean hasLastingFullDisk(NodeId nodeId);
 
+  /** Returns whether a replica of the group would take the node near its column limit. */
+  boolean lacksMemoryFor(NodeId nodeId, GroupId groupId);
+
   /** Returns whether the node stays at its column limit, and this replica should leave it. */
   boolean shouldFreeMemory(NodeId nodeId, GroupId groupId);
 

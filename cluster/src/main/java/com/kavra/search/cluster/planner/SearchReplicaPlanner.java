@@ -57,6 +57,24 @@ public final class SearchReplicaPlanner {
     return changes;
   }
 
+  /**
+   * Returns {@code shard} without the planned search replicas that do not fit their nodes, as long
+   * as the copies that the index asks for remain. Drains and moves would wait for them
+   * indefinitely. The map keeps the original plan, so they return when their nodes have room.
+   */
+  static ShardInfo omitFullHosts(ClusterMap map, ShardInfo shard, ReplicaStates states) {
+    GroupId groupId = ShardService.toGroupId(shard.id());
+    List<NodeId> hosts = new ArrayList<>(shard.getPlannedHosts());
+    for (NodeId host : shard.plannedSearchReplicas()) {
+      if (!states.isUsable(host, groupId)
+          && (states.lacksMemoryFor(host, groupId) || states.hasLastingFullDisk(host))
+          && hosts.size() > map.getIndex(shard.indexId()).getCopyCount()) {
+        hosts.remove(host);
+      }
+    }
+    return shard.withPlannedHosts(shard.plannedVoters(), hosts);
+  }
+
   private SearchReplicas planShard(ShardInfo shard) {
     if (!VoterPlanner.hasReachableMajority(map, shard.getVoters())) {
       // A search replica may be the last copy, from which the shard can be recovered.
@@ -64,7 +82,7 @@ public final class SearchReplicaPlanner {
     }
     GroupId groupId = ShardService.toGroupId(shard.id());
     Predicate<NodeId> isIntact = host -> !states.needsReplacement(host, groupId);
-    ShardInfo planned = substituteFullHosts(shard, groupId);
+    ShardInfo planned = substituteFullHosts(omitFullHosts(map, shard, states), groupId);
     List<NodeId> neededHosts = findNeededHosts(planned, groupId);
     SearchReplicas retained =
         shard.membership().searchReplicas().retainHosts(isIntact.and(neededHosts::contains));

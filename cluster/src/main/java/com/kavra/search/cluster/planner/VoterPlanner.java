@@ -59,7 +59,7 @@ public final class VoterPlanner {
               map,
               shard.membership(),
               planShardVoters(map, shard),
-              shard.plannedSearchReplicas(),
+              SearchReplicaPlanner.omitFullHosts(map, shard, states).plannedSearchReplicas(),
               groupId,
               states,
               nodeId ->

@@ -84,6 +84,11 @@ final class PlacementModel implements ReplicaStates {
   }
 
   @Override
+  public boolean lacksMemoryFor(NodeId nodeId, GroupId groupId) {
+    return false;
+  }
+
+  @Override
   public boolean shouldFreeMemory(NodeId nodeId, GroupId groupId) {
     return false;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.simulation.check.Checkers;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -13,6 +14,8 @@ import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The planner's choice between copies and partitions, from real reports and with clients running.
@@ -85,6 +88,39 @@ final class LayoutScenarioTest {
 
     assertLayout(cluster, 2, 3);
     assertThat(cluster.getNewestMap().getPlacement(cluster.getIndex().id()).choice()).isNull();
+  }
+
+  @ParameterizedTest(name = "{0} is drained")
+  @ValueSource(strings = {"node-1", "node-3"})
+  void furtherCopyThatDoesNotFitItsNodeIsOmittedAndBlocksNoDrain(String drainedName) {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
+    cluster.createIndex(8, 1);
+    Workload workload = new Workload(cluster);
+    workload.start(Duration.ofMillis(100));
+    simulateSearchLoad(cluster);
+    addThreeNodes(cluster);
+    assertLayout(cluster, 1, 6);
+    SimulatedNode smallNode = cluster.getNodes().getLast();
+
+    ((MemoryEngine) smallNode.getReplicas().getFirst().getStateMachine().getEngine())
+        .setMaxDocumentCount(1);
+    cluster
+        .getSimulator()
+        .waitFor(smallNode.getClusterNode().getAdmin().drainNodes(List.of(drainedName)));
+    cluster.getSimulator().runFor(Duration.ofSeconds(60));
+
+    ClusterMap map = cluster.getNewestMap();
+    assertThat(map.getShards())
+        .singleElement()
+        .satisfies(
+            shard -> {
+              assertThat(shard.getVoters()).hasSize(3);
+              assertThat(shard.membership().getHosts())
+                  .map(map::getNodeName)
+                  .hasSize(4)
+                  .doesNotContain(drainedName, "node-5");
+            });
+    assertThat(workload.getFailures()).isEmpty();
   }
 
   private static String getReason(SimulatedCluster cluster) {
