@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,18 +27,7 @@ final class StoredSearchesIT {
       client.put("/listings/_doc/1", "{\"title\": \"lamp\"}").requireSuccess();
       LocalNode node = cluster.getNode(0);
       node.kill();
-      List<SearchSample.Search> searches =
-          Stream.of("listings", "deleted")
-              .flatMap(
-                  index ->
-                      Collections.nCopies(
-                          50, SearchSample.Search.ofBody(index, "{}".getBytes(UTF_8)))
-                          .stream())
-              .toList();
-      new StateFile<>(
-              node.getDataDirectory().resolve("recent-searches"),
-              Codec.ofRecord(SearchSample.class))
-          .replace(new SearchSample(searches, 2000));
+      storeSearches(node, "listings", "deleted");
 
       cluster.getLocalCluster().startNodes(List.of(node));
 
@@ -48,5 +38,36 @@ final class StoredSearchesIT {
           .isEqualTo(1);
       assertThat(client.get("/deleted").status()).isEqualTo(404);
     }
+  }
+
+  @Test
+  @Tag("long")
+  void searchesOfALostShardEndAtTheTimeLimit(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      RestClient client = cluster.getClient(0);
+      client.put("/listings", "{\"settings\": {\"number_of_replicas\": 0}}").requireSuccess();
+      LocalNode node = cluster.getNode(0);
+      node.kill();
+      cluster.getNode(2).kill();
+      storeSearches(node, "listings");
+
+      cluster.getLocalCluster().startNodes(List.of(node));
+
+      // Eight connections send a search every 5 s, for 10 s.
+      assertThat(node.getLogFile()).content().containsPattern("Warmed up with [12]?\\d searches");
+    }
+  }
+
+  private static void storeSearches(LocalNode node, String... indexNames) {
+    List<SearchSample.Search> searches =
+        Stream.of(indexNames)
+            .flatMap(
+                index ->
+                    Collections.nCopies(50, SearchSample.Search.ofBody(index, "{}".getBytes(UTF_8)))
+                        .stream())
+            .toList();
+    new StateFile<>(
+            node.getDataDirectory().resolve("recent-searches"), Codec.ofRecord(SearchSample.class))
+        .replace(new SearchSample(searches, 2000));
   }
 }

@@ -36,6 +36,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sends requests through this node's own HTTP code, on a temporary loopback port that accepts only
@@ -94,14 +95,19 @@ final class WarmUpClient implements AutoCloseable {
     }
   }
 
-  /** Sends {@code searches}, and blocks until all are answered. */
-  void sendSearches(List<SearchSample.Search> searches, double searchesPerSecond)
+  /**
+   * Sends {@code searches} while {@code mayContinue} holds, and blocks until those sent are
+   * answered. A search of an unavailable shard takes seconds, so the whole list could take minutes.
+   */
+  void sendSearches(
+      List<SearchSample.Search> searches, double searchesPerSecond, BooleanSupplier mayContinue)
       throws ExecutionException, InterruptedException {
     RateLimiter limiter = RateLimiter.create(searchesPerSecond);
     Queue<SearchSample.Search> pending = new ConcurrentLinkedQueue<>(searches);
     Callable<Boolean> sender =
         () -> {
-          for (SearchSample.Search search; (search = pending.poll()) != null; ) {
+          for (SearchSample.Search search;
+              mayContinue.getAsBoolean() && (search = pending.poll()) != null; ) {
             limiter.acquire();
             sendSearch(search);
           }

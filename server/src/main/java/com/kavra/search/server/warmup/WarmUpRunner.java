@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -61,15 +62,15 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
    */
   void runPeerSearches(boolean isClusterBusy)
       throws IOException, ExecutionException, InterruptedException {
-    Stopwatch stopwatch = Stopwatch.createStarted();
+    BooleanSupplier mayContinue = startTimeLimit(MAX_DURATION);
     CompilerActivity compiler = new CompilerActivity();
     int searchCount = 0;
-    while (mayContinue(stopwatch, MAX_DURATION)) {
+    while (mayContinue.getAsBoolean()) {
       SearchSample sample =
           node.getWarmUpSource()
               .fetchPeerSample(searchCount == 0 ? MIN_SEARCH_COUNT : SAMPLE_SIZE)
               .get();
-      sendPeerSample(sample);
+      sendPeerSample(sample, mayContinue);
       searchCount += sample.searches().size();
       double excessRate = sample.searchesPerSecond() - COLD_SEARCHES_PER_SECOND;
       if (isClusterBusy && excessRate > 0
@@ -77,22 +78,22 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
           : searchCount >= SECONDS_OF_PEER_LOAD * excessRate) {
         return;
       }
-      sendWrites(sample.searches());
+      sendWrites(sample.searches(), mayContinue);
     }
   }
 
   /** Repeats the searches of {@code sample}. */
   void runStoredSearches(SearchSample sample)
       throws IOException, ExecutionException, InterruptedException {
-    Stopwatch stopwatch = Stopwatch.createStarted();
+    BooleanSupplier mayContinue = startTimeLimit(MAX_OUTAGE_DURATION);
     CompilerActivity compiler = new CompilerActivity();
     for (List<SearchSample.Search> searches :
         Iterables.cycle(Lists.partition(sample.searches(), MIN_SEARCH_COUNT))) {
-      if (!mayContinue(stopwatch, MAX_OUTAGE_DURATION) || compiler.pollIdleWindow()) {
+      if (!mayContinue.getAsBoolean() || compiler.pollIdleWindow()) {
         return;
       }
-      client.sendSearches(searches, computeRate(sample));
-      sendWrites(searches);
+      client.sendSearches(searches, computeRate(sample), mayContinue);
+      sendWrites(searches, mayContinue);
     }
   }
 
@@ -102,14 +103,14 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
    */
   void runSyntheticSearches(IndexMetadata index)
       throws IOException, ExecutionException, InterruptedException {
-    Stopwatch stopwatch = Stopwatch.createStarted();
+    BooleanSupplier mayContinue = startTimeLimit(MAX_SYNTHETIC_DURATION);
     SyntheticSearches generator =
         new SyntheticSearches(index.name(), index.schema().mapping(), new SplittableRandom());
     double rate =
         SYNTHETIC_SEARCHES_PER_SECOND
             / Math.max(1, node.getMapSource().getMap().getShards(index.id()).size());
     long maxClientSearchCount = countClientSearches() + MAX_CLIENT_SEARCH_COUNT;
-    while (mayContinue(stopwatch, MAX_SYNTHETIC_DURATION)
+    while (mayContinue.getAsBoolean()
         && client.getSentCount() < SYNTHETIC_SEARCH_COUNT
         && countClientSearches() < maxClientSearchCount
         && !isNodeBusy()) {
@@ -119,7 +120,7 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
       if (searches.isEmpty()) {
         Thread.sleep(SYNTHETIC_RETRY_DELAY);
       }
-      client.sendSearches(searches, rate);
+      client.sendSearches(searches, rate, mayContinue);
     }
   }
 
@@ -128,14 +129,19 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
         >= BUSY_SEARCHES_PER_SECOND;
   }
 
-  private void sendWrites(List<SearchSample.Search> searches) throws IOException {
-    for (int i = 0; i < searches.size(); i += SEARCHES_PER_BULK_REQUEST) {
+  private void sendWrites(List<SearchSample.Search> searches, BooleanSupplier mayContinue)
+      throws IOException {
+    for (int i = 0;
+        i < searches.size() && mayContinue.getAsBoolean();
+        i += SEARCHES_PER_BULK_REQUEST) {
       writer.sendUpdates(searches.get(i).indexName());
     }
   }
 
-  private boolean mayContinue(Stopwatch stopwatch, Duration limit) {
-    return !node.getIdentityLoss().isDone() && stopwatch.elapsed().compareTo(limit) < 0;
+  /** Returns a condition that holds for {@code limit}, unless the node is expelled. */
+  private BooleanSupplier startTimeLimit(Duration limit) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    return () -> !node.getIdentityLoss().isDone() && stopwatch.elapsed().compareTo(limit) < 0;
   }
 
   private long countClientSearches() {
@@ -155,14 +161,16 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
    * Search replicas join many at a time, so they share the rate, and run the rest on their own
    * shards.
    */
-  private void sendPeerSample(SearchSample sample) throws ExecutionException, InterruptedException {
+  private void sendPeerSample(SearchSample sample, BooleanSupplier mayContinue)
+      throws ExecutionException, InterruptedException {
     WarmUpSource source = node.getWarmUpSource();
     int nodeCount = 1 + (source.hostsSearchReplica() ? source.countRemoteSearchReplicas() : 0);
     Future<Void> localReplay = source.replayLocally(nodeCount == 1 ? SearchSample.EMPTY : sample);
     List<SearchSample.Search> searches = sample.searches();
     client.sendSearches(
         searches.subList(0, Math.ceilDiv(searches.size(), nodeCount)),
-        computeRate(sample) / nodeCount);
+        computeRate(sample) / nodeCount,
+        mayContinue);
     localReplay.get();
   }
 
