@@ -48,6 +48,19 @@ We first blamed the last failure on costs measured in a cold process, and made t
 
 Queues for each worker are gone. A shard's id now selects only the worker to wake.
 
+### Floods that evade their shape
+
+One node of 3 cores served 100 facet searches of 2 ms a second, beside 300 clients with facets of 20 to 100 ms. Each cell is the refused share of the
+former in one run of 12 s, on contended cores.
+
+| The flood | 0.3.0 | First version | Change | After |
+|---|---|---|---|---|
+| Has one shape | 26% | 0 | | 0 |
+| Generates its aggregation names, and so is never measured | 82% | 91% | A series of new shapes counts at its mean cost | 11% |
+| Differs only in the aggregated field | 82% | 91% | The value of `field` is part of the shape | 4% |
+
+The remaining refusals probably precede the flood's first samples. A flood that differs only in another value still shares the queue.
+
 ### The three known issues
 
 Searches that cannot all finish are now evicted by the expensive queue's backlog against their deadline. The simulation had counted a demoted task as finished, and now runs it.

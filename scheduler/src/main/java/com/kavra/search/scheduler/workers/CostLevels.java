@@ -21,13 +21,17 @@ final class CostLevels {
   private static final int SMALL_CAPACITY = 4096;
   private static final int MAX_SHAPE_COUNT = 4096;
 
+  private final TaskClock clock;
+  private final NewShapeCost newShapeCost = new NewShapeCost();
   private final CostQueue[] queues = new CostQueue[LEVEL_COUNT];
   private final LoadingCache<Integer, ShapeCost> costsByShape =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_SHAPE_COUNT)
           .build(CacheLoader.from(ShapeCost::new));
 
-  CostLevels(long nowNanos) {
+  CostLevels(TaskClock clock) {
+    this.clock = clock;
+    long nowNanos = clock.getMonotonicNanos();
     Arrays.setAll(
         queues,
         level ->
@@ -38,9 +42,20 @@ final class CostLevels {
     return costsByShape.getUnchecked(shape);
   }
 
+  /** Records that a task of the shape of {@code cost} has taken {@code cpuNanos}. */
+  void addSample(ShapeCost cost, long cpuNanos, long nowNanos) {
+    if (!cost.isMeasured()) {
+      newShapeCost.addSample(cpuNanos, nowNanos);
+    }
+    cost.addSample(cpuNanos, nowNanos);
+  }
+
   CostQueue getQueue(ShapeCost cost) {
-    int level =
-        Long.SIZE - Long.numberOfLeadingZeros(cost.getMeanNanos() / FIRST_LEVEL_LIMIT_NANOS);
+    long costNanos =
+        cost.isMeasured()
+            ? cost.getMeanNanos()
+            : newShapeCost.estimateNanos(clock.getMonotonicNanos());
+    int level = Long.SIZE - Long.numberOfLeadingZeros(costNanos / FIRST_LEVEL_LIMIT_NANOS);
     return queues[Math.min(level, LEVEL_COUNT - 1)];
   }
 

@@ -63,7 +63,7 @@ final class SearchWorkers implements AutoCloseable {
     this.workerCount = workerCount;
     this.demotedTaskConsumer = demotedTaskConsumer;
     coldCode = new ColdCodeDetector(clock);
-    levels = new CostLevels(clock.getMonotonicNanos());
+    levels = new CostLevels(clock);
     pool =
         new WorkerPool(
             workerCount,
@@ -158,7 +158,7 @@ final class SearchWorkers implements AutoCloseable {
       Worker replacement = new Worker(workerIndex, CHEAPEST_LEVEL_WEIGHT * MAX_STEP_NANOS);
       ShapeCost cost = workers.getAndSet(workerIndex, replacement).runningCost;
       if (cost != null) {
-        cost.addSample(MAX_STEP_NANOS, clock.getMonotonicNanos());
+        levels.addSample(cost, MAX_STEP_NANOS, clock.getMonotonicNanos());
       }
     }
   }
@@ -253,7 +253,7 @@ final class SearchWorkers implements AutoCloseable {
       runningCost = null;
       boolean isLastSlice = entry.hasSucceeded() || entry.getCpuNanos() >= MAX_SIMPLE_CPU_NANOS;
       if (isLastSlice && !entry.isFollowUp() && entry.isFullyMeasured()) {
-        cost.addSample(Math.min(entry.getCpuNanos(), MAX_SIMPLE_CPU_NANOS), startNanos);
+        levels.addSample(cost, Math.min(entry.getCpuNanos(), MAX_SIMPLE_CPU_NANOS), startNanos);
       }
 
       dispatchTask(entry);

@@ -7,9 +7,6 @@ import java.time.Duration;
  * Thread-safe; one of two racing samples may be lost.
  */
 final class ShapeCost {
-  /** Keeps the first tasks of a flood from delaying the searches that are known to be cheap. */
-  private static final long UNMEASURED_NANOS = 2_000_000;
-
   private static final int MAX_WINDOW_SIZE = 64;
 
   /**
@@ -20,7 +17,7 @@ final class ShapeCost {
   private static final int MIN_WINDOW_SIZE = 4;
   private static final long MAX_SAMPLE_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
-  private volatile long meanNanos = UNMEASURED_NANOS;
+  private volatile long meanNanos;
   private volatile int sampleCount;
   private volatile long lastSampleNanos;
 
@@ -32,9 +29,13 @@ final class ShapeCost {
             MAX_WINDOW_SIZE);
     int count = Math.min(sampleCount + 1, windowSize);
     long previousNanos = meanNanos;
-    sampleCount = count;
     lastSampleNanos = nowNanos;
     meanNanos = previousNanos + (cpuNanos - previousNanos) / count;
+    sampleCount = count;
+  }
+
+  boolean isMeasured() {
+    return sampleCount > 0;
   }
 
   long getMeanNanos() {

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Generated mixes of light and costly shapes on the search workers, in simulated time (P4). */
 final class ShapeMixTest {
@@ -352,6 +353,49 @@ final class ShapeMixTest {
       workers.runTraffic(List.of(light, COSTLY), PHASE_DURATION);
 
       assertThat(workers.countCompletions(List.of(COSTLY))).as("5% of the CPU").isGreaterThan(133);
+    }
+  }
+
+  @ParameterizedTest(name = "{0} ms")
+  @ValueSource(doubles = {0.2, 1, 1.5, 3, 6})
+  void floodOfUniqueShapesGetsNoCheaperSearchRefused(double meanMillis) {
+    List<Traffic> light =
+        List.of(new Traffic(1, meanMillis, /* logDeviation= */ 0.1, /* cpuShare= */ 0.3));
+    Traffic flood =
+        new Traffic(
+            SimulatedWorkers.UNIQUE_SHAPES,
+            /* meanMillis= */ 30,
+            /* logDeviation= */ 0.1,
+            /* cpuShare= */ 3);
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      while (workers.countCompletions(light) < WARM_UP_SEARCH_COUNT) {
+        workers.runTraffic(light, PHASE_DURATION);
+      }
+      List<Traffic> mix = List.of(light.getFirst(), flood);
+      workers.runTraffic(mix, Duration.ofSeconds(2));
+      assertThat(workers.countRefusals(light)).isZero();
+      workers.clearResults();
+      workers.runTraffic(mix, PHASE_DURATION.multipliedBy(3));
+
+      assertThat(workers.countRefusals(light)).isZero();
+      assertThat(workers.computeP99Millis(light)).isLessThan(50);
+      assertThat(workers.countCompletions(List.of(flood))).isPositive();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the searches of one shape share a queue",
+      withExceptions = AssertionError.class)
+  void lightSearchesAreNotRefusedBesideAFloodOfTheirOwnShape() {
+    Traffic flood =
+        new Traffic(
+            LIGHT.shape(), /* meanMillis= */ 30, /* logDeviation= */ 0.1, /* cpuShare= */ 3);
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.runTraffic(List.of(LIGHT), PHASE_DURATION);
+      workers.runTraffic(List.of(LIGHT, flood), PHASE_DURATION);
+
+      assertThat(workers.countRefusals(List.of(LIGHT))).isZero();
     }
   }
 

@@ -19,6 +19,9 @@ import java.util.random.RandomGenerator;
  * task runs from an {@link ExpensiveQueue} whenever a worker is idle.
  */
 final class SimulatedWorkers implements TaskClock, AutoCloseable {
+  /** Gives each search a shape of its own, as generated aggregation names do. */
+  static final int UNIQUE_SHAPES = 0;
+
   /** A task checks its slice after this much work. */
   private static final long WORK_STEP_NANOS = 100_000;
 
@@ -217,7 +220,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
 
   private void submitSearch(Traffic traffic) {
     TaskEntry entry = createEntry(traffic, new CompletableFuture<>());
-    if (workers.shouldShedLoad(traffic.shape) || !workers.offerTask(entry)) {
+    if (workers.shouldShedLoad(entry.getShape()) || !workers.offerTask(entry)) {
       refusals.add(traffic);
     }
   }
@@ -241,7 +244,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
               } while (remainingNanos[0] > 0 && !slice.isExpired());
               return remainingNanos[0] <= 0;
             });
-    task.shape = traffic.shape;
+    task.shape = traffic.shape == UNIQUE_SHAPES ? random.nextInt() : traffic.shape;
     task.searchKey = searchFailure;
     searchFailure.thenRun(() -> task.cancelled = true);
     long submitNanos = nowNanos;

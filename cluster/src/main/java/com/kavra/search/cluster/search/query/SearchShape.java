@@ -3,28 +3,36 @@ package com.kavra.search.cluster.search.query;
 /** Groups searches that one template of an application produces, for fair queueing. */
 final class SearchShape {
   private static final int MAX_HASHED_BYTES = 8192;
+  private static final int FIELD_KEY_HASH = "field".hashCode();
 
   private SearchShape() {}
 
   /**
    * Hashes the first keys of a valid search body, which name its query types and fields, and no
-   * value. {@code costClass} separates the costly values of a template from its ordinary ones.
-   * Every sub-request is hashed on an I/O thread, so this uses no parser.
+   * value but that of {@code field}. {@code costClass} separates the costly values of a template
+   * from its ordinary ones. Every sub-request is hashed on an I/O thread, so this uses no parser.
    */
   static int computeShape(byte[] json, int costClass) {
     int hash = costClass;
     int stringHash = 0;
     boolean isInString = false;
     boolean isEscaped = false;
+    boolean isFieldName = false;
     for (int i = 0; i < Math.min(json.length, MAX_HASHED_BYTES); i++) {
       byte character = json[i];
       if (character == '"' && !isEscaped) {
         isInString = !isInString;
-        stringHash = isInString ? 0 : stringHash;
+        if (isInString) {
+          stringHash = 0;
+        } else if (isFieldName) {
+          hash = 31 * hash + stringHash;
+          isFieldName = false;
+        }
       } else if (isInString) {
         stringHash = 31 * stringHash + character;
       } else if (character == ':') {
         hash = 31 * hash + stringHash;
+        isFieldName = stringHash == FIELD_KEY_HASH;
       }
       isEscaped = character == '\\' && !isEscaped;
     }

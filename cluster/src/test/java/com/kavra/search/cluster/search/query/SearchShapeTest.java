@@ -17,6 +17,15 @@ class SearchShapeTest {
   }
 
   @Test
+  void separatesAggregationsOfDifferentFields() {
+    String template = "{'aggs':{'a':{'terms':{'field':'%s','missing':'%s'}}}}";
+
+    assertThat(computeShape(template.formatted("brand", "none")))
+        .isEqualTo(computeShape(template.formatted("brand", "other")))
+        .isNotEqualTo(computeShape(template.formatted("seller", "none")));
+  }
+
+  @Test
   void acceptsAnEmptyBody() {
     assertThat(computeShape("")).isEqualTo(computeShape("{}"));
   }
