@@ -1,36 +1,24 @@
 package com.kavra.search.acceptance.golden;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static com.kavra.search.acceptance.golden.GoldenEngine.CHUNK_DOCUMENT_COUNT;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.TreeMultimap;
 import com.google.common.hash.Hashing;
-import com.kavra.search.engine.ShardEngine;
-import com.kavra.search.engine.WriteBudget;
-import com.kavra.search.engine.WriteOperation;
-import com.kavra.search.engine.WriteSequence;
-import com.kavra.search.engine.storage.LeafEngineFactory;
-import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.FeatureVersion;
-import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
-import com.kavra.search.model.document.WriteAction;
-import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
@@ -38,10 +26,9 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.NIOFSDirectory;
 
-/** Writes checkpoints of feature version 3, and describes their files. */
+/** Writes checkpoints, of feature version 3 unless stated, and describes their files. */
 final class GoldenEngineFiles {
   private static final IndexSchema SCHEMA = GoldenIndex.DEFINITION.schema();
-  private static final int CHUNK_DOCUMENT_COUNT = 16;
 
   /** These hold random seeds or ids, so only their lengths repeat. */
   private static final Set<String> RANDOMIZED_FORMATS = Set.of("KavraPostings", "KavraSegment");
@@ -74,12 +61,6 @@ final class GoldenEngineFiles {
     return versions;
   }
 
-  private static void runTasks(Queue<Runnable> tasks) {
-    while (!tasks.isEmpty()) {
-      tasks.remove().run();
-    }
-  }
-
   /**
    * Returns the length and the hash of each file of a checkpoint with one segment and a write
    * buffer.
@@ -103,6 +84,61 @@ final class GoldenEngineFiles {
     return new TreeMap<>(Maps.transformValues(descriptions.asMap(), Object::toString));
   }
 
+  /** Returns the bytes of a base and its delta, of feature version 4, with each kind of change. */
+  static Map<String, String> encodeColumnDelta(Path directory) throws IOException {
+    try (GoldenEngine engine =
+        new GoldenEngine(directory, SCHEMA.withFeatureVersion(FeatureVersion.V4))) {
+      engine.indexDocuments(CHUNK_DOCUMENT_COUNT, GoldenEngineFiles::createSource);
+      var _ = engine.writeCheckpoint("base");
+      engine.updateDocument(0, "{\"price\":19.90,\"stock\":-5000000000,\"year\":1999}");
+      engine.updateDocument(2, "{\"weight\":1.0E-20,\"rating\":4.5,\"grade\":-1}");
+      engine.deleteDocument(7);
+      engine.updateDocument(15, "{\"active\":false,\"created\":\"2027-02-03\"}");
+      return encodeFiles(engine.writeCheckpoint("delta"), "0.basecolumns", "0.columns");
+    }
+  }
+
+  /**
+   * Returns the bytes of the columns of feature version 4 with indexed points, and then those of
+   * the delta after an update to each of {@code literals}.
+   */
+  static Map<String, String> encodePoints(Path directory, List<String> literals)
+      throws IOException {
+    IndexSchema schema =
+        GoldenIndex.createDefinition(
+                "{}", "{\"properties\":{\"location\":{\"type\":\"geo_point\"}}}")
+            .schema()
+            .withFeatureVersion(FeatureVersion.V4);
+    IntFunction<String> createSource =
+        index -> "{\"location\":%s}".formatted(literals.get(index % literals.size()));
+    try (GoldenEngine engine = new GoldenEngine(directory, schema)) {
+      engine.indexDocuments(
+          CHUNK_DOCUMENT_COUNT,
+          id -> id == 0 ? "{\"location\":[[-180,-90],[180,90]]}" : createSource.apply(id));
+      Map<String, String> encodings = encodeFiles(engine.writeCheckpoint("base"), "0.columns");
+      for (int index = 0; index < literals.size(); index++) {
+        engine.updateDocument(1, createSource.apply(index));
+        encodings.put(
+            literals.get(index),
+            readHex(engine.writeCheckpoint("delta" + index).resolve("0.columns")));
+      }
+      return encodings;
+    }
+  }
+
+  private static Map<String, String> encodeFiles(Path checkpoint, String... fileNames)
+      throws IOException {
+    Map<String, String> encodings = new TreeMap<>();
+    for (String fileName : fileNames) {
+      encodings.put(fileName, readHex(checkpoint.resolve(fileName)));
+    }
+    return encodings;
+  }
+
+  private static String readHex(Path file) throws IOException {
+    return HexFormat.of().formatHex(Files.readAllBytes(file));
+  }
+
   private static String createSource(int id) {
     return """
     {"title": "oak desks %1$d oak", "brand": "b%2$d", "price": %1$d.25, "stock": %1$d, "size": null, "year": 20%2$d,
@@ -112,32 +148,9 @@ final class GoldenEngineFiles {
 
   private static Path writeCheckpoint(
       Path directory, int documentCount, IntFunction<String> createSource) throws IOException {
-    Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-    var settings =
-        new EngineSettings(
-            CHUNK_DOCUMENT_COUNT, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30);
-    Path checkpoint = directory.resolve("checkpoint");
-    try (ShardEngine engine =
-        new LeafEngineFactory(tasks::add, tasks::add, tasks::add, settings)
-            .open(directory.resolve("working"), null, SCHEMA, tasks::add, () -> {})) {
-      for (int id = 0; id < documentCount; id++) {
-        WriteOperation write =
-            WriteOperation.create(
-                "id" + id,
-                new WriteAction.Index(createSource.apply(id).getBytes(UTF_8)),
-                WriteCondition.NONE);
-        try (WriteSequence sequence =
-            engine.startWrites(
-                List.of(write), 1, new WriteBudget(1 << 20, 1 << 26, FeatureVersion.V3))) {
-          sequence.apply(0, new PartitionId(0, 0));
-        }
-        engine.createSnapshot().release();
-        runTasks(tasks);
-      }
-      CompletableFuture<Void> completion = engine.writeCheckpoint(checkpoint, new byte[0]);
-      runTasks(tasks);
-      completion.join();
+    try (GoldenEngine engine = new GoldenEngine(directory, SCHEMA)) {
+      engine.indexDocuments(documentCount, createSource);
+      return engine.writeCheckpoint("checkpoint");
     }
-    return checkpoint;
   }
 }

@@ -87,6 +87,18 @@ final class GoldenFormatTest {
   }
 
   @Test
+  void columnDeltasKeepTheirBytes(@TempDir Path directory) throws IOException {
+    assertOutputs("file.column_delta", GoldenEngineFiles.encodeColumnDelta(directory));
+  }
+
+  @Test
+  void pointsKeepTheirValuesAndLiteralFormats(@TempDir Path directory) throws IOException {
+    assertOutputs(
+        "file.geo_point",
+        GoldenEngineFiles.encodePoints(directory, GoldenFiles.readInputs("points.jsonl")));
+  }
+
+  @Test
   void logFilesKeepTheirBytes(@TempDir Path directory) throws IOException {
     assertOutputs("file.log", GoldenEncodings.encodeLogFiles(directory));
   }
