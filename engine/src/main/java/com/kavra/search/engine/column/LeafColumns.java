@@ -165,20 +165,19 @@ public final class LeafColumns {
     return sum;
   }
 
-  /**
-   * Returns an undo log position from which no document has changed. Each change has a revision or
-   * a status.
-   */
-  public long getSettledVersion() {
-    return Math.max(
-        revisions.getSettledVersion(),
-        Math.max(liveDocuments.getSettledVersion(), tombstones.getSettledVersion()));
-  }
-
   /** Returns false only if {@code document} is the same as at log position {@code version}. */
   public boolean mayHaveChangedSince(int document, long version) {
-    return revisions.hasBlockChangedSince(document * 2, version)
-        || getStatus(document, version) != getStatus(document, LATEST);
+    if (revisions.hasBlockChangedSince(document * 2, version)
+        || getStatus(document, version) != getStatus(document, LATEST)) {
+      return true;
+    }
+    // A move's entry of version 3 can change a value and keep the revision.
+    for (MutableColumn column : columnsByOrdinal) {
+      if (column != null && column.hasChangedSince(document, version)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public VersionedBits getLiveDocuments() {

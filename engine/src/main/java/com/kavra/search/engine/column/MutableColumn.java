@@ -125,6 +125,14 @@ public final class MutableColumn {
     return (int) (word >>> (entry * FORMAT_BITS)) & FORMAT_MASK;
   }
 
+  /** Returns whether the value or its literal format differs from that at {@code version}. */
+  boolean hasChangedSince(int document, long version) {
+    int format = getLiteralFormat(document, VersionedArray.LATEST);
+    return format != UNCHANGED
+        && (format != getLiteralFormat(document, version)
+            || getFlatValue(document, VersionedArray.LATEST) != getFlatValue(document, version));
+  }
+
   /** Loads what {@link #update} reads into the processor's cache. The result has no meaning. */
   public long touch(int document) {
     if (sparseDocuments != null) {

@@ -61,10 +61,6 @@ public final class VersionedBits {
     return new DocumentBits(words.openReader(version), documentCount);
   }
 
-  long getSettledVersion() {
-    return words.getSettledVersion();
-  }
-
   public long getMemoryBytes() {
     return words.getMemoryBytes();
   }

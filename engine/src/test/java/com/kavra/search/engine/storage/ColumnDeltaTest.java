@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.engine.DocumentState;
 import com.kavra.search.model.FeatureVersion;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,6 +87,37 @@ final class ColumnDeltaTest {
     assertThat(harness.writeCheckpoint().resolve(BASE_FILE_NAME)).doesNotExist();
   }
 
+  /** A move's entry of version 3 does this to a narrowed value of a repeated export. */
+  @Test
+  void changeWithTheSameRevisionDuringANewBaseIsKept() throws IOException {
+    var _ = harness.getEngine().writeCheckpoint(harness.createDirectoryName(), new byte[0]);
+    DocumentState state = harness.getEngine().getDocumentState(EngineHarness.PARTITION, "3");
+    String source = "{\"stock\":77,\"price\":0.5}";
+    harness
+        .getEngine()
+        .putDocumentState(
+            EngineHarness.PARTITION,
+            new DocumentState(
+                "3", state.version(), state.sequenceNumber(), source.getBytes(UTF_8), 0),
+            FeatureVersion.V3);
+    harness.runAllTasks();
+    assertThat(harness.getSource("3")).isEqualTo(source);
+
+    harness.reopen(harness.writeCheckpoint());
+
+    assertThat(harness.getSource("3")).isEqualTo(source);
+  }
+
+  @Test
+  void deltaIsLoadedWithAsManyThreadsAsItsBase(@TempDir Path directory) throws IOException {
+    int baseTaskCount = countLoadingTasks(harness.writeCheckpoint(), directory);
+    harness.update("3", "{\"stock\":77}");
+
+    assertThat(countLoadingTasks(harness.writeCheckpoint(), directory))
+        .isEqualTo(baseTaskCount)
+        .isPositive();
+  }
+
   @Test
   void damagedBaseIsDetected() throws IOException {
     harness.writeCheckpoint();
@@ -120,6 +152,13 @@ final class ColumnDeltaTest {
         harness.reopen(expected.getKey());
         assertThat(listStates()).isEqualTo(expected.getValue());
       }
+    }
+  }
+
+  private static int countLoadingTasks(Path checkpoint, Path directory) throws IOException {
+    try (EngineHarness loader = new EngineHarness(directory, EngineHarness.createSettings(1))) {
+      loader.reopen(checkpoint);
+      return loader.backgroundTasks.size();
     }
   }
 

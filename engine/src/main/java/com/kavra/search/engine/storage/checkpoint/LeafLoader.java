@@ -146,11 +146,9 @@ final class LeafLoader {
   }
 
   private OpenLeaf openLeaf(Manifest.LeafEntry entry, Executor closeExecutor) throws IOException {
-    String columnsName = ColumnsFile.getFileName(entry.files().baseName());
+    long columnsBytes = ColumnsFile.readFullFileBytes(path, entry.files().baseName());
     int helperCount =
-        context
-            .settings()
-            .getHelperCount(directory.fileLength(columnsName) / TYPICAL_COLUMN_BYTES_PER_DOCUMENT);
+        context.settings().getHelperCount(columnsBytes / TYPICAL_COLUMN_BYTES_PER_DOCUMENT);
     AtomicReference<ColumnsFile.LoadedColumns> columns = new AtomicReference<>();
     AtomicReference<LeafContent> content = new AtomicReference<>();
     try {

@@ -5,6 +5,8 @@ import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.io.FileFormat;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.BitSet;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.Directory;
@@ -30,6 +32,12 @@ public final class ColumnsFile {
 
   static String getBaseFileName(String leafName) {
     return leafName + ".basecolumns";
+  }
+
+  /** Returns the size of the file with all documents of the leaf named {@code leafName}. */
+  public static long readFullFileBytes(Path checkpoint, String leafName) throws IOException {
+    Path base = checkpoint.resolve(getBaseFileName(leafName));
+    return Files.size(Files.exists(base) ? base : checkpoint.resolve(getFileName(leafName)));
   }
 
   /** Returns about the heap that {@link #readColumns} would take, without allocating it. */
