@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each event (a reply, a failure, a stall, the end of a backoff) updates the {@link
  * PendingPartitions}s and then calls {@link #advance}, which sends whatever is needed now. A reply
- * is accepted whole, and only while all its claims are open: accepting one reply abandons every
- * other request that shares a claim with it. Confined to its {@link ReadScope}.
+ * is accepted whole, and only while all its pending sets are open: accepting one reply abandons
+ * every other request that shares a pending set with it. Confined to its {@link ReadScope}.
  */
 final class FanOut<Q, R> {
   /** Bounds the work of following redirects that are out of date on both sides. */
@@ -50,10 +50,11 @@ final class FanOut<Q, R> {
   private final ReadOperation<Q, R> operation;
   private final CompletableFuture<List<NodeReply<R>>> result = new CompletableFuture<>();
 
-  /** The open claims, and settled ones that have not been removed yet. */
-  private final List<PendingPartitions> claims = new ArrayList<>();
+  /** The open pending sets, and settled ones that have not been removed yet. */
+  private final List<PendingPartitions> pendingSets = new ArrayList<>();
 
-  private final Map<SubRequest, List<PendingPartitions>> claimsByRequest = new LinkedHashMap<>();
+  private final Map<SubRequest, List<PendingPartitions>> pendingSetsByRequest =
+      new LinkedHashMap<>();
 
   private final List<NodeReply<R>> replies = new ArrayList<>();
 
@@ -84,7 +85,7 @@ final class FanOut<Q, R> {
     this.plan = plan;
     this.operation = operation;
     for (ReadPlan.Route route : plan.routes()) {
-      claims.add(new PendingPartitions(route.target(), route.replicas(), null, 0));
+      pendingSets.add(new PendingPartitions(route.target(), route.replicas(), null, 0));
     }
   }
 
@@ -96,7 +97,7 @@ final class FanOut<Q, R> {
 
   void startBarriers() {
     if (preparation != null && !hasStarted) {
-      preparation.startBarriers(dispatcher, claims, operation.affinityKey());
+      preparation.startBarriers(dispatcher, pendingSets, operation.affinityKey());
     }
   }
 
@@ -111,14 +112,14 @@ final class FanOut<Q, R> {
     if (result.isDone() || scope.isClosed()) {
       return;
     }
-    claims.removeIf(PendingPartitions::isSettled);
+    pendingSets.removeIf(PendingPartitions::isSettled);
     try {
-      assignClaims().forEach(this::send);
+      assignPendingSets().forEach(this::send);
     } catch (RuntimeException e) {
       result.completeExceptionally(e);
       return;
     }
-    if (claims.isEmpty()) {
+    if (pendingSets.isEmpty()) {
       scope.failIfExpired();
       if (!scope.isClosed()) {
         result.complete(replies);
@@ -127,47 +128,50 @@ final class FanOut<Q, R> {
   }
 
   /**
-   * Groups the claims that need a request by node. Starts a backoff for those that have no node.
+   * Groups the pending sets that need a request by node. Starts a backoff for those that have no
+   * node.
    */
-  private List<Outgoing> assignClaims() {
+  private List<Outgoing> assignPendingSets() {
     ClusterMap map = dispatcher.getMap();
     long nowNanos = dispatcher.getNowNanos();
-    Map<PeerState, List<PendingPartitions>> claimsByPeer = new LinkedHashMap<>();
-    for (PendingPartitions claim : claims) {
-      boolean isRequired = claim.needsRequest();
-      if (!isRequired && !claim.isBlocked() && !claim.tryBeginStragglerHedge()) {
+    Map<PeerState, List<PendingPartitions>> pendingSetsByPeer = new LinkedHashMap<>();
+    for (PendingPartitions pendingSet : pendingSets) {
+      boolean isRequired = pendingSet.needsRequest();
+      if (!isRequired && !pendingSet.isBlocked() && !pendingSet.tryBeginStragglerHedge()) {
         continue;
       }
       PeerState peer =
-          claim.getRedirectCount() > MAX_REDIRECT_COUNT
+          pendingSet.getRedirectCount() > MAX_REDIRECT_COUNT
               ? null
               : dispatcher
                   .getSelector()
-                  .selectPeer(claim, operation.affinityKey(), claimsByPeer, map, nowNanos);
-      if (peer != null && (!peer.isOverloaded(nowNanos) || tryTolerateQueueing(claim))) {
-        if (claimsByPeer.containsKey(peer) || hasHostCapacity(peer, claimsByPeer.keySet(), map)) {
-          claimsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(claim);
+                  .selectPeer(
+                      pendingSet, operation.affinityKey(), pendingSetsByPeer, map, nowNanos);
+      if (peer != null && (!peer.isOverloaded(nowNanos) || tryTolerateQueueing(pendingSet))) {
+        if (pendingSetsByPeer.containsKey(peer)
+            || hasHostCapacity(peer, pendingSetsByPeer.keySet(), map)) {
+          pendingSetsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(pendingSet);
         }
-      } else if (peer != null && claim.getOutstandingRequests().isEmpty()) {
+      } else if (peer != null && pendingSet.getOutstandingRequests().isEmpty()) {
         throw createOverloadedException();
       } else if (isRequired) {
         startBackoff();
       }
     }
-    List<Outgoing> outgoing = new ArrayList<>(claimsByPeer.size());
-    for (Map.Entry<PeerState, List<PendingPartitions>> entry : claimsByPeer.entrySet()) {
+    List<Outgoing> outgoing = new ArrayList<>(pendingSetsByPeer.size());
+    for (Map.Entry<PeerState, List<PendingPartitions>> entry : pendingSetsByPeer.entrySet()) {
       outgoing.add(createRequest(entry.getKey(), entry.getValue()));
     }
     return outgoing;
   }
 
-  /** If not, the claim waits for the outcome or the stall of a request to that host. */
+  /** If not, the pending set waits for the outcome or the stall of a request to that host. */
   private boolean hasHostCapacity(PeerState peer, Set<PeerState> chosenPeers, ClusterMap map) {
     if (!scope.isExpensive()) {
       return true;
     }
     Stream<PeerState> workingPeers =
-        claimsByRequest.keySet().stream()
+        pendingSetsByRequest.keySet().stream()
             .filter(request -> !request.isStalled())
             .map(SubRequest::getPeer);
     return Stream.concat(workingPeers, chosenPeers.stream())
@@ -176,20 +180,20 @@ final class FanOut<Q, R> {
         < MAX_EXPENSIVE_REQUESTS_PER_HOST;
   }
 
-  private Outgoing createRequest(PeerState peer, List<PendingPartitions> assignedClaims) {
+  private Outgoing createRequest(PeerState peer, List<PendingPartitions> assignedSets) {
     SubRequest request =
         scope.addRequest(
             peer, dispatcher.createRequestId(), /* isFollowUp= */ false, this::advance);
-    claimsByRequest.put(request, assignedClaims);
-    List<ShardTarget> targets = new ArrayList<>(assignedClaims.size());
+    pendingSetsByRequest.put(request, assignedSets);
+    List<ShardTarget> targets = new ArrayList<>(assignedSets.size());
     boolean hedge = false;
     boolean toleratesQueueing = false;
-    for (PendingPartitions claim : assignedClaims) {
-      hedge |= !claim.getOutstandingRequests().isEmpty();
-      claim.getOutstandingRequests().add(request);
-      targets.add(claim.getTarget());
-      peer.recordRequest(claim.getTarget().shardId(), request.getRequestId());
-      toleratesQueueing |= claim.toleratesQueueing();
+    for (PendingPartitions pendingSet : assignedSets) {
+      hedge |= !pendingSet.getOutstandingRequests().isEmpty();
+      pendingSet.getOutstandingRequests().add(request);
+      targets.add(pendingSet.getTarget());
+      peer.recordRequest(pendingSet.getTarget().shardId(), request.getRequestId());
+      toleratesQueueing |= pendingSet.toleratesQueueing();
     }
     dispatcher.getMetrics().subRequests().increment();
     dispatcher.getRetryBudget().recordSubRequest();
@@ -255,8 +259,8 @@ final class FanOut<Q, R> {
     } catch (RuntimeException e) {
       result.completeExceptionally(e);
     }
-    // The usual reply only settles its own claims, which gives the others nothing to do.
-    if (claimsByRequest.isEmpty() || isDisturbed || scope.isExpensive()) {
+    // The usual reply only settles its own pending sets, which gives the others nothing to do.
+    if (pendingSetsByRequest.isEmpty() || isDisturbed || scope.isExpensive()) {
       advance();
     }
   }
@@ -267,34 +271,34 @@ final class FanOut<Q, R> {
     long nowNanos = dispatcher.getNowNanos();
     request.getPeer().recordLoad(response.queueDelayNanos(), overloaded, nowNanos);
     request.getPeer().recordServingPercent(response.servingPercent());
-    List<PendingPartitions> requestClaims = removeRequest(request);
-    if (requestClaims.isEmpty()) {
+    List<PendingPartitions> requestSets = removeRequest(request);
+    if (requestSets.isEmpty()) {
       return List.of(request);
     } else if (response.status() == ReadResponse.Status.STALE_SCHEMA) {
       throw new StaleSchemaException(plan.index());
     } else if (overloaded) {
-      if (!requestClaims.stream().allMatch(this::survivesRejection)) {
+      if (!requestSets.stream().allMatch(this::survivesRejection)) {
         throw createOverloadedException();
       }
-      requestClaims.forEach(claim -> claim.recordFailure(request.getPeer()));
+      requestSets.forEach(pendingSet -> pendingSet.recordFailure(request.getPeer()));
       return List.of();
     }
     List<SubRequest> abandoned = new ArrayList<>(0);
-    List<ReadPlan.Route> routes = new ArrayList<>(requestClaims.size());
-    for (int i = 0; i < requestClaims.size(); i++) {
-      PendingPartitions claim = requestClaims.get(i);
+    List<ReadPlan.Route> routes = new ArrayList<>(requestSets.size());
+    for (int i = 0; i < requestSets.size(); i++) {
+      PendingPartitions pendingSet = requestSets.get(i);
       PartitionCoverage cover = response.covers().get(i);
       String failure = cover.failure();
       if (failure != null) {
-        request.getPeer().markReplicaUnavailable(claim.getTarget().shardId(), nowNanos);
-        recordClaimFailure(claim, request, failure);
+        request.getPeer().markReplicaUnavailable(pendingSet.getTarget().shardId(), nowNanos);
+        recordReplicaFailure(pendingSet, request, failure);
         continue;
       }
-      settleClaim(claim, abandoned);
-      routes.add(claim.createRoute(cover));
+      settlePendingSet(pendingSet, abandoned);
+      routes.add(pendingSet.createRoute(cover));
       if (!cover.reports().isEmpty()) {
         dispatcher.getMetrics().redirects().increment();
-        claims.addAll(PartitionRouter.followReports(claim, cover, dispatcher.getMap()));
+        pendingSets.addAll(PartitionRouter.followReports(pendingSet, cover, dispatcher.getMap()));
       }
     }
     R body = response.body();
@@ -313,67 +317,73 @@ final class FanOut<Q, R> {
     return abandoned;
   }
 
-  /** A rejected hedge leaves the original request. Otherwise a claim gets at most one retry. */
-  private boolean survivesRejection(PendingPartitions claim) {
-    return !claim.getOutstandingRequests().isEmpty()
-        || (claim.isFirstOfSeveralAttempts() && tryTolerateQueueing(claim));
+  /**
+   * A rejected hedge leaves the original request. Otherwise a pending set gets at most one retry.
+   */
+  private boolean survivesRejection(PendingPartitions pendingSet) {
+    return !pendingSet.getOutstandingRequests().isEmpty()
+        || (pendingSet.isFirstOfSeveralAttempts() && tryTolerateQueueing(pendingSet));
   }
 
   /**
-   * Returns whether {@code claim} may add to a node's overload. Only a wide read does that, because
-   * failing would waste the work of all its other shards. When many nodes are overloaded the budget
-   * runs out, and wide reads are rejected as early as narrow ones.
+   * Returns whether {@code pendingSet} may add to a node's overload. Only a wide read does that,
+   * because failing would waste the work of all its other shards. When many nodes are overloaded
+   * the budget runs out, and wide reads are rejected as early as narrow ones.
    */
-  private boolean tryTolerateQueueing(PendingPartitions claim) {
-    if (!claim.toleratesQueueing()
-        && claim.getOutstandingRequests().isEmpty()
+  private boolean tryTolerateQueueing(PendingPartitions pendingSet) {
+    if (!pendingSet.toleratesQueueing()
+        && pendingSet.getOutstandingRequests().isEmpty()
         && plan.routes().size() >= ReadMessages.MIN_WIDE_READ_SHARD_COUNT
         && dispatcher.getRetryBudget().tryAcquire()) {
-      claim.tolerateQueueing();
+      pendingSet.tolerateQueueing();
     }
-    return claim.toleratesQueueing();
+    return pendingSet.toleratesQueueing();
   }
 
-  /** Leaves the claims to another replica, or throws if every replica would fail alike. */
+  /** Leaves the pending sets to another replica, or throws if every replica would fail alike. */
   private List<SubRequest> recordFailure(SubRequest request, Throwable failure) {
-    List<PendingPartitions> requestClaims = removeRequest(request);
-    if (!ReadScope.isRetryable(failure) && !requestClaims.isEmpty()) {
+    List<PendingPartitions> requestSets = removeRequest(request);
+    if (!ReadScope.isRetryable(failure) && !requestSets.isEmpty()) {
       throw KavraException.from(failure);
     }
-    for (PendingPartitions claim : requestClaims) {
-      recordClaimFailure(claim, request, String.valueOf(failure.getMessage()));
+    for (PendingPartitions pendingSet : requestSets) {
+      recordReplicaFailure(pendingSet, request, String.valueOf(failure.getMessage()));
     }
     return List.of();
   }
 
-  private void recordClaimFailure(PendingPartitions claim, SubRequest request, String failure) {
+  private void recordReplicaFailure(
+      PendingPartitions pendingSet, SubRequest request, String failure) {
     dispatcher.getMetrics().failovers().increment();
-    claim.recordFailure(request.getPeer());
+    pendingSet.recordFailure(request.getPeer());
     lastFailure = failure;
     scope.recordReplicaFailure();
   }
 
-  /** Settles {@code claim}, and adds the requests that still carry it to {@code abandoned}. */
-  private void settleClaim(PendingPartitions claim, List<SubRequest> abandoned) {
-    claim.markSettled();
+  /** Settles {@code pendingSet}, and adds the requests that still carry it to {@code abandoned}. */
+  private void settlePendingSet(PendingPartitions pendingSet, List<SubRequest> abandoned) {
+    pendingSet.markSettled();
     planUnchanged = false;
-    while (!claim.getOutstandingRequests().isEmpty()) {
-      SubRequest other = claim.getOutstandingRequests().getLast();
+    while (!pendingSet.getOutstandingRequests().isEmpty()) {
+      SubRequest other = pendingSet.getOutstandingRequests().getLast();
       removeRequest(other);
       abandoned.add(other);
     }
   }
 
-  /** Detaches {@code request} from its claims. Returns them, or none if it was abandoned before. */
+  /**
+   * Detaches {@code request} from its pending sets. Returns them, or none if it was abandoned
+   * before.
+   */
   private List<PendingPartitions> removeRequest(SubRequest request) {
-    List<PendingPartitions> requestClaims = claimsByRequest.remove(request);
-    if (requestClaims == null) {
+    List<PendingPartitions> requestSets = pendingSetsByRequest.remove(request);
+    if (requestSets == null) {
       return List.of();
     }
-    for (PendingPartitions claim : requestClaims) {
-      claim.getOutstandingRequests().remove(request);
+    for (PendingPartitions pendingSet : requestSets) {
+      pendingSet.getOutstandingRequests().remove(request);
     }
-    return requestClaims;
+    return requestSets;
   }
 
   private void startBackoff() {
@@ -399,10 +409,10 @@ final class FanOut<Q, R> {
       // No change of the map gives the snapshots another node or another schema.
       backoffPending = false;
       removeLostRequests().forEach(scope::releaseRequest);
-      if (claims.stream().noneMatch(PendingPartitions::needsRequest)) {
+      if (pendingSets.stream().noneMatch(PendingPartitions::needsRequest)) {
         backoff = null;
       }
-      claims.forEach(claim -> claim.resetReplicas(claim.getReplicas()));
+      pendingSets.forEach(pendingSet -> pendingSet.resetReplicas(pendingSet.getReplicas()));
       advance();
       return;
     }
@@ -413,33 +423,36 @@ final class FanOut<Q, R> {
       return;
     }
     removeLostRequests().forEach(scope::releaseRequest);
-    rerouteClaims(map);
+    reroutePendingSets(map);
     advance();
   }
 
   private List<SubRequest> removeLostRequests() {
-    List<SubRequest> lost = claimsByRequest.keySet().stream().filter(SubRequest::isLost).toList();
+    List<SubRequest> lost =
+        pendingSetsByRequest.keySet().stream().filter(SubRequest::isLost).toList();
     for (SubRequest request : lost) {
       removeRequest(request);
     }
     return lost;
   }
 
-  private void rerouteClaims(ClusterMap map) {
+  private void reroutePendingSets(ClusterMap map) {
     backoffPending = false;
-    List<PendingPartitions> waitingClaims =
-        claims.stream().filter(PendingPartitions::needsRequest).toList();
-    if (waitingClaims.isEmpty()) {
+    List<PendingPartitions> waitingSets =
+        pendingSets.stream().filter(PendingPartitions::needsRequest).toList();
+    if (waitingSets.isEmpty()) {
       backoff = null;
     }
-    for (PendingPartitions claim : waitingClaims) {
-      if (claim.getOutstandingRequests().isEmpty()) {
-        settleClaim(claim, List.of());
-        claims.addAll(
-            PartitionRouter.routeByMap(claim, map, plan.index().id(), plan.newestGeneration()));
+    for (PendingPartitions pendingSet : waitingSets) {
+      if (pendingSet.getOutstandingRequests().isEmpty()) {
+        settlePendingSet(pendingSet, List.of());
+        pendingSets.addAll(
+            PartitionRouter.routeByMap(
+                pendingSet, map, plan.index().id(), plan.newestGeneration()));
       } else {
-        // A stalled request may still answer, so its claim has to stay.
-        claim.resetReplicas(PartitionRouter.addKnownReplicas(claim.getLocation(), map).replicas());
+        // A stalled request may still answer, so its pending set has to stay.
+        pendingSet.resetReplicas(
+            PartitionRouter.addKnownReplicas(pendingSet.getLocation(), map).replicas());
       }
     }
   }

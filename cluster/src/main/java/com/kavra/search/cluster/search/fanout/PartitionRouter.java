@@ -18,61 +18,66 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Derives the claims that follow from a shard's reply or from a newer cluster map. Stateless. */
+/**
+ * Derives the pending sets that follow from a shard's reply or from a newer cluster map. Stateless.
+ */
 final class PartitionRouter {
   private PartitionRouter() {}
 
   /**
-   * Returns claims for everything that {@code cover}, the accepted reply to {@code claim}, leaves
-   * open. A partition whose owner the shard does not know gets a claim without replicas.
+   * Returns pending sets for everything that {@code cover}, the accepted reply to {@code
+   * pendingSet}, leaves open. A partition whose owner the shard does not know gets a pending set
+   * without replicas.
    */
   static List<PendingPartitions> followReports(
-      PendingPartitions claim, PartitionCoverage cover, ClusterMap map) {
-    int redirectCount = claim.getRedirectCount() + 1;
-    List<PendingPartitions> claims = new ArrayList<>();
+      PendingPartitions pendingSet, PartitionCoverage cover, ClusterMap map) {
+    int redirectCount = pendingSet.getRedirectCount() + 1;
+    List<PendingPartitions> pendingSets = new ArrayList<>();
     Map<ShardLocation, List<PartitionId>> redirected = new LinkedHashMap<>();
     for (PartitionCoverage.Report report : cover.reports()) {
       PartitionId partition = report.partition();
       PartitionState state = report.state();
       ShardLocation nextGeneration = state.nextGeneration();
       ShardLocation successor = state.successor();
-      PendingPartitions.Fence fence = claim.getFence();
+      PendingPartitions.Fence fence = pendingSet.getFence();
       if (report.covered() && nextGeneration != null) {
         addPartition(redirected, addKnownReplicas(nextGeneration, map), partition.getSuccessor());
       } else if (fence != null && !state.hasCompletedMove(fence.epoch())) {
         ShardTarget target = createTarget(fence.source(), partition, fence.epoch());
-        claims.add(new PendingPartitions(target, fence.source().replicas(), null, redirectCount));
+        pendingSets.add(
+            new PendingPartitions(target, fence.source().replicas(), null, redirectCount));
       } else if (state.phase() == PartitionPhase.FENCED && successor != null) {
-        claims.add(
+        pendingSets.add(
             new PendingPartitions(
                 createTarget(successor, partition, ShardTarget.NO_FENCE),
                 addKnownReplicas(successor, map).replicas(),
-                new PendingPartitions.Fence(claim.getLocation(), state.epoch()),
+                new PendingPartitions.Fence(pendingSet.getLocation(), state.epoch()),
                 redirectCount));
       } else if (state.phase() == PartitionPhase.MOVED && successor != null) {
         addPartition(redirected, addKnownReplicas(successor, map), partition);
       } else {
         addPartition(
-            redirected, new ShardLocation(claim.getTarget().shardId(), List.of()), partition);
+            redirected, new ShardLocation(pendingSet.getTarget().shardId(), List.of()), partition);
       }
     }
-    claims.addAll(createClaims(redirected, redirectCount));
-    return claims;
+    pendingSets.addAll(createPendingSets(redirected, redirectCount));
+    return pendingSets;
   }
 
   /**
-   * Returns claims for the partitions of {@code claim} as {@code map} places them. Partitions of a
-   * retired generation are permanently empty, so they are dropped or replaced by their successor.
+   * Returns pending sets for the partitions of {@code pendingSet} as {@code map} places them.
+   * Partitions of a retired generation are permanently empty, so they are dropped or replaced by
+   * their successor.
    *
    * @param newestGeneration the newest generation that the read covers without being told to
    */
   static List<PendingPartitions> routeByMap(
-      PendingPartitions claim, ClusterMap map, IndexId indexId, int newestGeneration) {
+      PendingPartitions pendingSet, ClusterMap map, IndexId indexId, int newestGeneration) {
     IndexRouting routing = map.getRouting(indexId);
     int newestInMap = routing.getNewestGeneration().number();
     Map<ShardLocation, List<PartitionId>> routed = new LinkedHashMap<>();
-    for (PartitionId claimed : claim.getTarget().partitions().toList()) {
-      PartitionId partition = claimed;
+    for (PartitionId requested : pendingSet.getTarget().partitions().toList()) {
+      PartitionId partition = requested;
       ShardId owner = routing.findShard(partition);
       while (owner == null
           && partition.generation() >= newestGeneration
@@ -83,10 +88,10 @@ final class PartitionRouter {
       if (owner != null) {
         addPartition(routed, ShardLocation.of(map.getShard(owner)), partition);
       } else if (partition.generation() > newestInMap) {
-        addPartition(routed, addKnownReplicas(claim.getLocation(), map), partition);
+        addPartition(routed, addKnownReplicas(pendingSet.getLocation(), map), partition);
       }
     }
-    return createClaims(routed, 0);
+    return createPendingSets(routed, 0);
   }
 
   /** Adds the replicas in the map to those that a log record named, which may all be gone. */
@@ -113,7 +118,7 @@ final class PartitionRouter {
     groups.computeIfAbsent(location, _ -> new ArrayList<>()).add(partition);
   }
 
-  private static List<PendingPartitions> createClaims(
+  private static List<PendingPartitions> createPendingSets(
       Map<ShardLocation, List<PartitionId>> groups, int redirectCount) {
     return groups.entrySet().stream()
         .map(

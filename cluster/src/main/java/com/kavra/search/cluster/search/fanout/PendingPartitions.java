@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Partitions that a read has still to cover, and the shard that is believed to own them. Confined
  * to its {@link ReadScope}.
  *
- * <p>The open claims of a read are disjoint from each other and from everything accepted. A claim
- * is settled once, by an accepted reply or by being replaced, which is what makes the cover exact
- * (I6).
+ * <p>The open pending sets of a read are disjoint from each other and from everything accepted. A
+ * pending set is settled once, by an accepted reply or by being replaced, which is what makes the
+ * cover exact (I6).
  */
 final class PendingPartitions {
   /** The source of a move that answered that it is fenced. */
@@ -34,10 +34,11 @@ final class PendingPartitions {
   private boolean isStragglerHedged;
 
   /**
-   * Creates a claim.
+   * Creates a pending set.
    *
    * @param fence not null if the shard is the target of a move that may not have been activated
-   * @param redirectCount the replies that led to this claim since it was last routed by the map
+   * @param redirectCount the replies that led to this pending set since it was last routed by the
+   *     map
    */
   PendingPartitions(
       ShardTarget target, List<NodeId> replicas, @Nullable Fence fence, int redirectCount) {
@@ -65,7 +66,7 @@ final class PendingPartitions {
     return new ShardLocation(target.shardId(), replicas);
   }
 
-  /** Returns the route to those of the claim's partitions that {@code cover} includes. */
+  /** Returns the route to those of the pending set's partitions that {@code cover} includes. */
   ReadPlan.Route createRoute(PartitionCoverage cover) {
     return new ReadPlan.Route(
         new ShardTarget(
@@ -94,7 +95,7 @@ final class PendingPartitions {
     return settled;
   }
 
-  /** Returns whether the claim's requests ask an overloaded node to queue them. */
+  /** Returns whether the pending set's requests ask an overloaded node to queue them. */
   boolean toleratesQueueing() {
     return toleratesQueueing;
   }
@@ -111,7 +112,7 @@ final class PendingPartitions {
     return outstandingRequests;
   }
 
-  /** Returns whether the claim is open and no node is making progress on it. */
+  /** Returns whether the pending set is open and no node is making progress on it. */
   boolean needsRequest() {
     for (SubRequest request : outstandingRequests) {
       if (!request.isStalled()) {
@@ -127,7 +128,7 @@ final class PendingPartitions {
         outstandingRequests, request -> request.isBlocked() || request.isStalled());
   }
 
-  /** Returns true, at most once, if the claim's only request is a straggler. */
+  /** Returns true, at most once, if the pending set's only request is a straggler. */
   boolean tryBeginStragglerHedge() {
     if (isStragglerHedged || outstandingRequests.size() != 1) {
       return false;
@@ -146,7 +147,7 @@ final class PendingPartitions {
     return !failedPeers.contains(peer);
   }
 
-  /** Returns whether no replica has failed this claim yet, and it has more than one. */
+  /** Returns whether no replica has failed this pending set yet, and it has more than one. */
   boolean isFirstOfSeveralAttempts() {
     return failedPeers.isEmpty() && replicas.size() > 1;
   }

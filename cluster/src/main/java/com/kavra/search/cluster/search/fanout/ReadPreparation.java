@@ -20,23 +20,24 @@ record ReadPreparation<Q, R>(
     MessageType<PreparedRequest<Q>, ReadResponse<R>> type, long planningNanos, long planningId) {
 
   /**
-   * Selects the replicas of {@code claims}, and has each start a barrier. Any request does that, so
-   * a replica that another read has asked since the planning needs no message.
+   * Selects the replicas of {@code pendingSets}, and has each start a barrier. Any request does
+   * that, so a replica that another read has asked since the planning needs no message.
    */
-  void startBarriers(ReadDispatcher dispatcher, List<PendingPartitions> claims, int affinityKey) {
+  void startBarriers(
+      ReadDispatcher dispatcher, List<PendingPartitions> pendingSets, int affinityKey) {
     long nowNanos = dispatcher.getNowNanos();
-    Map<PeerState, PendingPartitions> chosenPeers = HashMap.newHashMap(claims.size());
-    for (PendingPartitions claim : claims) {
+    Map<PeerState, PendingPartitions> chosenPeers = HashMap.newHashMap(pendingSets.size());
+    for (PendingPartitions pendingSet : pendingSets) {
       PeerState peer =
           dispatcher
               .getSelector()
-              .selectPeer(claim, affinityKey, chosenPeers, dispatcher.getMap(), nowNanos);
+              .selectPeer(pendingSet, affinityKey, chosenPeers, dispatcher.getMap(), nowNanos);
       if (peer == null) {
         continue;
       }
-      chosenPeers.put(peer, claim);
-      claim.setPreparedPeer(peer);
-      ShardId shardId = claim.getTarget().shardId();
+      chosenPeers.put(peer, pendingSet);
+      pendingSet.setPreparedPeer(peer);
+      ShardId shardId = pendingSet.getTarget().shardId();
       long requestId = dispatcher.createRequestId();
       if (!ReadMessages.isIdInRange(peer.getLastRequestId(shardId), planningId, requestId)) {
         peer.recordRequest(shardId, requestId);

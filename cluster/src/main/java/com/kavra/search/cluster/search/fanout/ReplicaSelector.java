@@ -16,9 +16,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the replica that serves a claim: a node that is running, up to date and not overloaded;
- * of those, one that the read visits anyway; else the least loaded, with a bonus for this node and
- * for the one that the read's affinity key selects. Thread-safe.
+ * Chooses the replica that serves a pending set: a node that is running, up to date and not
+ * overloaded; of those, one that the read visits anyway; else the least loaded, with a bonus for
+ * this node and for the one that the read's affinity key selects. Thread-safe.
  */
 final class ReplicaSelector {
   /** The queue delay that is worth enduring to save a round trip and its serialization. */
@@ -64,17 +64,18 @@ final class ReplicaSelector {
   }
 
   /**
-   * Returns the best replica that {@code claim} may still be sent to, or null if there is none.
+   * Returns the best replica that {@code pendingSet} may still be sent to, or null if there is
+   * none.
    *
-   * @param chosenPeers the nodes to which other claims of the read are about to be sent
+   * @param chosenPeers the nodes to which other pending sets of the read are about to be sent
    */
   @Nullable PeerState selectPeer(
-      PendingPartitions claim,
+      PendingPartitions pendingSet,
       int affinityKey,
       Map<PeerState, ?> chosenPeers,
       ClusterMap map,
       long nowNanos) {
-    List<NodeId> replicas = claim.getReplicas();
+    List<NodeId> replicas = pendingSet.getReplicas();
     PeerState bestPeer = null;
     long bestCost = Long.MAX_VALUE;
     boolean hasAffinity = affinityKey != ReadOperation.NO_AFFINITY;
@@ -82,14 +83,14 @@ final class ReplicaSelector {
     int offset =
         HashCommon.mix(
                 hasAffinity
-                    ? HashCommon.murmurHash3(affinityKey + claim.getTarget().shardId().value())
+                    ? HashCommon.murmurHash3(affinityKey + pendingSet.getTarget().shardId().value())
                     : tieCounter.getAndIncrement())
             >>> 1;
     boolean prefersRemote =
         hasAffinity
             && chosenPeers.isEmpty()
             && sampleCounter.incrementAndGet() % REMOTE_SAMPLE_PERIOD == 0;
-    int voterCount = countVoters(claim, map);
+    int voterCount = countVoters(pendingSet, map);
     int sparedCount = replicas.size() > 2 * voterCount ? voterCount : 0;
     int firstIndex = sparedCount + offset % Math.max(1, replicas.size() - sparedCount);
     for (int i = 0; i < replicas.size(); i++) {
@@ -98,14 +99,14 @@ final class ReplicaSelector {
       if (peer.isSuspected()) {
         probeForRecovery(peer, nowNanos);
       }
-      if (claim.maySendTo(peer)) {
+      if (pendingSet.maySendTo(peer)) {
         long cost = estimateCost(peer, map, nowNanos);
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
-        cost -= peer == claim.getPreparedPeer() ? PREPARED_BONUS_NANOS : 0;
+        cost -= peer == pendingSet.getPreparedPeer() ? PREPARED_BONUS_NANOS : 0;
         cost -= hasAffinity && i == 0 ? AFFINITY_BONUS_NANOS : 0;
         cost += prefersRemote && isLocal(peer) ? 2 * LOCAL_BONUS_NANOS : 0;
         cost += index < sparedCount && !isLocal(peer) ? SPARED_VOTER_PENALTY_NANOS : 0;
-        if (peer.isReplicaUnavailable(claim.getTarget().shardId(), nowNanos)) {
+        if (peer.isReplicaUnavailable(pendingSet.getTarget().shardId(), nowNanos)) {
           cost += 2 * UNREADY_PENALTY_NANOS;
         } else if (!isLocal(peer) && shouldSpare(peer, index >= voterCount, nowNanos)) {
           cost += UNREADY_PENALTY_NANOS;
@@ -133,11 +134,14 @@ final class ReplicaSelector {
     peers.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
   }
 
-  /** Returns how many of the claim's first replicas are voters. The others are search replicas. */
-  private static int countVoters(PendingPartitions claim, ClusterMap map) {
-    int replicaCount = claim.getReplicas().size();
+  /**
+   * Returns how many of the pending set's first replicas are voters. The others are search
+   * replicas.
+   */
+  private static int countVoters(PendingPartitions pendingSet, ClusterMap map) {
+    int replicaCount = pendingSet.getReplicas().size();
     ShardInfo shard =
-        replicaCount > DEFAULT_COPY_COUNT ? map.findShard(claim.getTarget().shardId()) : null;
+        replicaCount > DEFAULT_COPY_COUNT ? map.findShard(pendingSet.getTarget().shardId()) : null;
     return shard == null ? replicaCount : shard.getVoters().size();
   }
 
