@@ -40,12 +40,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The items of one bulk request for one id apply in request order while names and owners change.
@@ -210,6 +212,40 @@ final class BulkOrderScenarioTest {
     return IntStream.range(0, itemCount)
         .mapToObj(i -> createIndexRequest(i % 2 == 0 ? "live" : otherName, "a", "{'value':1}"))
         .toArray(WriteRequest[]::new);
+  }
+
+  @Test
+  void pacedRequestOvertakesAFewThatWaitForAnotherIndex() {
+    assertThat(writeBatchBesideStalledOnes(15)).containsOnly(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "all indices share the limit of paced requests",
+      withExceptions = AssertionError.class)
+  void pacedRequestOvertakesManyThatWaitForAnotherIndex() {
+    assertThat(writeBatchBesideStalledOnes(16)).containsOnly(200);
+  }
+
+  /** Returns the statuses of a batch for {@code new}, while those for {@code old} get no answer. */
+  private static List<Integer> writeBatchBesideStalledOnes(int stalledCount) {
+    NodeClient client = startClusterWithTwoIndices();
+    SimulatedCluster cluster = client.cluster();
+    ClusterMap map = cluster.getNewestMap();
+    WriteCoordinator coordinator =
+        startCoordinator(cluster, new ReplacedMapSource(map, map, new AtomicInteger()));
+    Object sessionRequest =
+        new ShardMessages.CommandRequest(getOldShard(client), new ShardCommand.OpenSession());
+    cluster.getNetwork().holdMessages(message -> sessionRequest.equals(message.body()));
+    Function<String, CompletableFuture<List<WriteOutcome>>> startBatch =
+        index ->
+            coordinator.write(
+                Collections.nCopies(500, createIndexRequest(index, "a", "{'value':1}")),
+                WriteCoordinator.DEFAULT_TIMEOUT);
+    for (int i = 0; i < stalledCount; i++) {
+      var _ = startBatch.apply("old");
+    }
+    return getStatuses(cluster.getSimulator().waitFor(startBatch.apply("new")));
   }
 
   private static NodeClient startClusterWithTwoIndices() {
