@@ -63,6 +63,7 @@ public record ComparisonAdmin(ClusterMapSource mapSource, ShardClient shardClien
   }
 
   private static void checkFeatureVersion(ClusterMap map) {
+    map.checkJoined();
     Stream.concat(
             Stream.of(map.getFeatureVersion()),
             map.getIndices().stream().map(index -> index.schema().featureVersion()))

@@ -165,7 +165,7 @@ final class SchemaChangePlanner {
       for (FieldMapping field : index.schema().mapping().getVisibleFields()) {
         if (field.options().coerces()
             != merged.getFields().get(field.ordinal()).options().coerces()) {
-          map.getFeatureVersion().checkSupports(FeatureVersion.V4, "a change of [coerce]");
+          map.checkSupports(FeatureVersion.V4, "a change of [coerce]");
         }
       }
       merged.checkSupported(index.schema().featureVersion());

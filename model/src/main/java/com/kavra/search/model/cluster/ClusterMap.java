@@ -88,6 +88,19 @@ public final class ClusterMap {
     return clusterId;
   }
 
+  /** Throws a 503 if this is {@link #EMPTY}, whose feature version says nothing of the cluster. */
+  public void checkJoined() {
+    if (version == 0) {
+      throw ErrorType.UNAVAILABLE.createException("this node has not joined a cluster yet");
+    }
+  }
+
+  /** Throws a 400 if the cluster lacks {@code requiredVersion}, or a 503 if that is unknown. */
+  public void checkSupports(FeatureVersion requiredVersion, String feature) {
+    checkJoined();
+    getFeatureVersion().checkSupports(requiredVersion, feature);
+  }
+
   /**
    * Returns the version whose messages, map changes and node files may be used. Every member
    * supports it and can no longer be rolled back. An index follows a moment later.

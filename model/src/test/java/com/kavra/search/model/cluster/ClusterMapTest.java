@@ -3,7 +3,10 @@ package com.kavra.search.model.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -70,6 +73,14 @@ class ClusterMapTest {
     assertThat(map.getRouting(INDEX_ID).findShard(new PartitionId(0, 1))).isEqualTo(FIRST_SHARD);
     assertThat(moved.applyChanges(List.of(new MapChange.RemoveMove(5))).getRouting(INDEX_ID))
         .isSameAs(moved.getRouting(INDEX_ID));
+  }
+
+  @Test
+  void featureIsUnavailableBeforeTheNodeHasJoined() {
+    assertThatThrownBy(() -> ClusterMap.EMPTY.checkSupports(FeatureVersion.V4, "a point in time"))
+        .isInstanceOfSatisfying(
+            KavraException.class,
+            error -> assertThat(error.getType()).isEqualTo(ErrorType.UNAVAILABLE));
   }
 
   @Test

@@ -3,7 +3,6 @@ package com.kavra.search.server.admin;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.NodeRelease;
 import com.kavra.search.cluster.UpgradeStatus;
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -33,9 +32,7 @@ public record UpgradeEndpoints(ClusterAdmin admin) {
 
   private static RestResponse renderStatus(UpgradeStatus status) {
     ClusterMap map = status.map();
-    if (map.getVersion() == 0) {
-      throw ErrorType.UNAVAILABLE.createException("this node has not joined a cluster yet");
-    }
+    map.checkJoined();
     ObjectNode body =
         Json.MAPPER
             .createObjectNode()

@@ -166,7 +166,7 @@ public final class PointInTimeService {
   }
 
   static void checkSupported(ClusterMap map) {
-    map.getFeatureVersion().checkSupports(FeatureVersion.V4, "a point in time");
+    map.checkSupports(FeatureVersion.V4, "a point in time");
   }
 
   static <T> CompletableFuture<T> translateFailure(Throwable failure) {
