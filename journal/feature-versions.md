@@ -71,3 +71,8 @@ Our time limit ended it during the second roll forward, so that phase, the final
 | Roll back, 255 s | 0 | 19.7, 45.8 | 34, 926 | 7 |
 
 Each phase meets the limit as a whole. Most missed windows follow the start of a move, a snapshot and a stop. Once in each phase, writes waited about a second.
+
+A complete run on a busy machine, with 200,000 listings and 1,000 searches a second, had no failed request or wrong answer, and six windows with such a wait. The logs show two causes.
+Three times, a stopping node of 0.3.0 transferred a leadership, got it back from the controller within 0.3 s, and exited, so its group waited for an election.
+Twice, a controller of 0.3.0 made a rolled-back node the leader 1.5 s after its start. The sixth is unexplained. Nodes of this release also accepted leaderships from such a controller while they were
+cold or stopping. Untried: they could refuse, and a leader could refuse to return a leadership that it has just received.
