@@ -34,7 +34,7 @@ fails at an eighth of the buffer's limit, so that it does not fill the buffer.
 ## Cost
 
 The digest of 20M listings with descriptions at 10% took 40, 27 and 23 s of one thread's CPU on a busy machine. The first run read its sources from
-the disk, and took 53 s. So 40M should take about a minute, and 150M three to five. Those sizes were not run.
+the disk, and took 53 s. One digest of 40M listings took 70 s, and 74 s of CPU, on a busy machine. One of 150M was stopped before it finished.
 
 ## Tests
 
