@@ -9,7 +9,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Benchmark design](benchmark-design.md)
 - [Capacity of the first release](capacity-of-first-release.md)
 - [Performance of the first release](performance-of-first-release.md)
-- [What the fixes of release 0.3.0 cost](cost-of-fixes.md)
+- [What the changes of releases 0.3.0 and 0.4.0 cost](cost-of-fixes.md)
 - [A load generator for two billion listings](distributed-benchmark.md)
 - [The first run with two billion listings](full-size.md)
 - [Bottlenecks that appeared with scale](scale-bottlenecks.md)

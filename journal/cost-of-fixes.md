@@ -1,4 +1,4 @@
-# What the fixes of release 0.3.0 cost
+# What the changes of releases 0.3.0 and 0.4.0 cost
 
 The main job ran on release 0.2.0 (1bc35a2a) and on e2c3b844 alternately, three times each, on an idle 32-core AMD EPYC virtual machine.
 That commit has most fixes of the write path, the memory limits and the scheduler, but is not the final code.
@@ -37,7 +37,7 @@ After the fixes of replay and recovery, on a contended host:
 | Bulk load, listings a second | 54,590; 72,392; 45,578 | 54,115; 50,170; 62,239 |
 | Time that the virtual cores waited for the host, s | 24, 0, 81 | 13, 232, 30 |
 
-## The released code
+## Release 0.3.0
 
 | Measure | 1bc35a2a | 245335d0 |
 |---|---|---|
@@ -48,3 +48,48 @@ After the fixes of replay and recovery, on a contended host:
 | Time that the virtual cores waited for the host, s | 5.1, 0.7, 0.4 | 0.6, 0.4, 1.0 |
 
 On this quiet host, the main job shows no cost beyond the variation between runs. Every run was sustained, with no wrong answer.
+
+## Release 0.4.0
+
+0.3.0 (740e0825) and d747e663 alternated on the same kind of machine, each with its own generator, with seeds 1, 2 and 3.
+d747e663 has `-XX:MaxNewSize=2g`, which was removed later.
+
+    bin/kavra bench small --cores 0-11 --load-cores 12-19 --heap 8g --warm-up-seconds 30 \
+        --rate 12000,18000,20000,22000,24000 --seconds 15 --model-percent 25 --seed N
+
+| Measure | 740e0825 | d747e663 |
+|---|---|---|
+| Bulk load, listings a second | 53,310; 65,084; 69,725 | 48,049; 47,627; 49,134 |
+| CPU of the load, s | 323, 273, 246 | 409, 411, 400 |
+| Time that the virtual cores waited for the host, s | 25, 3, 39 | 1, 4, 10 |
+
+| Searches a second | Commit | Search p99, ms | Write p99, ms | CPU a search, µs | Searches with 429 |
+|---|---|---|---|---|---|
+| 12,000 | 740e0825 | 6.4, 6.3, 6.2 | 14, 14, 15 | 637, 619, 625 | |
+| | d747e663 | 5.9, 7.2, 7.3 | 15, 16, 16 | 643, 656, 689 | |
+| 18,000 | 740e0825 | 13, 33, 803 | 22, 38, 80 | 530, 539, 605 | 0; 0; 13,379 |
+| | d747e663 | 11, 27, 15 | 21, 42, 24 | 546, 546, 557 | |
+| 20,000 | 740e0825 | 20, 30, 455 | 24, 34, 71 | 491, 544, 585 | 0; 0; 28,310 |
+| | d747e663 | 16, 20, 31 | 25, 30, 31 | 512, 520, 555 | |
+| 22,000 | 740e0825 | 205, 135, 37 | 40, 40, 32 | 464, 530, 493 | 0; 0; 1 |
+| | d747e663 | 24; 30; 2,163 | 33, 37, 52 | 492, 505, 614 | 0; 0; 4,326 |
+| 24,000 | 740e0825 | 36, 475, 25 | 30, 44, 31 | 444, 549, 452 | 0; 35,699; 0 |
+| | d747e663 | 104, 477, 346 | 37, 47, 54 | 468, 516, 604 | 95; 14,499; 73,278 |
+
+Every answer check passed. Median CPU a search is 5% higher at 12,000, outside the range of 0.3.0, and within that range at the other rates.
+The highest rate that held for 15 s was 24,000, 20,000 and 24,000 before, and 22,000, 22,000 and 20,000 after; 0.3.0 missed lower rates in both runs that held 24,000.
+
+**The median load is 26% slower, and takes 136 s more CPU.** The synthetic warm-up searches, which each node runs once when it first holds
+a large replica, explain a part. No load was measured with them disabled, so their whole share is unknown.
+
+| Further loads | Listings a second | CPU, s | Search workers, s | JIT compilers, s |
+|---|---|---|---|---|
+| d747e663, one node profiled | 37,353 | 508 | 39 | 101 |
+| The same without `MaxNewSize` | 42,308 | 460 | 33 | 90 |
+| 740e0825, one node profiled | Timed out on a contended host | | | |
+| 0f560676, which has no `MaxNewSize` | 41,109 | 409 | | |
+| 740e0825, one node on two cores of a busy machine, 600,000 listings | 18,218; 16,740 | 42, 46 | under 0.3 | 12, 13 |
+| 87523cc6, likewise | 16,392; 12,557 | 52, 68 | 4.5, 3.8 | 14, 19 |
+
+Thread times count from the start of the process. In the last two rows the HTTP threads also rose, from 2.0 and 2.3 s to 4.1 and 5.6 s;
+the threads that prepare and apply writes did not.

@@ -52,6 +52,33 @@ A prefix was united in a bitmap of the whole leaf, however few documents it had,
 | A repeated completion | 1,523 | 754 |
 | The whole mix | 4,943 | 4,261 |
 
+## Against OpenSearch
+
+0f560676 and OpenSearch 3.5.0, one command each, by the [method of the performance page](../docs/reference/performance.md#storefront-pages).
+The rows are in the order of the runs, of 20 s each.
+
+| System | Offered a second | Answered a second | p50 / p99, ms | Cores | CPU a request, ms | Failed |
+|---|---|---|---|---|---|---|
+| OpenSearch | 400 | 346 | 5,341 / 7,176 | 12.0 | 45.0 | 1,173 not sent |
+| | 200 | 195 | 24 / 215 | 7.4 | 38.2 | |
+| | 100 | 101 | 18 / 161 | 3.9 | 38.5 | |
+| | 25 | 25 | 23 / 177 | 1.1 | 42.6 | |
+| | 600 | 394 | 5,636 / 7,012 | 11.9 | 35.0 | 4,145 not sent |
+| | 900 | 278 | 6,685 / 8,389 | 11.9 | 43.8 | 12,336 not sent |
+| Kavra Search | 2,000 | 2,008 | 2.6 / 37 | 5.7 | 2.87 | |
+| | 1,000 | 990 | 2.8 / 26 | 3.0 | 3.05 | |
+| | 2,500 | 2,500 | 3.2 / 39 | 7.8 | 3.12 | |
+| | 3,000 | 2,980 | 4.4 / 569 | 9.9 | 3.33 | |
+| | 3,500 | 3,254 | 4.7 / 946 | 10.5 | 3.27 | 5,006 with 429 |
+| | 4,500 | 3,800 | 4.5 / 1,172 | 10.7 | 2.81 | 14,467 with 429 |
+
+OpenSearch held a p99 of 50 ms at no rate, so there is no ratio of sustained rates. The sustained rate of Kavra Search is 6.3 times
+OpenSearch's best rate in overload. Its p99 rises to 569 ms while 2 of 12 cores are idle; the cause was not investigated.
+The loads ran at 15,889 and 41,109 listings a second.
+
+Kavra Search passed every check, including the comparison with the naive model, here and on 100,000 listings.
+OpenSearch was not compared with the model, and 738 of its 1,099 read-after-write checks failed, which is waived.
+
 ## Not built
 
 - One vocabulary for a node, with a bitmap for each leaf. Lookups of the largest segment's terms gave most of its gain in a tenth of the code.
