@@ -241,3 +241,33 @@ An independent checker (a model) recorded histories of real processes, with its 
 | Phrases that look cheap delay simple searches (P4) | Three nodes of 2 cores; phrases of 20 terms with a slop, on 800 documents of 2,000 tokens. Simple p99 on another index was 10 ms alone, 59 and 79 ms beside 20 clients, and 397, 399 and 652 ms beside 150, with p50 at 61 to 96 ms. With a cheap phrase from those 150, p50 was 4 and 5 ms, and p99 189 and 23 ms. Release 0.3.0 gave 339 and 344 ms. No simple search failed; four phrases got 503 in place of 429. The cause was not found. | Open |
 | A joining node answered a point in time with 400 | Its empty map has feature version 3. | Fixed in a2f83360 |
 | With the serial collector, an empty node refused large bulks | `MaxNewSize=2g` left a 384 MB heap an old generation of 64 KB. | Fixed in c58813d5 |
+
+### Histories
+
+Beside the earlier workloads, concurrent scripts increment three counters in each document, and derive its other fields from them. The acknowledged and the
+unknown increments then bound every hit, count, order and facet: of live searches with locations and filtered aliases, of points in time, and of restored snapshots.
+The checks detected all 23 kinds of corrupted history. Faults were kills, pauses, slow nodes, cuts, and emptied, rolled-back or damaged disks of one node, during moves, rollovers, joins and drains.
+
+These ran on b3691e93, two at a time on 9 cores of an overloaded machine. None had a wrong answer or showed a lost write.
+
+| Seed | Run | Faults | Moves | Acknowledged scripts | Result |
+|---|---|---|---|---|---|
+| 9101 | Default settings | 23 | 74 | 38,051 | **Failed:** the first find, so that index's final state was not read |
+| 9102 | Search replicas that the planner added; only the scripts' workload | 16 | 52 | 93,396 | Passed |
+| 9103 | Upgrade from 0.3.0 | 16 | 362 | 60,584 | Passed |
+| 9104 | Two waves and clustered segments | 22 | 105 | 101,386 | **Failed:** health was green, but a drain of two nodes ended only after the limit of two minutes |
+| 9105 | The phrases, then the loss of all voters and a recovery from a search replica | 1 | 8 | 58,998 | The recovery passed. **Failed:** simple p99 rose from 122 to 1,701 ms, and 161 phrases got 503. |
+
+Of six earlier runs, on d747e663 and 223f535c, one passed, one failed on the phrases, and four on the joining node. One of those four also stayed yellow, because the harness
+had asked for five copies on four nodes. The histories had no failed disk writes, full disks or power loss, and did not confirm that their large bulks were paced.
+
+### Scripts of earlier bugs
+
+Of 163 on b3691e93, 158 passed. Four more need Ratis, and passed with the built-in log.
+
+| Script | Result |
+|---|---|
+| Undetected rollback; expelled majority | Failed, as their limits state. The second first missed its set-up. |
+| [Recovery without an import's files](bug-recover-hangs-on-missing-import.md) | **Failed once**, with a count of 0 and "nothing to recover", and passed 9 repeats. Another test's cluster on its port would explain that and the missed set-up above; this is unproven. |
+| Cleanup of full disks | Missed its set-up with 65 MiB free, and passed a repeat |
+| Disconnect of a scroll | Its set-up expects 503 for a timeout. A copy that expects any 429 is weaker, because a refusal would satisfy it. One that requires `timeout_exception` after 12 s passed. |
