@@ -80,7 +80,12 @@ Every answer check passed. Median CPU a search is 5% higher at 12,000, outside t
 The highest rate that held for 15 s was 24,000, 20,000 and 24,000 before, and 22,000, 22,000 and 20,000 after; 0.3.0 missed lower rates in both runs that held 24,000.
 
 **The median load is 26% slower, and takes 136 s more CPU.** The synthetic warm-up searches, which each node runs once when it first holds
-a large replica, explain a part. No load was measured with them disabled, so their whole share is unknown.
+a large replica, explain most of the CPU, but not the rate. Three alternating loads of a2f83360:
+
+| Synthetic searches | Thousand listings a second | CPU, s |
+|---|---|---|
+| Enabled | 49.1, 46.0, 43.8 | 414, 431, 445 |
+| Disabled | 57.9, 46.6, 50.3 | 322, 295, 339 |
 
 | Further loads | Listings a second | CPU, s | Search workers, s | JIT compilers, s |
 |---|---|---|---|---|

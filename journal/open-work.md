@@ -4,13 +4,15 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Worse than 0.3.0
 
-- A first bulk load is a quarter slower, and the main job takes about 5% more CPU on a small index.
+- A first bulk load is [a quarter slower](cost-of-fixes.md). The warm-up explains most of its CPU, but not its rate: bisect. The main job takes up to 5% more CPU on a small index.
 - [Batch writes](admission.md#open) beside searches get too little capacity. Their 16 slots are shared by all indices, and one large document counts as a batch.
 - [Some searches of real titles](search-indexes-on-real-titles.md#speed), above all phrases with `collapse`. Only four of the 52 slower shapes were profiled.
 - With a stalled node, one run refused 0.9% of searches. A node once left service with no injected fault, and nothing checks that the others can carry its traffic.
 
 ## Lost data, wrong answers and crashes
 
+- A shard stays red with two intact voters if a replacement loses its disk during a voter change (`RepeatedDiskLossScenarioTest`). Untried: removing a superseded voter first.
+- A recovery without its import's files once counted no document, and passed nine repeats. A clash of ports is suspected, and not proven.
 - Pages can repeat or skip a hit when a shard is emptied (`VersionSwitchTest`). The fix changes checkpoints and exports.
 - A stalled alias swap or mapping change still blocks healthy shards.
 - Updates that [return their source](bug-update-source.md) hold about 2 MB for each shard outside any limit.
@@ -44,6 +46,8 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Overload and health
 
+- **P4 is missed** beside a [flood of sloppy phrases](fault-testing.md), as in 0.3.0. The cause is unknown.
+- [Storefront](storefront.md) p99 jumps from 39 ms at 2,500 requests a second to 569 ms at 3,000, with 2 of 12 cores idle.
 - No scenario holds 50 ms in every window. Sale bursts queue for up to 1.7 s, and at ten times its peak a node answers a third of that peak.
 - The cold and slow scenarios have not run on a quiet machine.
 - A flood with the shape of cheap searches gets those refused.
