@@ -62,6 +62,7 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Upgrades
 
+- **`RollingUpgradeIT` failed once**, on product code on which it had passed: a write through a ready node was not acknowledged. The test did not record the response.
 - A roll from 0.3.0 can [delay writes by a second](feature-versions.md#the-roll-as-a-benchmark). No run at half of peak load has reached the finalization.
 - Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps, a second JDK, and the console's panel.
 - The co-occurrence file has no golden, and format 4 has no fixtures.
