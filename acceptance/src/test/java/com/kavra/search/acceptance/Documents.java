@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.client.RestClient;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /** Numbered documents for tests that check which writes an index holds. */
 public final class Documents {
@@ -13,13 +14,18 @@ public final class Documents {
 
   /** Writes the ids from {@code firstId} to before {@code endId}, each with its id as its price. */
   public static void writeRange(RestClient client, String index, int firstId, int endId) {
-    assertThat(tryWriteRange(client, index, firstId, endId))
-        .as("every write was acknowledged")
-        .isTrue();
+    JsonNode response = sendRange(client, index, firstId, endId);
+    assertThat(response.get("errors").asBoolean())
+        .as(() -> "write errors: " + response.findValues("error"))
+        .isFalse();
   }
 
   /** Like {@link #writeRange}, but returns whether every write was acknowledged. */
   public static boolean tryWriteRange(RestClient client, String index, int firstId, int endId) {
+    return !sendRange(client, index, firstId, endId).get("errors").asBoolean();
+  }
+
+  private static JsonNode sendRange(RestClient client, String index, int firstId, int endId) {
     String lines =
         IntStream.range(firstId, endId)
             .mapToObj(
@@ -27,7 +33,7 @@ public final class Documents {
                     "{\"index\":{\"_id\":\"%d\"}}\n{\"title\":\"oak table %x\",\"price\":%d}\n"
                         .formatted(id, id * 2654435761L, id))
             .collect(joining());
-    return !client.post("/" + index + "/_bulk", lines).requireSuccess().get("errors").asBoolean();
+    return client.post("/" + index + "/_bulk", lines).requireSuccess();
   }
 
   /** Returns the number of documents that a text search finds among the ids below {@code endId}. */
