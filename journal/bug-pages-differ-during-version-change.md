@@ -87,9 +87,25 @@ Smaller indices count exactly.
 **Stable and available across a network partition.** A node that cannot reach the builder cannot tell an unchanged schedule from a changed one. Either
 it refuses searches, or no version changes while any node is unreachable, or its scores can differ. We chose the last.
 
-**Stable across the removal of a shard, with today's counters.** An emptied shard takes its count of changes with it. A history in which it rewrote all
-its documents just before, and one in which it changed none, leave the same readable state. A small index must have new statistics in the first,
-so it has them in the second. Scores then move from the version's to the exact ones, which differ only if there were writes since the build. Counts
-that move with their partition would remove this limit, at the cost of a change to checkpoints and exports. Not tried. `pagesAgreeIfAShardIsEmptiedBetweenThem` shows the shift, and is expected to fail.
-
 **Test.** The five cases pass unchanged. `statisticsChangeOnlyAtAWrite` checks random growth, shrinkage and edits under delayed messages.
+
+## A shard that is emptied between two pages
+
+An emptied shard took its count of changes with it. A history in which it had just rewritten all its documents, and one in which it had changed none,
+left the same readable state. A small index needs new statistics in the first, so it got them in the second. The target of a move also counted
+the changes that it copied, so it could pass an activation point long after the writes.
+
+| Option | Verdict |
+|---|---|
+| A count for each partition | It changes checkpoints, exports and every snapshot, and a retired partition still takes its count away. |
+| The cluster map keeps the last count | A search follows a redirect before its map changes, and would see neither. |
+| A sketch of the content in place of counts | Independent of history, but it needs a stored hash of each document. |
+| **The last `Activate` carries the count, and the target reports it under the source's id** | Chosen. Searches already merge counts by their maximum, so reading both shards counts nothing twice. |
+
+From feature version 4 on, a target no longer counts copied changes. A shard reports for at most 16 others. A count that no shard reports still ends
+the version: past that bound, after a recovery, and when a shard's last partition retires, which has no message to carry it.
+
+**Test.** `pagesAgreeIfAShardIsEmptiedBetweenThem` passes with its body unchanged; its fake move now carries the count, as
+`MoveApplierTest.eachTextChangeIsCountedOnceAfterTheLastPartitionHasMoved` shows that a real one does.
+
+The larger entries exposed a fault of `UpgradeScenarioTest`: Jimfs allocates a copy on the disk of its source, so the test's copies of log files filled a node's disk.

@@ -231,6 +231,9 @@ public interface ShardEngine extends AutoCloseable {
   /** Returns the {@code _seq_no} that the next change to {@code partition} gets. */
   long getNextSequenceNumber(PartitionId partition);
 
+  /** Returns the current value of {@link EngineSnapshot#getTextChangeCount}. */
+  long getTextChangeCount();
+
   /** Raises the next {@code _seq_no} of {@code partition} to at least {@code sequenceNumber}. */
   void advanceSequenceNumber(PartitionId partition, long sequenceNumber);
 

@@ -351,7 +351,12 @@ final class MoveDriver {
         || (isFenceQuorumApplied && !isCaughtUp && catchUpFailure != null)) {
       sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
     } else if (isCaughtUp && isFenceQuorumApplied) {
-      sendToTarget(new ShardCommand.Activate(move, changes, getPartitionState().nextGeneration()));
+      sendToTarget(
+          new ShardCommand.Activate(
+              move,
+              changes,
+              getPartitionState().nextGeneration(),
+              source.getStateMachine().listEmptiedShardsForActivation(source.getShardId())));
     } else {
       sendToTarget(new ShardCommand.ApplyChanges(move, changes));
     }

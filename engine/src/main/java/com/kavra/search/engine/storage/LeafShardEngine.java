@@ -490,6 +490,11 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
+  public long getTextChangeCount() {
+    return store.getTextChangeCount();
+  }
+
+  @Override
   public long getNextSequenceNumber(PartitionId partition) {
     PartitionCounters counters = totals.find(partition.toOrdinal());
     return counters == null ? 0 : counters.getNextSequenceNumber();

@@ -391,6 +391,16 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
+  public long getTextChangeCount() {
+    EngineSnapshot snapshot = createSnapshot();
+    try {
+      return snapshot.getTextChangeCount();
+    } finally {
+      snapshot.release();
+    }
+  }
+
+  @Override
   public long getNextSequenceNumber(PartitionId partition) {
     return getPartition(partition).nextSequenceNumber();
   }

@@ -207,7 +207,10 @@ final class UpgradeScenarioTest {
       for (Path file : MoreFiles.fileTraverser().breadthFirst(node.getDataDirectory())) {
         if (file.toString().matches(".*/shard-.*\\.log")) {
           try (FileSystem copies = Jimfs.newFileSystem()) {
-            Files.copy(file, Files.createDirectory(copies.getPath("/log")).resolve("copy.log"));
+            // Files.copy would allocate the copy on the node's own simulated disk.
+            Files.write(
+                Files.createDirectory(copies.getPath("/log")).resolve("copy.log"),
+                Files.readAllBytes(file));
             node.getClusterNode()
                 .getReplicationService()
                 .getStoredCommands(copies.getPath("/"))

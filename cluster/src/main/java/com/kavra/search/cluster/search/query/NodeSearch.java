@@ -298,10 +298,7 @@ final class NodeSearch {
             || documents.size() < merged.result().hits().size())) {
       read.pinSnapshots(Duration.ofMillis(request.leaseMillis()), this);
     }
-    List<ShardProgress> shards = new ArrayList<>(read.getViews().size());
-    for (ShardView view : read.getViews()) {
-      shards.add(ShardProgress.of(view));
-    }
+    List<ShardProgress> shards = ShardProgress.readFromViews(read.getViews());
     return new QueryReply(
         read.getArrivalNanos(), merged, shards, isAnswer ? search.from() : 0, documents);
   }

@@ -1,9 +1,12 @@
 package com.kavra.search.cluster.search.statistics;
 
 import com.kavra.search.cluster.search.serving.ShardView;
+import com.kavra.search.cluster.shard.protocol.EmptiedShard;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.Codec;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * How far a shard's corpus has come. Every search reply carries this, which is how coordinators
@@ -29,12 +32,28 @@ public record ShardProgress(
                   reader.readVarLong(),
                   reader.readBoolean()));
 
-  public static ShardProgress of(ShardView view) {
-    EngineSnapshot engine = view.snapshot().engine();
-    return new ShardProgress(
-        view.shardId(),
-        engine.getTextChangeCount(),
-        engine.getLiveDocumentCount(),
-        view.wholeShard());
+  /**
+   * Returns the progress of the shards of {@code views}, and of those that were emptied into them.
+   */
+  public static List<ShardProgress> readFromViews(List<ShardView> views) {
+    List<ShardProgress> shards = new ArrayList<>(views.size());
+    for (ShardView view : views) {
+      EngineSnapshot engine = view.snapshot().engine();
+      shards.add(
+          new ShardProgress(
+              view.shardId(),
+              engine.getTextChangeCount(),
+              engine.getLiveDocumentCount(),
+              view.wholeShard()));
+      for (EmptiedShard emptied : view.snapshot().emptiedShards()) {
+        shards.add(
+            new ShardProgress(
+                emptied.shardId(),
+                emptied.textChangeCount(),
+                /* documentCount= */ 0,
+                /* wholeShard= */ true));
+      }
+    }
+    return shards;
   }
 }

@@ -26,7 +26,6 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -219,8 +218,7 @@ final class StatisticsReads {
     @Override
     public CompletableFuture<List<ShardProgress>> executeRead(
         ActiveRead read, ReadProgress request) {
-      return CompletableFuture.completedFuture(
-          read.getViews().stream().map(ShardProgress::of).toList());
+      return CompletableFuture.completedFuture(ShardProgress.readFromViews(read.getViews()));
     }
 
     @Override
@@ -272,10 +270,10 @@ final class StatisticsReads {
               largestFieldDocumentCount[0] = Math.max(largestFieldDocumentCount[0], count);
             }
           });
-      ShardProgress progress = ShardProgress.of(view);
+      CorpusState state = CorpusState.of(ShardProgress.readFromViews(List.of(view)));
       return new CorpusSummary(
-          view.wholeShard() ? progress.documentCount() : largestFieldDocumentCount[0],
-          Map.of(view.shardId(), progress.textChangeCount()),
+          view.wholeShard() ? state.documentCount() : largestFieldDocumentCount[0],
+          state.textChangeCounts(),
           builder.build());
     }
   }

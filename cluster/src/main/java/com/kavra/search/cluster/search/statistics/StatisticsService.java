@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.statistics;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
@@ -76,9 +77,10 @@ public final class StatisticsService {
   private void markVersionsOfEmptiedShards(ClusterMap map) {
     ClusterMap previous = lastMap.getAndSet(map);
     for (IndexMetadata index : map.getIndices()) {
-      if (previous.findIndex(index.id()) != null
-          && !getOwningShards(map, index).containsAll(getOwningShards(previous, index))) {
-        store.markChangesHidden(index.id());
+      if (previous.findIndex(index.id()) != null) {
+        store.addEmptiedShards(
+            index.id(),
+            Sets.difference(getOwningShards(previous, index), getOwningShards(map, index)));
       }
     }
   }

@@ -4,8 +4,12 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.kavra.search.cluster.search.statistics.CorpusSummary.Freshness;
 import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.Codec;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The statistics of one index, as one node built them and every node holds them. Thread-safe. */
 public final class StatisticsVersion {
@@ -29,7 +33,7 @@ public final class StatisticsVersion {
   private final long number;
   private final CorpusSummary summary;
   private volatile boolean wasMisleading;
-  private volatile boolean hasHiddenChanges;
+  private final Set<ShardId> emptiedShardIds = ConcurrentHashMap.newKeySet();
 
   StatisticsVersion(IndexId indexId, long number, CorpusSummary summary) {
     this.indexId = indexId;
@@ -51,9 +55,14 @@ public final class StatisticsVersion {
     return value;
   }
 
-  /** Records that this node has seen a shard of the index lose its last partition. */
-  void markChangesHidden() {
-    hasHiddenChanges = true;
+  /** Records that this node has seen {@code shardIds} lose their last partition. */
+  void addEmptiedShards(Set<ShardId> shardIds) {
+    emptiedShardIds.addAll(shardIds);
+  }
+
+  /** Returns whether {@code state} lacks the count of changes of an emptied shard. */
+  boolean hasHiddenChanges(CorpusState state) {
+    return !state.textChangeCounts().keySet().containsAll(emptiedShardIds);
   }
 
   /**
@@ -66,6 +75,7 @@ public final class StatisticsVersion {
     if (wasMisleading && !state.isDocumentCountKnown()) {
       return Freshness.MISLEADING;
     }
+    boolean hasHiddenChanges = hasHiddenChanges(state);
     Freshness freshness = summary.assessFreshness(state, hasHiddenChanges);
     if (freshness == Freshness.DUE
         && servesUntilWrite

@@ -153,8 +153,8 @@ final class VersionExchange {
 
   /** Starts to use the scheduled version if {@code shards} have passed its point. */
   void activateScheduledVersion(IndexId indexId, List<ShardProgress> shards) {
-    ActivationPoint point = store.findActivationPoint(indexId);
-    if (point != null && point.isPassed(shards)) {
+    ActivationPoint point = store.findPassedActivationPoint(indexId, shards);
+    if (point != null) {
       activateVersion(indexId, point.versionNumber());
     }
   }

@@ -6,8 +6,11 @@ import com.kavra.search.cluster.search.statistics.ScheduleExchange.VersionId;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -137,15 +140,22 @@ final class VersionStore {
     }
   }
 
+  /** Records that {@code shardIds} have lost their last partition. */
+  synchronized void addEmptiedShards(IndexId indexId, Set<ShardId> shardIds) {
+    streamVersions(getEntry(indexId)).forEach(version -> version.addEmptiedShards(shardIds));
+  }
+
   /**
-   * Records that a shard has lost its last partition. Drops a scheduled version, because only that
-   * shard may have passed its point.
+   * Returns the point of the next version if {@code shards} have passed it, or one that they lack
+   * may have.
    */
-  synchronized void markChangesHidden(IndexId indexId) {
-    Entry entry = getEntry(indexId);
-    Stream.concat(Stream.ofNullable(entry.version), Stream.ofNullable(entry.stagedVersion))
-        .forEach(StatisticsVersion::markChangesHidden);
-    entry.scheduledVersion = null;
+  @Nullable ActivationPoint findPassedActivationPoint(IndexId indexId, List<ShardProgress> shards) {
+    ScheduledVersion scheduled = getEntry(indexId).scheduledVersion;
+    return scheduled != null
+            && (scheduled.point.isPassed(shards)
+                || scheduled.version.hasHiddenChanges(CorpusState.of(shards)))
+        ? scheduled.point
+        : null;
   }
 
   /** Returns the point after which the next version takes effect, if there is such a version. */

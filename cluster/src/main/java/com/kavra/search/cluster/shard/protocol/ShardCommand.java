@@ -223,8 +223,15 @@ public sealed interface ShardCommand {
    * quorum-applied.
    *
    * @param nextGeneration the partition's seal, as in {@link PartitionState}
+   * @param emptiedShards if the source owns no other partition, it and those for which it reported.
+   *     Empty before feature version 4.
    */
-  record Activate(MoveId move, ChangeBatch changes, @Nullable ShardLocation nextGeneration)
+  record Activate(
+      MoveId move,
+      ChangeBatch changes,
+      @Nullable ShardLocation nextGeneration,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<EmptiedShard> emptiedShards)
       implements ChangeCommand {}
 
   /** Ensures that the move never activates, unless it already has. */

@@ -214,6 +214,7 @@ final class MoveApplier {
     MoveId move = request.move();
     if (canApplyChanges(move, request.changes()) && !getState(move).lacksImportedDocuments()) {
       applyChanges(move.partition(), request.changes(), version);
+      metadata.addEmptiedShards(request.emptiedShards());
       putState(
           move,
           getState(move)

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.shard.state;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.kavra.search.cluster.shard.ownership.MoveId;
@@ -11,9 +12,11 @@ import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.ComparisonState;
+import com.kavra.search.cluster.shard.protocol.EmptiedShard;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
@@ -23,9 +26,11 @@ import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardMetadata {
   private static final Codec<StoredFields> STORED_FIELDS_CODEC = Codec.ofRecord(StoredFields.class);
+
+  /** Every search reply lists them. Dropping the oldest costs one build of the statistics. */
+  private static final int MAX_EMPTIED_SHARD_COUNT = 16;
 
   private final SessionTable sessions;
   private final SortedMap<PartitionId, OutgoingMove> outgoingMoves = new TreeMap<>();
@@ -49,6 +57,7 @@ public final class ShardMetadata {
   private volatile ComparisonState comparisonState = ComparisonState.INITIAL;
   private long recoveryNumber;
   private PartitionTable partitions = PartitionTable.EMPTY;
+  private List<EmptiedShard> emptiedShards = List.of();
 
   private record StoredFields(
       IndexSchema schema,
@@ -59,7 +68,9 @@ public final class ShardMetadata {
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<StoredChangePart> changeParts,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<MoveId> movesWithoutFiles,
       // Absent before feature version 4.
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ComparisonState comparisonState) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ComparisonState comparisonState,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<EmptiedShard> emptiedShards) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   private record StoredChangePart(PartitionId partition, byte[] bytes) {}
@@ -217,6 +228,25 @@ public final class ShardMetadata {
     putPartitionStates(Map.of(partition, state));
   }
 
+  /** Returns the shards whose last partition has moved here, the oldest first. */
+  List<EmptiedShard> getEmptiedShards() {
+    return emptiedShards;
+  }
+
+  void addEmptiedShards(List<EmptiedShard> shards) {
+    SequencedMap<ShardId, Long> counts = new LinkedHashMap<>();
+    for (EmptiedShard shard : Iterables.concat(emptiedShards, shards)) {
+      counts.putLast(
+          shard.shardId(),
+          Math.max(shard.textChangeCount(), counts.getOrDefault(shard.shardId(), 0L)));
+    }
+    emptiedShards =
+        counts.entrySet().stream()
+            .skip(Math.max(0, counts.size() - MAX_EMPTIED_SHARD_COUNT))
+            .map(entry -> new EmptiedShard(entry.getKey(), entry.getValue()))
+            .toList();
+  }
+
   void addOutgoingMove(OutgoingMove move) {
     outgoingMoves.put(move.getId().partition(), move);
   }
@@ -251,7 +281,8 @@ public final class ShardMetadata {
                 .map(entry -> new StoredChangePart(entry.getKey(), entry.getValue()))
                 .toList(),
             movesWithoutFiles,
-            comparisonState.equals(ComparisonState.INITIAL) ? null : comparisonState));
+            comparisonState.equals(ComparisonState.INITIAL) ? null : comparisonState,
+            emptiedShards));
     writer.writeList(outgoingMoves.values(), (output, move) -> move.writeTo(output));
   }
 
@@ -263,6 +294,7 @@ public final class ShardMetadata {
         Objects.requireNonNullElse(fields.comparisonState(), ComparisonState.INITIAL);
     metadata.isIndexDeleted = fields.isIndexDeleted();
     metadata.recoveryNumber = fields.recoveryNumber();
+    metadata.emptiedShards = fields.emptiedShards();
     metadata.movesWithoutFiles.addAll(fields.movesWithoutFiles());
     fields.changeParts().forEach(part -> metadata.changeParts.put(part.partition(), part.bytes()));
     SortedMap<PartitionId, PartitionState> states = new TreeMap<>();

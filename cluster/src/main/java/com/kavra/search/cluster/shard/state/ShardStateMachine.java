@@ -3,8 +3,10 @@ package com.kavra.search.cluster.shard.state;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableList;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.cluster.shard.protocol.EmptiedShard;
 import com.kavra.search.cluster.shard.protocol.EntryResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
@@ -13,6 +15,7 @@ import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.CheckpointRequiredException;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.GroupStatus;
@@ -172,6 +175,22 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return content.engine();
   }
 
+  /**
+   * Returns the value of {@link ShardCommand.Activate#emptiedShards} for a fenced partition of this
+   * shard, {@code shardId}.
+   */
+  public List<EmptiedShard> listEmptiedShardsForActivation(ShardId shardId) {
+    ShardMetadata metadata = getMetadata();
+    if (!metadata.getFeatureVersion().isAtLeast(FeatureVersion.V4)
+        || !metadata.getPartitions().getOwnedPartitions().isEmpty()) {
+      return List.of();
+    }
+    return ImmutableList.<EmptiedShard>builder()
+        .addAll(metadata.getEmptiedShards())
+        .add(new EmptiedShard(shardId, getEngine().getTextChangeCount()))
+        .build();
+  }
+
   /** Callable on any thread. */
   public ComparisonApplier getComparisons() {
     return content.commandApplier().getComparisonApplier();
@@ -271,6 +290,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
             metadata.getSchema(),
             metadata.isIndexDeleted(),
             metadata.getPartitions(),
+            metadata.getEmptiedShards(),
             getEngine().createSnapshot()));
     getEngine().setMetadataBytes(metadata.getSessionBytes() + metadata.computeMoveBytes());
     getEngine().setIndexDeleted(metadata.isIndexDeleted());

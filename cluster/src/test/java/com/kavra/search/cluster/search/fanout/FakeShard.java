@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.EmptiedShard;
 import com.kavra.search.cluster.shard.state.ShardSnapshot;
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.DocumentState;
@@ -36,6 +37,7 @@ final class FakeShard {
   long documentCount;
 
   long textChangeCount;
+  final List<EmptiedShard> emptiedShards = new ArrayList<>();
 
   /** The size of all values that have been overwritten. */
   long overwrittenBytes;
@@ -56,7 +58,7 @@ final class FakeShard {
 
   ShardSnapshot acquireSnapshot() {
     openSnapshotCount++;
-    return new ShardSnapshot(0, schema, false, table, new Content());
+    return new ShardSnapshot(0, schema, false, table, List.copyOf(emptiedShards), new Content());
   }
 
   /**

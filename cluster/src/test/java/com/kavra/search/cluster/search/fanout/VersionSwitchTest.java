@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.search.statistics.StatisticsVersion;
+import com.kavra.search.cluster.shard.protocol.EmptiedShard;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -23,12 +24,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replacement of the statistics of an index that is large enough for the old ones to serve. */
 final class VersionSwitchTest {
@@ -164,12 +165,23 @@ final class VersionSwitchTest {
   void versionDoesNotWaitForAWriteThatAnEmptiedShardHasApplied() {
     editDocuments(90_000);
     assertThat(searchOnAllNodesFor10Seconds()).containsOnly(300L);
+
     cluster.shards.get(2).textChangeCount++;
     searcher.tokenCount = 500;
-
-    emptyShard(2);
+    emptyShardWithoutItsCount(2);
 
     assertThat(searchOnAllNodesFor10Seconds()).endsWith(1000L);
+  }
+
+  @Test
+  void writeThatAnEmptiedShardHasAppliedActivatesTheWaitingVersion() {
+    editDocuments(90_000);
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(300L);
+
+    cluster.shards.get(2).textChangeCount++;
+    emptyShard(2);
+
+    assertPagesAgree(600);
   }
 
   @Test
@@ -213,7 +225,6 @@ final class VersionSwitchTest {
   }
 
   @Test
-  @ExpectedToFail("an emptied shard takes its count of changes with it, which ends the version")
   void pagesAgreeIfAShardIsEmptiedBetweenThem() {
     editDocuments(1);
     long firstPageValue = runSearch(lastNode);
@@ -324,6 +335,17 @@ final class VersionSwitchTest {
   }
 
   private void emptyShard(int shardIndex) {
+    cluster
+        .shards
+        .getFirst()
+        .emptiedShards
+        .add(
+            new EmptiedShard(
+                new ShardId(shardIndex), cluster.shards.get(shardIndex).textChangeCount));
+    emptyShardWithoutItsCount(shardIndex);
+  }
+
+  private void emptyShardWithoutItsCount(int shardIndex) {
     cluster.nodes.forEach(ReadNode::receiveMap);
     for (int slot : new int[] {shardIndex, shardIndex + 3}) {
       cluster.startMove(new PartitionId(0, slot), cluster.shards.getFirst()).forEach(Runnable::run);
@@ -365,10 +387,17 @@ final class VersionSwitchTest {
 
   private List<ShardProgress> readProgress() {
     return cluster.map.getRouting(ReadCluster.INDEX_ID).getPartitionsByShard().keySet().stream()
-        .map(
+        .flatMap(
             shardId -> {
               FakeShard shard = cluster.shards.get(shardId.value());
-              return new ShardProgress(shardId, shard.textChangeCount, shard.documentCount, true);
+              return Stream.concat(
+                  Stream.of(
+                      new ShardProgress(shardId, shard.textChangeCount, shard.documentCount, true)),
+                  shard.emptiedShards.stream()
+                      .map(
+                          emptied ->
+                              new ShardProgress(
+                                  emptied.shardId(), emptied.textChangeCount(), 0, true)));
             })
         .toList();
   }

@@ -15,6 +15,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.protocol.ChangeBatch;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult.ImportPhase;
+import com.kavra.search.cluster.shard.protocol.EmptiedShard;
 import com.kavra.search.cluster.shard.protocol.ItemResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
@@ -76,6 +77,20 @@ final class MoveApplierTest {
   }
 
   @Test
+  void eachTextChangeIsCountedOnceAfterTheLastPartitionHasMoved() {
+    importPartition(MOVE, source, target);
+    source.applyWrite(PARTITION, "c", createIndexAction(1));
+
+    cutOver(MOVE, source, target);
+    target.writeCheckpoint();
+    target.restart();
+
+    assertThat(target.getStateMachine().getEngine().getTextChangeCount()).isZero();
+    assertThat(target.getStateMachine().getMetadata().getEmptiedShards())
+        .containsExactly(new EmptiedShard(source.getLocation().shardId(), 3));
+  }
+
+  @Test
   void changeInPartsSurvivesARestartAndAppliesOnlyWhenComplete() {
     importPartition(MOVE, source, target);
     source.applyWrite(PARTITION, "a", createPriceUpdate(2));
@@ -123,7 +138,7 @@ final class MoveApplierTest {
     ShardCommand.Import delayedImport = importPartition(MOVE, source, target);
     source.applyCommand(new ShardCommand.Fence(MOVE));
     ShardCommand delayedActivation =
-        new ShardCommand.Activate(MOVE, source.collectChanges(MOVE, target), null);
+        new ShardCommand.Activate(MOVE, source.collectChanges(MOVE, target), null, List.of());
     target.applyCommand(new ShardCommand.Abort(MOVE));
     target.writeCheckpoint();
     target.restart();
@@ -288,7 +303,10 @@ final class MoveApplierTest {
     from.applyCommand(new ShardCommand.Fence(move));
     to.applyCommand(
         new ShardCommand.Activate(
-            move, from.collectChanges(move, to), from.getState(PARTITION).nextGeneration()));
+            move,
+            from.collectChanges(move, to),
+            from.getState(PARTITION).nextGeneration(),
+            from.getStateMachine().listEmptiedShardsForActivation(from.getLocation().shardId())));
     from.applyCommand(new ShardCommand.Drop(move));
   }
 }

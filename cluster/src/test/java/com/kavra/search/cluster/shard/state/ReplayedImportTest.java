@@ -159,7 +159,10 @@ final class ReplayedImportTest {
         target.applyCommand(importCommand);
         target.applyCommand(
             new ShardCommand.Activate(
-                MOVE, new ChangeBatch(IDS.size(), IDS.size(), new byte[0], schema), null));
+                MOVE,
+                new ChangeBatch(IDS.size(), IDS.size(), new byte[0], schema),
+                null,
+                List.of()));
         target.setWriteSchema(schema);
         target.applyEntry(
             new ShardEntry.Writes(
@@ -204,6 +207,7 @@ final class ReplayedImportTest {
             batch.endSequenceNumber(),
             batch.encodedStates(),
             NEW_SCHEMA),
-        null);
+        null,
+        List.of());
   }
 }

@@ -235,10 +235,15 @@ public final class DocumentStore {
             : Math.max(
                 source.length,
                 current == null || !current.isLive() ? 0 : current.getSourceRecordLength());
+    long previousTextChangeCount = textChangeCount;
     preparer
         .getMemory()
         .runWithMemory(
             sourceBytes, () -> replaceState(key, partitionOrdinal, current, state, entryVersion));
+    if (entryVersion.isAtLeast(FeatureVersion.V4)) {
+      // The source of the move has counted this change.
+      textChangeCount = previousTextChangeCount;
+    }
   }
 
   private void replaceState(
