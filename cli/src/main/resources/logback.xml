@@ -11,6 +11,9 @@
     <neverBlock>true</neverBlock>
     <appender-ref ref="stderr"/>
   </appender>
+  <!-- At DEBUG, the S3 client logs request headers, which hold credentials. -->
+  <logger name="software.amazon.awssdk" level="WARN"/>
+  <logger name="org.apache.hc" level="WARN"/>
   <root level="${KAVRA_LOG_LEVEL:-INFO}">
     <appender-ref ref="event-loop"/>
   </root>

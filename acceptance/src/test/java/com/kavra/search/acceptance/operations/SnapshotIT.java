@@ -210,7 +210,7 @@ final class SnapshotIT {
         400,
         "path.repo");
     assertError(putRepository(client, "link", ""), 400, "path.repo");
-    assertError(client.put("/_snapshot/bad", "{\"type\":\"s3\"}"), 400, "must be fs");
+    assertError(client.put("/_snapshot/bad", "{\"type\":\"hdfs\"}"), 400, "must be fs or s3");
     assertError(
         putRepository(client, "bad", ",\"max_restore_bytes_per_sec\":\"fast\""), 400, "[fast]");
     assertError(client.put("/_snapshot/bad/one", ""), 404, "repository_missing_exception");

@@ -60,7 +60,7 @@ final class SnapshotCoordinator {
     context.commitIfNeeded("fail a restore", SnapshotPlanner::planRestoreFailure);
     Set<String> busyLocations = new HashSet<>();
     for (SnapshotJob job : map.getSnapshotJobs()) {
-      String location = runner.context().roots().normalizeLocation(job.repository());
+      String location = runner.context().repositories().normalizeLocation(job.repository());
       if (job.isActive()) {
         if (busyLocations.add(location)) {
           context.tasks().startTask("repository " + location, () -> runJob(job));

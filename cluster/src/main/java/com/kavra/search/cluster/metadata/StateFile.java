@@ -41,6 +41,14 @@ public record StateFile<T>(Path path, Codec<T> codec) {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + path + ": " + e.getMessage(), e);
     }
+    return decodeValue(codec, content, path.toString());
+  }
+
+  /**
+   * Consumes one value of {@code content}, or throws a {@link CorruptStateException} about {@code
+   * path}.
+   */
+  public static <T> T decodeValue(Codec<T> codec, ByteBuffer content, String path) {
     if (content.remaining() < HEADER_BYTES) {
       throw new CorruptStateException(path + " is truncated");
     }
@@ -73,10 +81,8 @@ public record StateFile<T>(Path path, Codec<T> codec) {
    * Like {@link #replace(Object)}, in a file that releases before {@code requiredVersion} refuse.
    */
   public void replace(T value, FeatureVersion requiredVersion) {
-    int formatVersion =
-        requiredVersion.isAtLeast(FeatureVersion.V4) ? requiredVersion.getNumber() : FORMAT_VERSION;
     try {
-      DurableFiles.writeAtomically(path, encodeContent(value, formatVersion));
+      DurableFiles.writeAtomically(path, encodeValue(codec, value, requiredVersion));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -87,7 +93,7 @@ public record StateFile<T>(Path path, Codec<T> codec) {
    * system's journal and no free space, but a crash can leave the file corrupt.
    */
   public void overwrite(T value) {
-    byte[] content = encodeContent(value, FORMAT_VERSION);
+    byte[] content = encodeValue(codec, value, FeatureVersion.IMPLICIT);
     byte[] blocks = Arrays.copyOf(content, Math.ceilDiv(content.length, BLOCK_BYTES) * BLOCK_BYTES);
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -110,7 +116,11 @@ public record StateFile<T>(Path path, Codec<T> codec) {
     }
   }
 
-  private byte[] encodeContent(T value, int formatVersion) {
+  /** Returns the content of a file that releases before {@code requiredVersion} refuse. */
+  public static <T> byte[] encodeValue(Codec<T> codec, T value, FeatureVersion requiredVersion) {
+    int formatVersion =
+        requiredVersion.isAtLeast(FeatureVersion.V4) ? requiredVersion.getNumber() : FORMAT_VERSION;
+
     byte[] payload = codec.encode(value);
     return ByteBuffer.allocate(HEADER_BYTES + payload.length)
         .putInt(formatVersion)

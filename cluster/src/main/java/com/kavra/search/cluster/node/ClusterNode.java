@@ -30,7 +30,9 @@ import com.kavra.search.cluster.snapshot.RepositoryAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotContext;
 import com.kavra.search.cluster.snapshot.UploadService;
+import com.kavra.search.cluster.snapshot.repository.RepositoryFactory;
 import com.kavra.search.cluster.snapshot.repository.RepositoryRoots;
+import com.kavra.search.cluster.snapshot.store.S3Clients;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
@@ -61,6 +63,7 @@ public final class ClusterNode {
   private final SeedCheck seedCheck;
   private final MapExchange mapSource;
   private final ControllerClient admin;
+  private final S3Clients s3Clients;
   private final RepositoryAdmin repositoryAdmin;
   private final SnapshotAdmin snapshotAdmin;
   private final RecoveryAdmin recoveryAdmin;
@@ -161,9 +164,12 @@ public final class ClusterNode {
     replicas =
         new LocalReplicas(
             environment, resources, replication, metadataReplica, shardService, health);
+    s3Clients = new S3Clients(settings.s3Clients());
     SnapshotContext snapshotContext =
         new SnapshotContext(
-            environment, mapSource, new RepositoryRoots(settings.repositoryRoots()));
+            environment,
+            mapSource,
+            new RepositoryFactory(new RepositoryRoots(settings.repositoryRoots()), s3Clients));
     UploadService.start(snapshotContext, shardService, resources.engineFactory());
     DownloadService.start(snapshotContext, shardService);
     repositoryAdmin = new RepositoryAdmin(snapshotContext, admin);
@@ -304,7 +310,8 @@ public final class ClusterNode {
   public CompletableFuture<Void> stop() {
     return runOptionalStep(LEADERSHIP_TRANSFER_TIMEOUT, this::transferLeaderships)
         .thenCompose(_ -> runOptionalStep(CHECKPOINT_TIMEOUT, replicas::writeCheckpoints))
-        .thenComposeAsync(_ -> membership.stop(), environment.executor());
+        .thenComposeAsync(_ -> membership.stop(), environment.executor())
+        .thenRun(s3Clients::close);
   }
 
   private CompletableFuture<Void> transferLeaderships() {

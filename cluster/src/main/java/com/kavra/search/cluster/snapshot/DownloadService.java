@@ -132,7 +132,9 @@ public final class DownloadService {
                 DurableFiles.createDirectories(directory);
                 FileCopier.checkFreeSpace(
                     Files.getFileStore(directory), StoredFile.sumSizes(request.files()));
-                return context.roots().openRepository(request.job().repository(), stallDetector);
+                return context
+                    .repositories()
+                    .openRepository(request.job().repository(), stallDetector);
               })
           .thenCompose(
               repository ->

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.JobReference;
 import com.kavra.search.cluster.snapshot.repository.PendingSnapshot;
+import com.kavra.search.cluster.snapshot.repository.SnapshotAttempt;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredIndex;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
@@ -17,7 +18,6 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,9 +88,8 @@ public record JobRunner(
             job.repository(),
             repository -> repository.beginSnapshot(job.id(), job.snapshot(), clusterId))
         .thenCompose(
-            attemptDirectory ->
-                confirmJobActive(job)
-                    .thenCompose(_ -> createSnapshot(run, job, create, attemptDirectory)))
+            attempt ->
+                confirmJobActive(job).thenCompose(_ -> createSnapshot(run, job, create, attempt)))
         .exceptionallyCompose(
             failure ->
                 context
@@ -100,9 +99,7 @@ public record JobRunner(
                         isFinished -> isFinished ? completedFuture(null) : failedFuture(failure)));
   }
 
-  /**
-   * A deletion that is requested after this check finds the attempt's directory, and removes it.
-   */
+  /** A deletion that is requested after this check finds the attempt, and aborts it. */
   private CompletableFuture<Void> confirmJobActive(SnapshotJob job) {
     return context
         .mapSource()
@@ -117,7 +114,7 @@ public record JobRunner(
   }
 
   private CompletableFuture<Void> createSnapshot(
-      JobRun run, SnapshotJob job, SnapshotJob.Create create, Path attemptDirectory) {
+      JobRun run, SnapshotJob job, SnapshotJob.Create create, SnapshotAttempt attempt) {
     List<CompletableFuture<StoredIndex>> backups = new ArrayList<>();
     for (int i = 0; i < create.indexIds().size(); i++) {
       IndexMetadata index =
@@ -140,8 +137,7 @@ public record JobRunner(
               return context.runOnRepository(
                   job.repository(),
                   repository ->
-                      repository.commitSnapshot(
-                          attemptDirectory, summary, new SnapshotContent(indices)));
+                      repository.commitSnapshot(attempt, summary, new SnapshotContent(indices)));
             });
   }
 

@@ -4,9 +4,11 @@ import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.Probe;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.model.cluster.RepositoryType;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +51,9 @@ public final class RepositoryAdmin {
           "a repository name must match %s, got [%s]", NAME_SYNTAX, info.name());
     }
     info.validateSettings();
+    if (info.getType() == RepositoryType.S3) {
+      context.getMap().getFeatureVersion().checkSupports(FeatureVersion.V4, "repository type [s3]");
+    }
     return verifyRepository(info).thenCompose(_ -> admin.putRepository(info));
   }
 
@@ -73,16 +78,19 @@ public final class RepositoryAdmin {
                   : ErrorType.INVALID_REPOSITORY.createException(
                       "location [%s] is not a %s that every node shares: %s",
                       info.getLocation(),
-                      info.isReadOnly() ? "repository" : "writable directory",
+                      info.isReadOnly() ? "repository" : "writable repository",
                       error.getMessage());
             });
   }
 
   private CompletableFuture<List<NodeInfo>> checkNewProbe(RepositoryInfo info, String token) {
-    CompletableFuture<List<NodeInfo>> check =
-        context
-            .runOnRepository(info, repository -> repository.writeProbe(token))
-            .thenCompose(_ -> checkNodes(new Probe(info, token)));
+    return context
+        .runOnRepository(info, repository -> repository.writeProbe(token))
+        .thenCompose(_ -> checkAndDeleteProbe(info, token));
+  }
+
+  private CompletableFuture<List<NodeInfo>> checkAndDeleteProbe(RepositoryInfo info, String token) {
+    CompletableFuture<List<NodeInfo>> check = checkNodes(new Probe(info, token));
     return check
         .handle(
             (_, _) -> context.runOnRepository(info, repository -> repository.deleteProbe(token)))

@@ -5,7 +5,7 @@ import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.cluster.snapshot.repository.Repository;
-import com.kavra.search.cluster.snapshot.repository.RepositoryRoots;
+import com.kavra.search.cluster.snapshot.repository.RepositoryFactory;
 import com.kavra.search.cluster.snapshot.repository.StallDetector;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -24,7 +24,7 @@ import java.util.function.Function;
 
 /** What the snapshot code of one node shares. Its futures complete on the control executor. */
 public record SnapshotContext(
-    NodeEnvironment environment, ClusterMapSource mapSource, RepositoryRoots roots) {
+    NodeEnvironment environment, ClusterMapSource mapSource, RepositoryFactory repositories) {
   private static final Duration MESSAGE_TIMEOUT = Duration.ofSeconds(10);
 
   /** A blocking operation on {@code T}. */
@@ -77,7 +77,7 @@ public record SnapshotContext(
         callBlocking(
             environment.fileExecutor(),
             info,
-            _ -> function.apply(roots.openRepository(info, stallDetector)));
+            _ -> function.apply(repositories.openRepository(info, stallDetector)));
     watchForStall(
         stallDetector,
         result,

@@ -89,6 +89,7 @@ public record NodeConfig(
             readNodeDescription(reader, bindHost),
             reader.getAddresses("cluster.seeds"),
             reader.getList("path.repo").stream().map(Path::of).toList(),
+            S3Config.readClients(reader),
             readControllerSettings(reader),
             readReplicationSettings(reader),
             ShardSettings.DEFAULT

@@ -98,6 +98,17 @@ final class PropertyReader {
     return getList(key).stream().map(text -> parseAddress(key, text)).toList();
   }
 
+  /**
+   * Returns each {@code NAME} for which a key starts with {@code prefix}, {@code NAME} and a dot.
+   */
+  List<String> listGroupNames(String prefix) {
+    return properties.keySet().stream()
+        .filter(key -> key.startsWith(prefix) && key.indexOf('.', prefix.length()) > 0)
+        .map(key -> key.substring(prefix.length(), key.indexOf('.', prefix.length())))
+        .distinct()
+        .toList();
+  }
+
   /** Throws if the properties hold a key that no getter was asked for, such as a misspelt one. */
   void rejectUnreadKeys() {
     List<String> unknownKeys =

@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -187,6 +188,7 @@ public final class SimulatedNode {
                 description,
                 seeds,
                 List.of(cluster.getSharedDirectory()),
+                Map.of(),
                 settings.controller(),
                 settings.replication(),
                 settings.shard(),

@@ -1,14 +1,11 @@
 package com.kavra.search.cluster.snapshot.repository;
 
 import com.kavra.search.cluster.metadata.CorruptStateException;
+import com.kavra.search.cluster.snapshot.store.BlobInfo;
+import com.kavra.search.cluster.snapshot.store.UploadResource;
 import java.io.IOException;
-import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +22,7 @@ final class BlobCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobCollector.class);
 
   private final Repository repository;
-  private final Set<String> usedPinNames = new HashSet<>();
+  private final Set<String> usedPaths = new HashSet<>();
   private final Set<String> runningSnapshotIds = new HashSet<>();
 
   /**
@@ -40,42 +37,51 @@ final class BlobCollector {
   }
 
   void deleteUnusedBlobs() throws IOException {
-    Path blobsDirectory = repository.getBlobsDirectory();
-    Map<String, List<String>> keysByUploader = new LinkedHashMap<>();
-    for (String uploaderId : repository.listNames(blobsDirectory)) {
-      keysByUploader.put(
-          uploaderId, repository.listNamesIfPresent(blobsDirectory.resolve(uploaderId)));
-    }
+    List<UploadResource> resources = repository.store.listUploadResources(RepositoryPaths.BLOBS);
+    List<BlobInfo> blobs = repository.store.listBlobs(RepositoryPaths.BLOBS);
     Listing listing;
     do {
       listing = listSnapshots();
       addReferences(listing);
     } while (!listing.equals(listSnapshots()));
-    keysByUploader.keySet().removeAll(runningSnapshotIds);
-    for (Map.Entry<String, List<String>> entry : keysByUploader.entrySet()) {
-      deleteBlobsOfUploader(entry.getKey(), entry.getValue());
+    for (BlobInfo blob : blobs) {
+      if (!isUploaderRunning(blob.path())
+          && !usedPaths.contains(blob.path())
+          && blob.modifiedEpochMillis() > newestDamagedEpochMillis) {
+        repository.store.deleteBlob(blob.path());
+      }
+    }
+    for (UploadResource resource : resources) {
+      if (!isUploaderRunning(resource.path())) {
+        resource.releaseAction().close();
+      }
     }
   }
 
+  private boolean isUploaderRunning(String path) {
+    return runningSnapshotIds.contains(RepositoryPaths.getSnapshotId(path));
+  }
+
+  /** A snapshot is finished before it stops being pending, so this order misses none. */
   private Listing listSnapshots() throws IOException {
-    return new Listing(
-        repository.listNames(repository.getPendingDirectory()),
-        repository.listNames(repository.getSnapshotsDirectory()));
+    return new Listing(repository.catalog.listPendingIds(), repository.catalog.listFinishedIds());
   }
 
   private void addReferences(Listing listing) throws IOException {
     runningSnapshotIds.addAll(listing.pendingIds());
     for (String snapshotId : listing.pendingIds()) {
-      usedPinNames.addAll(
-          repository.listNamesIfPresent(repository.getPendingDirectory().resolve(snapshotId)));
+      repository
+          .store
+          .listBlobs(RepositoryPaths.joinPath(RepositoryPaths.PENDING, snapshotId))
+          .forEach(pin -> usedPaths.add(RepositoryPaths.getPinnedBlobPath(pin.path())));
     }
     for (String snapshotId : listing.finishedIds()) {
       try {
         repository
             .readContent(snapshotId)
             .streamFiles()
-            .forEach(
-                file -> usedPinNames.add(Repository.getPinName(file.uploaderId(), file.key())));
+            .map(RepositoryPaths::getBlobPath)
+            .forEach(usedPaths::add);
       } catch (CorruptStateException e) {
         LOGGER.warn(
             "Keeping every blob older than snapshot [{}] until that is deleted: {}",
@@ -83,25 +89,8 @@ final class BlobCollector {
             e.getMessage());
         newestDamagedEpochMillis =
             Math.max(
-                newestDamagedEpochMillis,
-                repository.readModification(
-                    repository.getSnapshotsDirectory().resolve(snapshotId)));
+                newestDamagedEpochMillis, repository.catalog.readCommitEpochMillis(snapshotId));
       }
-    }
-  }
-
-  private void deleteBlobsOfUploader(String uploaderId, List<String> keys) throws IOException {
-    for (String key : keys) {
-      Path blob = repository.getBlobPath(uploaderId, key);
-      if (!usedPinNames.contains(Repository.getPinName(uploaderId, key))
-          && repository.readModification(blob) > newestDamagedEpochMillis) {
-        Files.deleteIfExists(blob);
-      }
-    }
-    try {
-      Files.deleteIfExists(repository.getBlobsDirectory().resolve(uploaderId));
-    } catch (DirectoryNotEmptyException _) {
-      // A blob is in use, or an aborted upload is still ending. A later deletion removes it.
     }
   }
 }

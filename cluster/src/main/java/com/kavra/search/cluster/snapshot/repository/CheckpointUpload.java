@@ -7,14 +7,12 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.engine.EngineFactory;
-import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,8 +73,8 @@ public final class CheckpointUpload {
     }
     stallDetector.startStep(sizeBytes);
     engineFactory.verifyCheckpointFile(checkpoint, fileName);
-    Path blob = repository.getBlobPath(snapshotId, key);
-    if (Files.exists(blob)) {
+    String blobPath = RepositoryPaths.joinPath(RepositoryPaths.BLOBS, snapshotId, key);
+    if (repository.store.hasBlob(blobPath)) {
       stallDetector.startStep(sizeBytes);
       int checksum = MoreFiles.asByteSource(source).hash(Hashing.crc32c()).asInt();
       StoredFile earlierCopy = new StoredFile(fileName, snapshotId, key, sizeBytes, checksum);
@@ -84,15 +82,14 @@ public final class CheckpointUpload {
         return earlierCopy;
       }
     }
-    return new StoredFile(
-        fileName, snapshotId, key, sizeBytes, writeBlob(source, blob, stallDetector));
+    int checksum = copier.uploadFile(source, repository.store, blobPath, stallDetector);
+    return new StoredFile(fileName, snapshotId, key, sizeBytes, checksum);
   }
 
   /** A deletion that removes the base snapshot after this check finds the pin. */
   private boolean tryPinBlob(SharedFile shared) throws IOException {
-    String pinName = Repository.getPinName(shared.file().uploaderId(), shared.file().key());
-    Files.write(repository.getPendingDirectory().resolve(snapshotId).resolve(pinName), new byte[0]);
-    return repository.isFinished(shared.baseSnapshotId());
+    repository.store.writeMarker(RepositoryPaths.getPinPath(snapshotId, shared.file()));
+    return repository.catalog.isFinished(shared.baseSnapshotId());
   }
 
   private boolean isBlobIntact(StoredFile file, StallDetector stallDetector) {
@@ -114,7 +111,7 @@ public final class CheckpointUpload {
           .streamFiles()
           .forEach(
               file -> sharedFilesByKey.putIfAbsent(file.key(), new SharedFile(summary.id(), file)));
-    } catch (CorruptStateException | UncheckedIOException e) {
+    } catch (CorruptStateException | IOException | UncheckedIOException e) {
       LOGGER.warn("Sharing no file with snapshot [{}]: {}", summary.name(), e.getMessage());
     }
   }
@@ -126,16 +123,5 @@ public final class CheckpointUpload {
             ? MoreFiles.asByteSource(checkpoint.resolve(fileName))
             : ByteSource.wrap(fileId.getBytes(UTF_8));
     return identity.hash(Hashing.sha256()).toString();
-  }
-
-  private int writeBlob(Path source, Path blob, StallDetector stallDetector) throws IOException {
-    Path partial = blob.resolveSibling(UUID.randomUUID() + ".partial");
-    try {
-      int checksum = copier.uploadFile(source, partial, stallDetector);
-      DurableFiles.renameDurably(partial, blob);
-      return checksum;
-    } finally {
-      Files.deleteIfExists(partial);
-    }
   }
 }

@@ -1,28 +1,22 @@
 package com.kavra.search.cluster.snapshot.repository;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.kavra.search.cluster.snapshot.store.BlobStore;
+import com.kavra.search.cluster.snapshot.store.FileBlobStore;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.raft.RaftSettings;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 
 /** Copies files at a limited rate, and counts the bytes. Thread-safe. */
 public final class FileCopier {
-  private static final int MIN_CHUNK_BYTES = 1 << 10;
-  private static final int MAX_CHUNK_BYTES = 1 << 20;
-
-  /** Dirty data is flushed this often, so that the final fsync does not stall the logs' fsyncs. */
-  private static final long SYNC_INTERVAL_BYTES = 8L << 20;
-
   /** A download leaves this much free: an eighth more than the logs need to accept writes. */
   private static final long MIN_FREE_BYTES =
       RaftSettings.DEFAULT.storage().minFreeDiskBytes() * 9 / 8;
@@ -32,12 +26,6 @@ public final class FileCopier {
   private final AtomicLong copiedBytes = new AtomicLong();
   private final AtomicInteger copiedFileCount = new AtomicInteger();
   private volatile boolean isCancelled;
-
-  /** Receives each chunk of a file, and its offset. */
-  @FunctionalInterface
-  private interface ChunkConsumer {
-    void acceptChunk(ByteBuffer chunk, long offset) throws IOException;
-  }
 
   /** Both limiters issue one permit for each byte. */
   public FileCopier(RateLimiter copyLimiter, RateLimiter verificationLimiter) {
@@ -64,24 +52,36 @@ public final class FileCopier {
     }
   }
 
-  /** Writes and syncs {@code target}, and returns the CRC-32C of its bytes. Blocks. */
-  int uploadFile(Path source, Path target, StallDetector stallDetector) throws IOException {
-    return copyFile(source, target, stallDetector, (_, _) -> {});
+  /** Copies a file to the blob {@code path}, and returns the CRC-32C of its bytes. Blocks. */
+  int uploadFile(Path source, BlobStore store, String path, StallDetector stallDetector)
+      throws IOException {
+    CopyMeter meter =
+        startMeter(copyLimiter, stallDetector, (_, length) -> copiedBytes.addAndGet(length));
+    try (FileChannel input = FileChannel.open(source)) {
+      store.writeBlob(path, meter.createSource(input));
+    }
+    copiedFileCount.incrementAndGet();
+    return meter.getChecksum();
   }
 
   /** Copies a blob into {@code directory}, and throws unless it has its checksum. Blocks. */
   public void downloadFile(
       Repository repository, StoredFile file, Path directory, StallDetector stallDetector)
       throws IOException {
-    Path blob = repository.getBlobPath(file.uploaderId(), file.key());
     FileStore disk = Files.getFileStore(directory);
-    int checksum =
-        copyFile(
-            blob,
-            directory.resolve(file.name()),
+    CopyMeter meter =
+        startMeter(
+            copyLimiter,
             stallDetector,
-            (_, offset) -> checkFreeSpace(disk, file.sizeBytes() - offset));
-    checkBlob(blob, file, checksum);
+            (offset, length) -> {
+              checkFreeSpace(disk, file.sizeBytes() - offset);
+              copiedBytes.addAndGet(length);
+            });
+    try (InputStream blob = repository.store.openBlob(RepositoryPaths.getBlobPath(file))) {
+      FileBlobStore.copyToNewFile(meter.wrapStream(blob), directory.resolve(file.name()));
+    }
+    copiedFileCount.incrementAndGet();
+    checkBlob(repository, file, meter);
   }
 
   /** Throws if {@code requiredBytes} more would leave the logs on {@code disk} too little space. */
@@ -98,66 +98,32 @@ public final class FileCopier {
   /** Reads a blob, and throws unless it has its checksum. Blocks. */
   void verifyBlob(Repository repository, StoredFile file, StallDetector stallDetector)
       throws IOException {
-    Path blob = repository.getBlobPath(file.uploaderId(), file.key());
-    checkBlob(blob, file, readChunks(blob, verificationLimiter, stallDetector, (_, _) -> {}));
+    CopyMeter meter = startMeter(verificationLimiter, stallDetector, (_, _) -> {});
+    try (InputStream blob = repository.store.openBlob(RepositoryPaths.getBlobPath(file))) {
+      meter.wrapStream(blob).transferTo(OutputStream.nullOutputStream());
+    }
+    checkBlob(repository, file, meter);
   }
 
-  private static void checkBlob(Path blob, StoredFile file, int checksum) throws IOException {
-    if (checksum != file.checksum() || Files.size(blob) != file.sizeBytes()) {
-      throw new IOException(blob + " fails its checksum");
+  private static void checkBlob(Repository repository, StoredFile file, CopyMeter meter)
+      throws IOException {
+    if (meter.getChecksum() != file.checksum() || meter.getByteCount() != file.sizeBytes()) {
+      throw new IOException(
+          repository.store.formatLocation(RepositoryPaths.getBlobPath(file))
+              + " fails its checksum");
     }
   }
 
-  private int copyFile(
-      Path source, Path target, StallDetector stallDetector, ChunkConsumer precondition)
-      throws IOException {
+  private CopyMeter startMeter(
+      RateLimiter rateLimiter, StallDetector stallDetector, CopyMeter.ChunkListener listener) {
     checkNotCancelled();
     stallDetector.recordProgress();
-    try (FileChannel output =
-        FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      int checksum =
-          readChunks(
-              source,
-              copyLimiter,
-              stallDetector,
-              (chunk, offset) -> {
-                precondition.acceptChunk(chunk, offset);
-                int length = chunk.remaining();
-                DurableFiles.writeFully(output, chunk, offset);
-                copiedBytes.addAndGet(length);
-                if ((offset + length) / SYNC_INTERVAL_BYTES > offset / SYNC_INTERVAL_BYTES) {
-                  output.force(/* metaData= */ false);
-                }
-              });
-      output.force(/* metaData= */ true);
-      copiedFileCount.incrementAndGet();
-      return checksum;
-    }
-  }
-
-  /** Passes the bytes of {@code source} to {@code consumer}, and returns their CRC-32C. */
-  private int readChunks(
-      Path source, RateLimiter rateLimiter, StallDetector stallDetector, ChunkConsumer consumer)
-      throws IOException {
-    stallDetector.recordProgress();
-    CRC32C checksum = new CRC32C();
-    try (FileChannel input = FileChannel.open(source)) {
-      // At most a tenth of a second of data, so that a slow copy notices its cancellation.
-      long chunkBytes = Math.min(input.size(), (long) (rateLimiter.getRate() / 10));
-      ByteBuffer buffer =
-          ByteBuffer.allocate(Math.clamp(chunkBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
-      long offset = 0;
-      while (input.read(buffer.clear()) > 0) {
-        int length = buffer.flip().limit();
-        stallDetector.suspendTimeout();
-        rateLimiter.acquire(length);
-        stallDetector.recordProgress();
-        checkNotCancelled();
-        checksum.update(buffer.array(), 0, length);
-        consumer.acceptChunk(buffer, offset);
-        offset += length;
-      }
-    }
-    return (int) checksum.getValue();
+    return new CopyMeter(
+        rateLimiter,
+        stallDetector,
+        (offset, length) -> {
+          checkNotCancelled();
+          listener.acceptChunk(offset, length);
+        });
   }
 }

@@ -1,7 +1,9 @@
 package com.kavra.search.cluster.snapshot.repository;
 
+import com.kavra.search.cluster.snapshot.store.BlobInfo;
 import com.kavra.search.model.cluster.ClusterMap;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * A snapshot that has a directory in {@code kavra-pending}.
@@ -19,5 +21,15 @@ public record PendingSnapshot(String id, boolean isOwn, long modifiedEpochMillis
         && (isOwn
             || map.findSnapshotJob(id) != null
             || nowEpochMillis - modifiedEpochMillis > FOREIGN_IDLE_TIMEOUT.toMillis());
+  }
+
+  /** Returns this snapshot with a modification time that also covers {@code blobs}. */
+  PendingSnapshot withModifications(List<BlobInfo> blobs) {
+    return new PendingSnapshot(
+        id,
+        isOwn,
+        blobs.stream()
+            .mapToLong(BlobInfo::modifiedEpochMillis)
+            .reduce(modifiedEpochMillis, Math::max));
   }
 }

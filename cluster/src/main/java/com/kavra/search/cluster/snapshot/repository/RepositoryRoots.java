@@ -11,15 +11,14 @@ import java.util.List;
 /** The directories of {@code path.repo}, outside which a node opens no repository. */
 public record RepositoryRoots(List<Path> directories) {
 
-  /** Returns a repository's files. A relative location is under the first root. Blocks. */
-  public Repository openRepository(RepositoryInfo info, StallDetector stallDetector)
-      throws IOException {
+  /** Returns the directory of a repository. A relative location is under the first root. Blocks. */
+  Path resolveDirectory(RepositoryInfo info) throws IOException {
     String location = info.getLocation();
     if (!directories.isEmpty() && location.indexOf(0) < 0) {
       Path path = resolveLinks(directories.getFirst().resolve(location));
       for (Path root : directories) {
         if (path.startsWith(resolveLinks(root))) {
-          return new Repository(path, stallDetector);
+          return path;
         }
       }
     }
@@ -29,7 +28,7 @@ public record RepositoryRoots(List<Path> directories) {
   }
 
   /** Returns the same string for all spellings of a location. It follows no symbolic link. */
-  public String normalizeLocation(RepositoryInfo info) {
+  String normalizeLocation(RepositoryInfo info) {
     return directories.isEmpty()
         ? info.getLocation()
         : directories

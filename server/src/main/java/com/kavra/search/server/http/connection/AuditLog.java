@@ -16,6 +16,7 @@ import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,11 @@ final class AuditLog {
    * A caller that is no administrator must not be able to fill the disk. There is one for each key.
    */
   private static final Map<Caller, RateLimiter> REFUSAL_LIMITERS = new ConcurrentHashMap<>();
+
+  /** Other engines take S3 credentials in a request, as settings or in the endpoint's URL. */
+  private static final Pattern CREDENTIALS =
+      Pattern.compile(
+          "(?i)((?:access_?key|secret_?key|session_?token|endpoint)\\w*\"\\s*:\\s*\")[^\"]*");
 
   private AuditLog() {}
 
@@ -70,7 +76,10 @@ final class AuditLog {
 
   static void logRequest(RequestHead head, Channel channel, byte[] body) {
     String text = new String(body, 0, Math.min(body.length, MAX_BODY_BYTES), UTF_8);
-    LOGGER.info("Received {} body={}", describeRequest(head, channel), quoteText(text));
+    LOGGER.info(
+        "Received {} body={}",
+        describeRequest(head, channel),
+        quoteText(CREDENTIALS.matcher(text).replaceAll("$1[omitted]")));
   }
 
   static void logResponse(RequestHead head, Channel channel, int status) {

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.snapshot.RepositoryAdmin;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.model.cluster.RepositoryType;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.server.http.RestRequest;
@@ -85,10 +86,7 @@ public record RepositoryEndpoints(ClusterMapSource mapSource, RepositoryAdmin ad
         default -> throw JsonCursor.rejectField("repository", field);
       }
     }
-    if (!JsonCursor.require(type, "repository", "type").equals("fs")) {
-      throw ErrorType.INVALID_REPOSITORY.createException(
-          "repository [type] must be fs, got [%s]", type);
-    }
+    RepositoryType.parseName(JsonCursor.require(type, "repository", "type")).checkKeys(settings);
     return settings;
   }
 
@@ -105,7 +103,9 @@ public record RepositoryEndpoints(ClusterMapSource mapSource, RepositoryAdmin ad
                   repository
                       .settings()
                       .forEach(
-                          body.putObject(repository.name()).put("type", "fs").putObject("settings")
+                          body.putObject(repository.name())
+                                  .put("type", repository.getType().getName())
+                                  .putObject("settings")
                               ::put);
                 }
               }

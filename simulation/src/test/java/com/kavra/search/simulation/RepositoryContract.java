@@ -3,11 +3,13 @@ package com.kavra.search.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.kavra.search.cluster.snapshot.repository.CheckpointUpload;
 import com.kavra.search.cluster.snapshot.repository.FileCopier;
 import com.kavra.search.cluster.snapshot.repository.PendingSnapshot;
 import com.kavra.search.cluster.snapshot.repository.Repository;
+import com.kavra.search.cluster.snapshot.repository.SnapshotAttempt;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredIndex;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
@@ -22,7 +24,6 @@ import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.simulation.engine.MemoryEngineFactory;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -36,8 +37,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operations of a deposed controller or of a second cluster, at chosen steps of another one. */
-final class RepositoryTest {
-  private static final long CLUSTER_ID = 1;
+abstract class RepositoryContract {
+  static final long CLUSTER_ID = 1;
   private static final long OTHER_CLUSTER_ID = 2;
 
   private final FileCopier copier =
@@ -53,11 +54,14 @@ final class RepositoryTest {
           Mapping.EMPTY);
 
   @TempDir Path directory;
-  private Repository repository;
+  Repository repository;
+
+  /** Returns an empty repository. */
+  abstract Repository openRepository();
 
   @BeforeEach
   void createRepositoryAndCheckpoint() throws IOException {
-    repository = new Repository(directory.resolve("repository"), new StallDetector());
+    repository = openRepository();
     repository.writeProbe("token");
     try (ShardEngine engine =
         engineFactory.open(
@@ -68,26 +72,29 @@ final class RepositoryTest {
 
   @Test
   void lateCommitDoesNotReplaceTheFinishedSnapshot() throws IOException {
-    Path deposedAttempt = repository.beginSnapshot("a", "name-a", CLUSTER_ID);
-    try (OutputStream openFile = Files.newOutputStream(deposedAttempt.resolve("content.tmp"))) {
-      createSnapshot("a");
-      openFile.write(new byte[100]);
-    }
+    SnapshotAttempt deposedAttempt = repository.beginSnapshot("a", "name-a", CLUSTER_ID);
+    createSnapshot("a");
 
-    assertThatThrownBy(() -> commitSnapshot(deposedAttempt, "a", new SnapshotContent(List.of())))
-        .hasRootCauseInstanceOf(NoSuchFileException.class);
+    // The deposed controller has paused after its check of the name.
+    assertThatThrownBy(
+            () ->
+                deposedAttempt.commitSnapshot(
+                    repository.listSnapshots().getFirst(), new SnapshotContent(List.of())))
+        .extracting(Throwables::getRootCause)
+        .isInstanceOf(NoSuchFileException.class);
     assertRestorable("a");
   }
 
   @Test
   void lateCommitDoesNotReviveADeletedSnapshot() throws IOException {
-    Path deposedAttempt = repository.beginSnapshot("a", "name-a", CLUSTER_ID);
+    SnapshotAttempt deposedAttempt = repository.beginSnapshot("a", "name-a", CLUSTER_ID);
     createSnapshot("a");
     repository.deleteSnapshots(List.of("a"), List.of());
     repository.beginSnapshot("a", "name-a", CLUSTER_ID);
 
     assertThatThrownBy(() -> commitSnapshot(deposedAttempt, "a", new SnapshotContent(List.of())))
-        .hasRootCauseInstanceOf(NoSuchFileException.class);
+        .extracting(Throwables::getRootCause)
+        .isInstanceOf(NoSuchFileException.class);
     assertThat(repository.listSnapshots()).isEmpty();
   }
 
@@ -97,7 +104,7 @@ final class RepositoryTest {
     if (isBlobShared) {
       createSnapshot("a");
     }
-    Path attempt = repository.beginSnapshot("b", "name-b", OTHER_CLUSTER_ID);
+    SnapshotAttempt attempt = repository.beginSnapshot("b", "name-b", OTHER_CLUSTER_ID);
     SnapshotContent content = uploadCheckpoint("b");
 
     repository.deleteSnapshots(List.of("a"), List.of());
@@ -106,6 +113,27 @@ final class RepositoryTest {
     assertThat(content.streamFiles().map(StoredFile::uploaderId))
         .containsExactly(isBlobShared ? "a" : "b");
     assertRestorable("b");
+  }
+
+  @Test
+  void abortedSnapshotCannotBeCommitted() throws IOException {
+    SnapshotAttempt attempt = repository.beginSnapshot("a", "name-a", CLUSTER_ID);
+    repository.deleteSnapshots(List.of(), List.of("a"));
+
+    assertThatThrownBy(() -> commitSnapshot(attempt, "a", new SnapshotContent(List.of())))
+        .extracting(Throwables::getRootCause)
+        .isInstanceOf(NoSuchFileException.class);
+    assertThat(repository.listSnapshots()).isEmpty();
+  }
+
+  @Test
+  void lateAttemptDoesNotFenceAnEarlierOne() throws IOException {
+    SnapshotAttempt attempt = repository.beginSnapshot("a", "name-a", CLUSTER_ID);
+    repository.beginSnapshot("a", "name-a", CLUSTER_ID);
+
+    commitSnapshot(attempt, "a", uploadCheckpoint("a"));
+
+    assertRestorable("a");
   }
 
   /** Otherwise it could reuse a blob that a paused deletion is about to remove. */
@@ -137,12 +165,12 @@ final class RepositoryTest {
         .toList();
   }
 
-  private void createSnapshot(String id) throws IOException {
+  void createSnapshot(String id) throws IOException {
     commitSnapshot(
         repository.beginSnapshot(id, "name-" + id, CLUSTER_ID), id, uploadCheckpoint(id));
   }
 
-  private SnapshotContent uploadCheckpoint(String id) throws IOException {
+  SnapshotContent uploadCheckpoint(String id) throws IOException {
     StoredFile file =
         new CheckpointUpload(
                 repository,
@@ -157,15 +185,17 @@ final class RepositoryTest {
             new StoredIndex(index, List.of(new StoredShard(List.of(), List.of(), List.of(file))))));
   }
 
-  private void commitSnapshot(Path attempt, String id, SnapshotContent content) throws IOException {
+  void commitSnapshot(SnapshotAttempt attempt, String id, SnapshotContent content)
+      throws IOException {
     repository.commitSnapshot(
         attempt,
         new SnapshotSummary("name-" + id, id, List.of(index.name()), 1, 0, 0, null),
         content);
   }
 
-  private void assertRestorable(String id) throws IOException {
+  void assertRestorable(String id) throws IOException {
     StoredFile file = repository.readContent(id).streamFiles().findFirst().orElseThrow();
+    Files.deleteIfExists(directory.resolve("content"));
     copier.downloadFile(repository, file, directory, new StallDetector());
     assertThat(directory.resolve("content"))
         .hasSameBinaryContentAs(directory.resolve("checkpoint/content"));

@@ -1,0 +1,11 @@
+package com.kavra.search.cluster.snapshot.store;
+
+import java.io.InputStream;
+
+/** The bytes of an upload. A store reads them in order, and a retry reads a range again. */
+public interface BlobSource {
+  long getSizeBytes();
+
+  /** Returns a stream that needs no closing. */
+  InputStream openRange(long offset, long length);
+}

@@ -1,0 +1,270 @@
+package com.kavra.search.cluster.snapshot.store;
+
+import com.kavra.search.model.cluster.RepositoryInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Blobs as the objects under one prefix of an S3 bucket. Every request may be sent repeatedly. */
+public final class S3BlobStore implements BlobStore {
+  private static final int MAX_PART_COUNT = 10_000;
+  private static final int PAGE_KEY_COUNT = 1000;
+  private static final int NOT_FOUND = 404;
+  private static final int PRECONDITION_FAILED = 412;
+
+  /** A socket has no write timeout, so this frees a thread whose peer has stopped reading. */
+  private static final AwsRequestOverrideConfiguration UPLOAD_TIMEOUT =
+      AwsRequestOverrideConfiguration.builder().apiCallAttemptTimeout(Duration.ofHours(1)).build();
+
+  private final S3Client client;
+  private final String bucket;
+  private final String keyPrefix;
+  private final long minPartBytes;
+  private final Runnable progressListener;
+
+  /** The state of an object, for a conditional write. */
+  public record ObjectVersion(String entityTag, long sizeBytes) {}
+
+  S3BlobStore(S3Client client, RepositoryInfo repository, Runnable progressListener) {
+    this.client = client;
+    this.progressListener = progressListener;
+    bucket = repository.getBucket();
+    keyPrefix = repository.getKeyPrefix();
+    minPartBytes = repository.getPartBytes();
+  }
+
+  @Override
+  public String formatLocation(String path) {
+    return "s3://" + bucket + "/" + keyPrefix + path;
+  }
+
+  @Override
+  public List<BlobInfo> listBlobs(String directory) throws IOException {
+    List<BlobInfo> blobs = new ArrayList<>();
+    var pages =
+        client
+            .listObjectsV2Paginator(
+                request ->
+                    request
+                        .bucket(bucket)
+                        .maxKeys(PAGE_KEY_COUNT)
+                        .prefix(keyPrefix + directory + "/"))
+            .iterator();
+    while (pages.hasNext()) {
+      for (var object : callService(directory, pages::next).contents()) {
+        blobs.add(
+            new BlobInfo(
+                getPath(object.key()), object.size(), object.lastModified().toEpochMilli()));
+      }
+    }
+    blobs.sort(Comparator.comparing(BlobInfo::path));
+    return blobs;
+  }
+
+  @Override
+  public List<UploadResource> listUploadResources(String directory) throws IOException {
+    var uploads =
+        client
+            .listMultipartUploadsPaginator(
+                request -> request.bucket(bucket).prefix(keyPrefix + directory + "/"))
+            .uploads();
+    List<UploadResource> resources = new ArrayList<>();
+    for (var upload : callService(directory, () -> uploads.stream().toList())) {
+      String path = getPath(upload.key());
+      resources.add(new UploadResource(path, () -> abortUpload(path, upload.uploadId())));
+    }
+    return resources;
+  }
+
+  @Override
+  public boolean hasBlob(String path) throws IOException {
+    return findVersion(path).isPresent();
+  }
+
+  public Optional<ObjectVersion> findVersion(String path) throws IOException {
+    try {
+      var response =
+          callService(
+              path,
+              () -> client.headObject(request -> request.bucket(bucket).key(keyPrefix + path)));
+      return Optional.of(new ObjectVersion(response.eTag(), response.contentLength()));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public InputStream openBlob(String path) throws IOException {
+    return new ResumingInputStream(
+        offset ->
+            callService(
+                path,
+                () ->
+                    client.getObject(
+                        request ->
+                            request
+                                .bucket(bucket)
+                                .key(keyPrefix + path)
+                                .range(offset == 0 ? null : "bytes=" + offset + "-"))));
+  }
+
+  /** Returns up to {@code maxLength} bytes from the start of a blob that is not empty. */
+  public byte[] readPrefix(String path, int maxLength) throws IOException {
+    return callService(
+            path,
+            () ->
+                client.getObjectAsBytes(
+                    request ->
+                        request
+                            .bucket(bucket)
+                            .key(keyPrefix + path)
+                            .range("bytes=0-" + (maxLength - 1))))
+        .asByteArrayUnsafe();
+  }
+
+  @Override
+  public void writeMarker(String path) throws IOException {
+    callService(path, () -> client.putObject(preparePut(path).build(), RequestBody.empty()));
+  }
+
+  /**
+   * Writes a blob if it has {@code expectedEntityTag}, or is absent if that is null.
+   *
+   * @return false if the condition failed, which it also does in the retry of a successful write
+   */
+  public boolean compareAndWrite(String path, @Nullable String expectedEntityTag, byte[] content)
+      throws IOException {
+    PutObjectRequest request =
+        preparePut(path)
+            .ifMatch(expectedEntityTag)
+            .ifNoneMatch(expectedEntityTag == null ? "*" : null)
+            .build();
+    return callService(
+        path,
+        () -> {
+          try {
+            client.putObject(request, RequestBody.fromBytes(content));
+            return true;
+          } catch (S3Exception e) {
+            if (e.statusCode() == PRECONDITION_FAILED
+                || (e.statusCode() == NOT_FOUND && expectedEntityTag != null)) {
+              return false;
+            }
+            throw e;
+          }
+        });
+  }
+
+  /** A failed multipart upload stays until its {@link UploadResource} is released. */
+  @Override
+  public void writeBlob(String path, BlobSource source) throws IOException {
+    long sizeBytes = source.getSizeBytes();
+    callService(
+        path,
+        () ->
+            sizeBytes > minPartBytes
+                ? uploadParts(keyPrefix + path, source)
+                : client
+                    .putObject(
+                        preparePut(path).overrideConfiguration(UPLOAD_TIMEOUT).build(),
+                        createBody(source, 0, sizeBytes))
+                    .eTag());
+  }
+
+  @Override
+  public void deleteBlob(String path) throws IOException {
+    callService(
+        path, () -> client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + path)));
+  }
+
+  /** Returns the entity tag of the object. */
+  private String uploadParts(String key, BlobSource source) {
+    long sizeBytes = source.getSizeBytes();
+    long partBytes = Math.max(minPartBytes, Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
+    String uploadId =
+        client.createMultipartUpload(request -> request.bucket(bucket).key(key)).uploadId();
+    List<CompletedPart> parts = new ArrayList<>();
+    for (long offset = 0; offset < sizeBytes; offset += partBytes) {
+      int partNumber = parts.size() + 1;
+      var response =
+          client.uploadPart(
+              request ->
+                  request
+                      .bucket(bucket)
+                      .key(key)
+                      .uploadId(uploadId)
+                      .partNumber(partNumber)
+                      .overrideConfiguration(UPLOAD_TIMEOUT),
+              createBody(source, offset, Math.min(partBytes, sizeBytes - offset)));
+      parts.add(CompletedPart.builder().partNumber(partNumber).eTag(response.eTag()).build());
+    }
+    return client
+        .completeMultipartUpload(
+            request ->
+                request
+                    .bucket(bucket)
+                    .key(key)
+                    .uploadId(uploadId)
+                    .multipartUpload(upload -> upload.parts(parts)))
+        .eTag();
+  }
+
+  private void abortUpload(String path, String uploadId) throws IOException {
+    try {
+      callService(
+          path,
+          () ->
+              client.abortMultipartUpload(
+                  request -> request.bucket(bucket).key(keyPrefix + path).uploadId(uploadId)));
+    } catch (NoSuchFileException _) {
+      // It was completed or aborted after the listing.
+    }
+  }
+
+  private PutObjectRequest.Builder preparePut(String path) {
+    return PutObjectRequest.builder().bucket(bucket).key(keyPrefix + path);
+  }
+
+  private static RequestBody createBody(BlobSource source, long offset, long length) {
+    return RequestBody.fromContentProvider(
+        () -> source.openRange(offset, length), length, "application/octet-stream");
+  }
+
+  private String getPath(String key) {
+    return key.substring(keyPrefix.length());
+  }
+
+  /** Omits the service's own error message, also as a cause, because it may quote credentials. */
+  private <T> T callService(String path, Supplier<T> request) throws IOException {
+    progressListener.run();
+    try {
+      return request.get();
+    } catch (NoSuchKeyException | NoSuchUploadException e) {
+      throw new NoSuchFileException(formatLocation(path));
+    } catch (AwsServiceException e) {
+      throw new IOException(
+          "%s: the service answered with status %d and error code [%s]"
+              .formatted(formatLocation(path), e.statusCode(), e.awsErrorDetails().errorCode()));
+    } catch (SdkException | UncheckedIOException e) {
+      throw new IOException(formatLocation(path) + ": " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,271 @@
+package com.kavra.search.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Maps;
+import com.kavra.search.cluster.snapshot.repository.Repository;
+import com.kavra.search.cluster.snapshot.repository.SnapshotAttempt;
+import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
+import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
+import com.kavra.search.cluster.snapshot.repository.StallDetector;
+import com.kavra.search.cluster.snapshot.store.BlobSource;
+import com.kavra.search.cluster.snapshot.store.S3BlobStore;
+import com.kavra.search.cluster.snapshot.store.S3ClientSettings;
+import com.kavra.search.cluster.snapshot.store.S3Clients;
+import com.kavra.search.cluster.snapshot.store.UploadResource;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.testing.FaultyHttpProxy;
+import com.kavra.search.testing.FaultyHttpProxy.Fault;
+import com.kavra.search.testing.SeaweedFs;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The contract of a repository, and failed requests, against a SeaweedFS process. */
+final class S3RepositoryTest extends RepositoryContract {
+  private static SeaweedFs server;
+  private static FaultyHttpProxy proxy;
+  private static S3Clients clients;
+
+  private final String basePath = UUID.randomUUID().toString();
+
+  private record ArraySource(byte[] bytes) implements BlobSource {
+    @Override
+    public long getSizeBytes() {
+      return bytes.length;
+    }
+
+    @Override
+    public InputStream openRange(long offset, long length) {
+      return new ByteArrayInputStream(bytes, (int) offset, (int) length);
+    }
+  }
+
+  @BeforeAll
+  static void startServer(@TempDir Path serverDirectory) throws Exception {
+    server = SeaweedFs.start(serverDirectory);
+    proxy = new FaultyHttpProxy(server.getEndpoint());
+    clients =
+        new S3Clients(
+            Maps.transformValues(
+                Map.of("proxied", proxy.getEndpoint(), "direct", server.getEndpoint()),
+                endpoint ->
+                    new S3ClientSettings(
+                        endpoint,
+                        SeaweedFs.REGION,
+                        true,
+                        server.getCredentialsFile(),
+                        Duration.ofSeconds(2))));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    clients.close();
+    proxy.close();
+    server.close();
+  }
+
+  @AfterEach
+  void clearFaults() {
+    proxy.setFaultSelector(_ -> Fault.NONE);
+  }
+
+  @Override
+  Repository openRepository() {
+    return Repository.openBucket(clients, createInfo("proxied"), new StallDetector());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNAVAILABLE", "LOST_RESPONSE", "TRUNCATED_RESPONSE"})
+  void survivesAFaultInEverySecondRequest(Fault fault) throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    proxy.setFaultSelector(_ -> requestCount.getAndIncrement() % 2 == 0 ? fault : Fault.NONE);
+
+    if (fault == Fault.LOST_RESPONSE) {
+      assertThatThrownBy(() -> createSnapshot("a")).hasMessageContaining("was finished or deleted");
+    } else {
+      createSnapshot("a");
+    }
+
+    assertThat(repository.isDurablyFinished("a")).isTrue();
+    assertRestorable("a");
+    repository.deleteSnapshots(List.of("a"), List.of());
+    for (String name : List.of("kavra-blobs", "kavra-pending", "kavra-snapshots")) {
+      assertThat(openStore("direct").listBlobs(name)).isEmpty();
+    }
+  }
+
+  @Test
+  void multipartUploadRepeatsPartsAndDownloadResumes() throws IOException {
+    byte[] bytes = new byte[(10 << 20) + 1];
+    new Random(1).nextBytes(bytes);
+    Set<String> requests = ConcurrentHashMap.newKeySet();
+    proxy.setFaultSelector(request -> requests.add(request) ? Fault.LOST_RESPONSE : Fault.NONE);
+    S3BlobStore store = openStore("proxied");
+
+    store.writeBlob("large", new ArraySource(bytes));
+
+    assertThat(requests).filteredOn(request -> request.contains("partNumber")).hasSize(3);
+    Queue<Fault> faults =
+        new ConcurrentLinkedQueue<>(
+            List.of(Fault.TRUNCATED_RESPONSE, Fault.TIMEOUT, Fault.TRUNCATED_RESPONSE));
+    proxy.setFaultSelector(_ -> Objects.requireNonNullElse(faults.poll(), Fault.NONE));
+    try (InputStream input = store.openBlob("large")) {
+      assertThat(Arrays.mismatch(input.readAllBytes(), bytes)).isEqualTo(-1);
+    }
+    assertThat(faults).isEmpty();
+  }
+
+  @Test
+  void deletionAbortsTheMultipartUploadsOfEndedSnapshotsOnly() throws IOException {
+    repository.beginSnapshot("running", "name-running", CLUSTER_ID);
+    proxy.setFaultSelector(
+        request -> request.contains("partNumber=2") ? Fault.FORBIDDEN : Fault.NONE);
+    S3BlobStore store = openStore("proxied");
+    for (String path : List.of("kavra-blobs/running/key", "kavra-blobs/ended/key")) {
+      assertThatThrownBy(() -> store.writeBlob(path, new ArraySource(new byte[6 << 20])))
+          .hasMessageContaining("status 403 and error code [AccessDenied]")
+          .hasMessageNotContaining(SeaweedFs.ACCESS_KEY)
+          .hasNoCause();
+    }
+
+    repository.deleteSnapshots(List.of(), List.of());
+
+    assertThat(store.listUploadResources("kavra-blobs"))
+        .extracting(UploadResource::path)
+        .containsExactly("kavra-blobs/running/key");
+  }
+
+  @Test
+  void deletionFindsAPinOnTheSecondPageOfAListing() throws Exception {
+    createSnapshot("a");
+    repository.beginSnapshot("b", "name-b", CLUSTER_ID);
+    uploadCheckpoint("b");
+    S3BlobStore store = openStore("direct");
+    for (int i = 0; i < 1000; i++) {
+      store.writeMarker("kavra-pending/b/0@" + i);
+    }
+    Set<String> requests = ConcurrentHashMap.newKeySet();
+    proxy.setFaultSelector(
+        request -> {
+          requests.add(request);
+          return Fault.NONE;
+        });
+
+    repository.deleteSnapshots(List.of("a"), List.of());
+
+    assertThat(requests).anyMatch(request -> request.contains("continuation-token"));
+    assertThat(store.listBlobs("kavra-blobs/a")).hasSize(1);
+  }
+
+  @Test
+  @Tag("long")
+  void commitThatRacesAnAbortEitherFailsOrIsRestorable() throws Exception {
+    repository = Repository.openBucket(clients, createInfo("direct"), new StallDetector());
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (int round = 0; round < 20; round++) {
+        String id = "s" + round;
+        SnapshotAttempt attempt = repository.beginSnapshot(id, "name-" + id, CLUSTER_ID);
+        SnapshotContent content = uploadCheckpoint(id);
+        List<Future<Boolean>> outcomes =
+            executor.invokeAll(
+                List.of(
+                    () -> {
+                      commitSnapshot(attempt, id, content);
+                      return true;
+                    },
+                    () -> {
+                      repository.deleteSnapshots(List.of(), List.of(id));
+                      return true;
+                    }));
+
+        outcomes.getLast().get();
+        boolean isCommitted = outcomes.getFirst().state() == Future.State.SUCCESS;
+        assertThat(repository.isDurablyFinished(id)).isEqualTo(isCommitted);
+        if (isCommitted) {
+          assertRestorable(id);
+        }
+        repository.deleteSnapshots(List.of(id), List.of());
+      }
+    }
+  }
+
+  @Test
+  void unreadableManifestFailsADeletionAndKeepsItsBlobs() throws IOException {
+    createSnapshot("a");
+    proxy.setFaultSelector(
+        request -> request.endsWith("kavra-snapshots/a") ? Fault.FORBIDDEN : Fault.NONE);
+
+    assertThatThrownBy(() -> repository.deleteSnapshots(List.of(), List.of()))
+        .hasMessageContaining("403");
+    assertThatThrownBy(repository::listSnapshots).hasMessageContaining("403");
+
+    clearFaults();
+    assertRestorable("a");
+  }
+
+  @Test
+  void listsASummaryWithLargeMetadata() throws IOException {
+    var summary = new SnapshotSummary("name-a", "a", List.of(), 0, 0, 0, "x".repeat(60_000));
+
+    repository.commitSnapshot(
+        repository.beginSnapshot("a", "name-a", CLUSTER_ID),
+        summary,
+        new SnapshotContent(List.of()));
+
+    assertThat(repository.listSnapshots()).containsExactly(summary);
+  }
+
+  @Test
+  void refusesAServiceThatIgnoresConditions() {
+    proxy.setFaultSelector(_ -> Fault.IGNORED_CONDITION);
+
+    assertThatThrownBy(() -> repository.writeProbe("token"))
+        .hasMessageContaining("ignores If-None-Match");
+  }
+
+  private S3BlobStore openStore(String clientName) {
+    return clients.openStore(createInfo(clientName), () -> {});
+  }
+
+  private RepositoryInfo createInfo(String clientName) {
+    return new RepositoryInfo(
+        "main",
+        new TreeMap<>(
+            Map.of(
+                "bucket",
+                SeaweedFs.BUCKET,
+                "base_path",
+                basePath,
+                "client",
+                clientName,
+                "buffer_size",
+                "5mb")));
+  }
+}
