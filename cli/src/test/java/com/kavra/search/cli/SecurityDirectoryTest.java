@@ -70,4 +70,23 @@ final class SecurityDirectoryTest {
   private Path getDigestFile(String host) {
     return secrets.getHostDirectory(host).resolve("api-keys.json");
   }
+
+  @Test
+  void issuesADeletedCertificateAgainAndKeepsTheKeys(@TempDir Path root) throws Exception {
+    var secrets = new SecurityDirectory(root);
+    secrets.initialize(List.of("search-0"));
+    Path host = secrets.getHostDirectory("search-0");
+    String certificate = Files.readString(host.resolve("node.crt"));
+    String keys = Files.readString(host.resolve("api-keys.json"));
+    Files.delete(host.resolve("node.crt"));
+    Files.delete(host.resolve("node.key"));
+
+    secrets.initialize(List.of("search-0"));
+
+    assertThat(host.resolve("node.crt"))
+        .content()
+        .contains("CERTIFICATE")
+        .isNotEqualTo(certificate);
+    assertThat(host.resolve("api-keys.json")).hasContent(keys);
+  }
 }

@@ -46,8 +46,7 @@ final class ChannelFactory implements AutoCloseable {
   private static final int MAX_EVENT_LOOPS = 8;
 
   private final boolean useEpoll = Epoll.isAvailable();
-  private final @Nullable SslContext serverTls;
-  private final @Nullable SslContext clientTls;
+  private volatile @Nullable TlsContexts tlsContexts;
   private final EventLoopGroup eventLoops;
 
   /**
@@ -60,8 +59,7 @@ final class ChannelFactory implements AutoCloseable {
   private final BackgroundResolverGroup resolvers = new BackgroundResolverGroup();
 
   ChannelFactory(@Nullable TlsFiles tlsFiles, int coreCount) throws IOException {
-    serverTls = tlsFiles == null ? null : tlsFiles.createServerContext();
-    clientTls = tlsFiles == null ? null : tlsFiles.createClientContext();
+    tlsContexts = tlsFiles == null ? null : tlsFiles.loadContexts();
     int eventLoopCount = Math.clamp(coreCount / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS);
     largeFrameExecutor =
         new LargeFrameExecutor(eventLoopCount + 1, Runtime.getRuntime().maxMemory() / 128);
@@ -79,6 +77,10 @@ final class ChannelFactory implements AutoCloseable {
                 1, new DefaultThreadFactory(name, /* daemon= */ true), ioHandlers));
       }
     }
+  }
+
+  void setTlsContexts(TlsContexts contexts) {
+    tlsContexts = contexts;
   }
 
   LargeFrameExecutor getLargeFrameExecutor() {
@@ -100,7 +102,7 @@ final class ChannelFactory implements AutoCloseable {
             .group(eventLoops)
             .channel(useEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(serverTls, handlerFactory))
+            .childHandler(createInitializer(TlsContexts::server, handlerFactory))
             .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -119,7 +121,7 @@ final class ChannelFactory implements AutoCloseable {
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         // Lets a node listen on a port that an outgoing connection has used as its local port.
         .option(ChannelOption.SO_REUSEADDR, true)
-        .handler(createInitializer(clientTls, _ -> handler))
+        .handler(createInitializer(TlsContexts::client, _ -> handler))
         .connect(address);
   }
 
@@ -137,7 +139,8 @@ final class ChannelFactory implements AutoCloseable {
   }
 
   private ChannelInitializer<Channel> createInitializer(
-      @Nullable SslContext tls, Function<Channel, ChannelHandler> handlerFactory) {
+      Function<TlsContexts, SslContext> sideSelector,
+      Function<Channel, ChannelHandler> handlerFactory) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -149,8 +152,9 @@ final class ChannelFactory implements AutoCloseable {
               .config()
               .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
         }
+        TlsContexts tls = tlsContexts;
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          channel.pipeline().addLast(sideSelector.apply(tls).newHandler(channel.alloc()));
         }
         channel.pipeline().addLast(handlerFactory.apply(channel));
       }

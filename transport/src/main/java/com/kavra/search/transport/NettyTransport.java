@@ -92,6 +92,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return transport;
   }
 
+  /** Uses {@code contexts} for new connections. Open ones continue. */
+  public void setTlsContexts(TlsContexts contexts) {
+    channelFactory.setTlsContexts(contexts);
+  }
+
   @Override
   public NodeId getLocalNodeId() {
     return localHandshake.node();

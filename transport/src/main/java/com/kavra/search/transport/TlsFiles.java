@@ -15,7 +15,11 @@ import javax.net.ssl.SSLException;
 public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
   private static final String PROTOCOL = "TLSv1.3";
 
-  SslContext createServerContext() throws SSLException {
+  public TlsContexts loadContexts() throws SSLException {
+    return new TlsContexts(createServerContext(), createClientContext());
+  }
+
+  private SslContext createServerContext() throws SSLException {
     return SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
         .trustManager(caCertificate.toFile())
         .clientAuth(ClientAuth.REQUIRE)
@@ -23,7 +27,7 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
         .build();
   }
 
-  SslContext createClientContext() throws SSLException {
+  private SslContext createClientContext() throws SSLException {
     return SslContextBuilder.forClient()
         .keyManager(certificate.toFile(), privateKey.toFile())
         .trustManager(caCertificate.toFile())

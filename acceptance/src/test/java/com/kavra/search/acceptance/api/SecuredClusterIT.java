@@ -7,15 +7,13 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AppenderBase;
+import com.kavra.search.acceptance.HttpsClients;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.cli.security.SecurityDirectory;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.node.KavraNode;
 import com.kavra.search.server.node.NodeConfig;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -64,13 +62,7 @@ class SecuredClusterIT {
     for (Role role : Role.KEY_ROLES) {
       keys.put(role, Files.readString(secrets.getApiKeyFile(role)).strip());
     }
-    var tls =
-        (JdkSslContext)
-            SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(secrets.getCaCertificateFile().toFile())
-                .build();
-    httpClient = RestClient.createHttpClientBuilder().sslContext(tls.context()).build();
+    httpClient = HttpsClients.createHttpClient(secrets);
     basePort = TestCluster.findBasePort(NODE_COUNT);
     for (int index = 0; index < NODE_COUNT; index++) {
       Map<String, String> properties =

@@ -60,9 +60,11 @@ public record SecurityDirectory(Path root) {
     for (String host : hosts) {
       Path hostDirectory = getHostDirectory(host);
       if (!Files.exists(hostDirectory)) {
-        writeCredential(authority.issueCredential(host), hostDirectory, "node");
         writePrivateFile(hostDirectory.resolve("ca.crt"), authorityCertificate);
         writePrivateFile(hostDirectory.resolve(DIGEST_FILE_NAME), apiKeyDigests);
+      }
+      if (!Files.exists(hostDirectory.resolve("node.crt"))) {
+        writeCredential(authority.issueCredential(host), hostDirectory, "node");
       }
     }
   }

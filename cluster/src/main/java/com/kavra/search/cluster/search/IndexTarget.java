@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.search.PointInTimeReference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +16,14 @@ public interface IndexTarget {
   /** Returns the names, aliases and patterns, separated by commas. */
   String expression();
 
+  /** Returns the caller's limits. A search fails with 403 if it resolves to any other index. */
+  default IndexScope indexScope() {
+    return IndexScope.ALL;
+  }
+
   /** Returns the indices in {@code map}, or throws a 404. */
   default List<IndexMetadata> resolveIndices(ClusterMap map) {
-    return map.getNameResolver().resolveExpression(expression());
+    return map.getNameResolver().resolveExpression(expression(), indexScope());
   }
 
   /**
@@ -42,6 +48,6 @@ public interface IndexTarget {
 
   /** Returns the JSON of the query that restricts {@code index}, or null if none does. */
   default @Nullable String findAliasFilter(IndexMetadata index) {
-    return IndexNameResolver.findAliasFilter(expression(), index);
+    return IndexNameResolver.findAliasFilter(expression(), index, indexScope());
   }
 }

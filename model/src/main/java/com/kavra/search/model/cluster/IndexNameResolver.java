@@ -71,8 +71,13 @@ public final class IndexNameResolver {
    * Throws a 404 for an unknown name; a pattern may match nothing.
    */
   public List<IndexMetadata> resolveExpression(String expression) {
+    return resolveExpression(expression, IndexScope.ALL);
+  }
+
+  /** Like {@link #resolveExpression(String)}, as if only the names in {@code scope} existed. */
+  public List<IndexMetadata> resolveExpression(String expression, IndexScope scope) {
     List<IndexMetadata> exactMatches = indicesByNameOrAlias.get(expression);
-    if (exactMatches != null) {
+    if (exactMatches != null && scope.allowsName(expression)) {
       return exactMatches;
     }
     Map<IndexId, IndexMetadata> resolved = new LinkedHashMap<>();
@@ -81,7 +86,7 @@ public final class IndexNameResolver {
     for (String term : Splitter.on(',').split(expression)) {
       if (patternSeen && term.startsWith("-")) {
         String excluded = term.substring(1);
-        for (IndexMetadata index : findMatches(excluded)) {
+        for (IndexMetadata index : findMatches(excluded, scope)) {
           if (isFilteredAlias(excluded, index)) {
             partlyExcluded.add(index.id());
           } else {
@@ -90,7 +95,7 @@ public final class IndexNameResolver {
         }
         continue;
       }
-      List<IndexMetadata> matches = findMatches(term);
+      List<IndexMetadata> matches = findMatches(term, scope);
       if (isPattern(term)) {
         patternSeen = true;
       } else if (matches.isEmpty()) {
@@ -102,7 +107,8 @@ public final class IndexNameResolver {
         .values()
         .removeIf(
             index ->
-                partlyExcluded.contains(index.id()) && selectNames(expression, index).isEmpty());
+                partlyExcluded.contains(index.id())
+                    && selectNames(expression, index, scope).isEmpty());
     return List.copyOf(resolved.values());
   }
 
@@ -134,13 +140,14 @@ public final class IndexNameResolver {
    * of the filters of the aliases that select it. Returns null if a name without a filter selects
    * it. Throws a 400 if the union is too large.
    */
-  public static @Nullable String findAliasFilter(String expression, IndexMetadata index) {
+  public static @Nullable String findAliasFilter(
+      String expression, IndexMetadata index, IndexScope scope) {
     if (index.aliasOptions().isEmpty()) {
       return null;
     }
     Set<String> filters = new LinkedHashSet<>();
     long totalLength = 0;
-    for (String name : selectNames(expression, index)) {
+    for (String name : selectNames(expression, index, scope)) {
       String filter = index.getAliasOptions(name).filter();
       if (filter == null) {
         return null;
@@ -164,14 +171,14 @@ public final class IndexNameResolver {
    * all, except that the name of a filtered alias removes only itself from a set of filtered
    * aliases.
    */
-  private static Set<String> selectNames(String expression, IndexMetadata index) {
+  private static Set<String> selectNames(String expression, IndexMetadata index, IndexScope scope) {
     Set<String> names = new LinkedHashSet<>();
     boolean isUnfiltered = false;
     for (String term : Splitter.on(',').split(expression)) {
       boolean isExclusion = term.startsWith("-");
       String pattern = isExclusion ? term.substring(1) : term;
       for (String name : Iterables.concat(List.of(index.name()), index.aliases())) {
-        if (!matchesTerm(pattern, name)) {
+        if (!matchesTerm(pattern, name) || !scope.allowsName(name)) {
           continue;
         }
         if (!isExclusion) {
@@ -212,13 +219,14 @@ public final class IndexNameResolver {
     return ErrorType.INDEX_NOT_FOUND.createException("no such index [%s]", name);
   }
 
-  private List<IndexMetadata> findMatches(String term) {
+  private List<IndexMetadata> findMatches(String term, IndexScope scope) {
     if (!isPattern(term)) {
-      return findIndices(term);
+      return scope.allowsName(term) ? findIndices(term) : List.of();
     }
     return indicesByNameOrAlias.entrySet().stream()
-        .filter(entry -> matchesTerm(term, entry.getKey()))
+        .filter(entry -> matchesTerm(term, entry.getKey()) && scope.allowsName(entry.getKey()))
         .flatMap(entry -> entry.getValue().stream())
+        .filter(scope::allowsIndex)
         .toList();
   }
 }

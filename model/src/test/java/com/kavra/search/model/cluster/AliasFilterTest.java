@@ -29,11 +29,11 @@ final class AliasFilterTest {
 
   @Test
   void unionPastTheLimitIsRefused() {
-    assertThat(IndexNameResolver.findAliasFilter("s*,-s1", INDEX))
+    assertThat(IndexNameResolver.findAliasFilter("s*,-s1", INDEX, IndexScope.ALL))
         .contains("s2")
         .doesNotContain("s1");
-    assertThat(IndexNameResolver.findAliasFilter("s*,listings", INDEX)).isNull();
-    assertThatThrownBy(() -> IndexNameResolver.findAliasFilter("s*", INDEX))
+    assertThat(IndexNameResolver.findAliasFilter("s*,listings", INDEX, IndexScope.ALL)).isNull();
+    assertThatThrownBy(() -> IndexNameResolver.findAliasFilter("s*", INDEX, IndexScope.ALL))
         .hasMessageContaining("at most 262144 characters in total, got 300000");
   }
 }

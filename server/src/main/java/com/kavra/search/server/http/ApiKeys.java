@@ -3,62 +3,37 @@ package com.kavra.search.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.codec.Json;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The API keys of a node. Only SHA-256 digests are stored: keys are long and random, so a slow hash
  * would add nothing, and the timing of a digest lookup reveals nothing about a key. No message
- * quotes a credential. Immutable.
+ * quotes a credential. Thread-safe.
  */
 public final class ApiKeys {
-  private final Map<String, Caller> callersByDigest;
+  private volatile Map<String, Caller> callersByDigest;
 
   /** Takes the holder of each key by its {@link #computeDigest digest}. */
   public ApiKeys(Map<String, Caller> callersByDigest) {
     this.callersByDigest = Map.copyOf(callersByDigest);
   }
 
-  /** Reads a JSON array of objects with {@code name}, {@code role} and {@code sha256}. */
+  /** Reads {@code api-keys.json}. */
   public static ApiKeys load(Path file) throws IOException {
-    JsonNode entries;
-    try {
-      entries = Json.MAPPER.readTree(Files.readAllBytes(file));
-    } catch (JacksonException e) {
-      // The parser's message quotes the input, which may be a key that was pasted by mistake.
-      throw new IOException(file + " is not valid JSON");
-    }
-    if (!entries.isArray() || entries.isEmpty()) {
-      throw new IOException(file + " must hold an array with at least one key");
-    }
-    Map<String, Caller> callersByDigest = new HashMap<>();
-    for (int index = 0; index < entries.size(); index++) {
-      String role = entries.get(index).path("role").asString("");
-      String digest = entries.get(index).path("sha256").asString("").toLowerCase(Locale.ROOT);
-      if (!role.matches("search|write|admin") || !digest.matches("[0-9a-f]{64}")) {
-        throw new IOException(
-            "entry %d of %s needs a role (search, write or admin) and a sha256 of 64 hex digits"
-                .formatted(index + 1, file));
-      }
-      callersByDigest.put(
-          digest,
-          new Caller(
-              entries.get(index).path("name").asString("entry " + (index + 1)),
-              Role.valueOf(role.toUpperCase(Locale.ROOT))));
-    }
-    return new ApiKeys(callersByDigest);
+    return new ApiKeys(ApiKeyFile.readCallers(file));
+  }
+
+  /** Replaces the keys with those of {@code file}, or throws and keeps them. */
+  public void reloadKeys(Path file) throws IOException {
+    callersByDigest = Map.copyOf(ApiKeyFile.readCallers(file));
   }
 
   /** Returns the SHA-256 of the UTF-8 bytes of {@code key}, in lower-case hexadecimal. */

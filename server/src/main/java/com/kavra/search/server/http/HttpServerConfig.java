@@ -1,7 +1,5 @@
 package com.kavra.search.server.http;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -13,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param tls null for plain HTTP
  */
 public record HttpServerConfig(
-    InetSocketAddress address, AccessPolicy access, @Nullable SslContext tls, HttpLimits limits) {
+    InetSocketAddress address,
+    AccessPolicy access,
+    @Nullable HttpsCertificate tls,
+    HttpLimits limits) {
 
   /** Returns a plain HTTP configuration with the limits for this JVM's heap. */
   public static HttpServerConfig of(InetSocketAddress address, AccessPolicy access) {
@@ -23,10 +24,7 @@ public record HttpServerConfig(
 
   /** Returns this configuration with HTTPS, from a PEM certificate chain and PKCS #8 key. */
   public HttpServerConfig withHttps(Path certificateFile, Path keyFile) throws IOException {
-    SslContext context =
-        SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
-            .protocols("TLSv1.3", "TLSv1.2")
-            .build();
-    return new HttpServerConfig(address, access, context, limits);
+    return new HttpServerConfig(
+        address, access, new HttpsCertificate(certificateFile, keyFile), limits);
   }
 }

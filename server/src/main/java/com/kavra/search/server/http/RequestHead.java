@@ -46,6 +46,10 @@ public record RequestHead(
           "[%s %s] requires an API key with role [%s], got [%s]",
           method, target.path(), formatRole(route.role()), formatRole(role));
     }
+    if (caller.isLimited() && !endpoint.isScoped()) {
+      throw ErrorType.FORBIDDEN.createException(
+          "[%s %s] requires an API key that is not limited to indices", method, target.path());
+    }
     for (String name : target.parameters().keySet()) {
       if (!route.parameters().contains(name) && !COMMON_PARAMETERS.contains(name)) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(

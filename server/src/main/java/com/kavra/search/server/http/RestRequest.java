@@ -1,6 +1,7 @@
 package com.kavra.search.server.http;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.mapping.TimeValues;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.memory.MemoryAccount;
@@ -45,6 +46,11 @@ public final class RestRequest {
     this.body = body;
     this.cancellation = cancellation;
     this.memoryAccount = memoryAccount;
+  }
+
+  /** Returns the indices in which the caller has the role of this route. */
+  public IndexScope getIndexScope() {
+    return head.caller().getIndexScope(head.endpoint().route().role());
   }
 
   public String getMethod() {

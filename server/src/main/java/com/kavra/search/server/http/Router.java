@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps methods and paths to handlers. All routes are registered before the server starts. */
 public final class Router {
-  /** A handler at one path template, whose segments name the path variables. */
-  public record Endpoint(Route route, List<String> template, RestHandler handler) {}
+  /**
+   * A handler at one path template, whose segments name the path variables.
+   *
+   * @param isScoped see {@link #registerScoped}
+   */
+  public record Endpoint(
+      Route route, List<String> template, RestHandler handler, boolean isScoped) {}
 
   private static final class Node {
     final Map<String, Node> literalChildren = new HashMap<>();
@@ -40,8 +45,20 @@ public final class Router {
   private final Node root = new Node();
   private final List<String> publicPaths = new ArrayList<>();
 
-  /** Serves {@code route} with {@code handler}. */
+  /** Serves {@code route} with {@code handler}, but not to API keys that are limited to indices. */
   public void register(Route route, RestHandler handler) {
+    addEndpoints(route, handler, /* isScoped= */ false);
+  }
+
+  /**
+   * Serves {@code route} to those keys too. {@code handler} must neither change nor reveal anything
+   * outside {@link RestRequest#getIndexScope}.
+   */
+  public void registerScoped(Route route, RestHandler handler) {
+    addEndpoints(route, handler, /* isScoped= */ true);
+  }
+
+  private void addEndpoints(Route route, RestHandler handler, boolean isScoped) {
     if (route.role() == Role.PUBLIC) {
       publicPaths.addAll(route.paths());
     }
@@ -52,7 +69,8 @@ public final class Router {
         node = node.getOrAddChild(segment);
       }
       for (String method : route.methods()) {
-        if (node.endpointsByMethod.put(method, new Endpoint(route, template, handler)) != null) {
+        if (node.endpointsByMethod.put(method, new Endpoint(route, template, handler, isScoped))
+            != null) {
           throw new IllegalStateException("route " + method + " " + path + " is registered twice");
         }
       }

@@ -96,8 +96,13 @@ final class PrometheusRenderer {
     new Family<>("", Map.of(Labels.EMPTY, resources))
         .addGauge("process_open_fds", "Open file descriptors", ResourceUsage::openFileCount)
         .addGauge("process_max_fds", "Limit of file descriptors", ResourceUsage::maxFileCount)
+        .addGauge(
+            "kavra_security_reload_failed",
+            "1 if changed API keys or certificates cannot be applied",
+            usage -> usage.security().hasReloadFailed() ? 1 : 0)
         .addGauge("kavra_http_connections", "Open connections", ResourceUsage::httpConnectionCount);
-    new Family<>("kavra_certificate_", labelValues("file", resources.certificateExpiries()))
+    new Family<>(
+            "kavra_certificate_", labelValues("file", resources.security().certificateExpiries()))
         .addGauge("expiry_timestamp_seconds", "End of validity", Instant::getEpochSecond);
   }
 

@@ -25,11 +25,11 @@ import com.kavra.search.server.metrics.NodeStatistics.SearchClassUsage;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Reads the counters of a node's components. Nothing is computed between calls. Thread-safe. */
 public record StatisticsCollector(
@@ -43,7 +43,7 @@ public record StatisticsCollector(
     ShardService shards,
     Readiness readiness,
     ResponseCounts responseCounts,
-    Map<String, Instant> certificateExpiries,
+    Supplier<SecurityStatus> securityStatus,
     Path dataDirectory) {
 
   ResourceUsage collectResourceUsage() {
@@ -52,7 +52,7 @@ public record StatisticsCollector(
         responseCounts.getOpenConnectionCount(),
         system.getOpenFileDescriptorCount(),
         system.getMaxFileDescriptorCount(),
-        certificateExpiries);
+        securityStatus.get());
   }
 
   NodeStatistics collectStatistics() {

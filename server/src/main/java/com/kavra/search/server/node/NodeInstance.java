@@ -22,7 +22,6 @@ import com.kavra.search.server.admin.ComparisonEndpoints;
 import com.kavra.search.server.admin.RecoveryEndpoints;
 import com.kavra.search.server.admin.UpgradeEndpoints;
 import com.kavra.search.server.console.ConsoleRoutes;
-import com.kavra.search.server.http.HttpServerConfig;
 import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.http.connection.HttpServer;
@@ -66,6 +65,7 @@ final class NodeInstance implements Closeable {
 
   private final Closer closer;
   private final ClusterNode clusterNode;
+  private final NodeSecurity security;
   private final HttpServer httpServer;
   private final StopAnnouncement stopAnnouncement;
 
@@ -73,10 +73,7 @@ final class NodeInstance implements Closeable {
       throws IOException {
     this.closer = closer;
     NodeDescription node = config.getNode();
-    HttpServerConfig httpConfig =
-        config
-            .security()
-            .loadHttpConfig(new InetSocketAddress(config.bindHost(), node.httpPort()), node.host());
+    security = closer.register(new NodeSecurity(config));
     SecureRandom random = new SecureRandom();
     MigratingLogFactory.markDataDirectory(config.dataDirectory());
     DataDirectory directory =
@@ -108,6 +105,7 @@ final class NodeInstance implements Closeable {
             InetSocketAddress.createUnresolved(node.host(), node.transportPort()),
             config.security().findTlsFiles());
     closer.register(sockets::close);
+    security.startReloading(sockets);
     Consumer<ClusterMap> updateCompatibility =
         map ->
             sockets.setCompatibility(
@@ -164,7 +162,7 @@ final class NodeInstance implements Closeable {
     NodeWarmUp warmUp =
         closer.register(new NodeWarmUp(clusterNode, router, scheduler, config.dataDirectory()));
     warmUp.awaitStartup(stopRequest);
-    httpServer = HttpServer.start(httpConfig, router, scheduler, responseCounts);
+    httpServer = HttpServer.start(security.getHttpConfig(), router, scheduler, responseCounts);
     closer.register(httpServer::close);
     LOGGER.info(
         "Node [{}] {} serves HTTP on port {} and its transport on port {}",
@@ -288,7 +286,7 @@ final class NodeInstance implements Closeable {
                 HealthMonitor.start(node.getEnvironment(), node.getMapSource()),
                 stopAnnouncement),
             responseCounts,
-            config.security().readCertificateExpiries(),
+            security::getStatus,
             config.dataDirectory()));
     ConsoleRoutes.register(router);
     return router;

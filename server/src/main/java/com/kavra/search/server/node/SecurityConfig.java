@@ -1,6 +1,7 @@
 package com.kavra.search.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.kavra.search.server.http.AccessPolicy;
@@ -67,6 +68,10 @@ public record SecurityConfig(
             directory.resolve(PRIVATE_KEY_FILE_NAME));
   }
 
+  Path getApiKeyFile() {
+    return requireNonNull(directory).resolve("api-keys.json");
+  }
+
   /** Returns when the first certificate in each PEM file expires, by file name. */
   Map<String, Instant> readCertificateExpiries() throws IOException {
     TlsFiles files = findTlsFiles();
@@ -98,8 +103,7 @@ public record SecurityConfig(
       return HttpServerConfig.of(bindAddress, new AccessPolicy(null, hosts));
     }
     HttpServerConfig config =
-        HttpServerConfig.of(
-            bindAddress, new AccessPolicy(ApiKeys.load(directory.resolve("api-keys.json")), hosts));
+        HttpServerConfig.of(bindAddress, new AccessPolicy(ApiKeys.load(getApiKeyFile()), hosts));
     return https
         ? config.withHttps(
             directory.resolve(CERTIFICATE_FILE_NAME), directory.resolve(PRIVATE_KEY_FILE_NAME))

@@ -42,7 +42,7 @@ public final class RestApi {
     new TemplateEndpoints(mapSource, admin).register(router);
     new AnalyzeEndpoint(mapSource).register(router);
     writeEndpoints.register(router);
-    new GetEndpoints(searchCoordinator).register(router);
+    new GetEndpoints(searchCoordinator, () -> mapSource.getMap()).register(router);
     new DeleteByQueryEndpoint(searchCoordinator, writeEndpoints.getCoordinator()).register(router);
     new SearchEndpoints(mapSource, searchCoordinator).register(router);
   }

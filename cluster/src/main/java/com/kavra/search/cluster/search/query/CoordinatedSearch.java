@@ -38,6 +38,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private final QueryService service;
   private final StatisticsService statistics;
   private final @Nullable PointInTimeReference pointInTime;
+  private final IndexTarget requestedTarget;
   private final ParsedSearch search;
 
   private final TraceRecorder trace;
@@ -56,6 +57,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   CoordinatedSearch(QueryService service, IndexTarget target, ParsedSearch search) {
     this.service = service;
     this.target = target;
+    requestedTarget = target;
     this.search = search;
     pointInTime = target.findPointInTime();
     statistics = service.getStatistics();
@@ -113,6 +115,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
 
   private CompletableFuture<SearchResponse> runPhases(
       ReadScope scope, ClusterMap map, List<IndexMetadata> metadata) {
+    requestedTarget.indexScope().checkIndices(requestedTarget.expression(), metadata);
     resolvedIndices = metadata;
     return service
         .getCompiler()

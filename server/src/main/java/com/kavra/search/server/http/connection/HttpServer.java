@@ -2,6 +2,7 @@ package com.kavra.search.server.http.connection;
 
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.server.http.HttpServerConfig;
+import com.kavra.search.server.http.HttpsCertificate;
 import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.http.admission.BatchingEventLoopGroup;
@@ -24,7 +25,6 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -164,9 +164,9 @@ public final class HttpServer implements AutoCloseable {
       channel.close();
       return;
     }
-    SslContext tls = context.config().tls();
+    HttpsCertificate tls = context.config().tls();
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.getContext().newHandler(channel.alloc()));
     }
     RequestDecoder decoder = new RequestDecoder();
     HttpConnection connection = new HttpConnection(context, channel, decoder);

@@ -32,7 +32,7 @@ public final class InfoEndpoint {
   }
 
   public void register(Router router) {
-    router.register(
+    router.registerScoped(
         Route.of(Role.SEARCH, "GET HEAD", "/"),
         _ -> RestResponse.ofJson(200, this::writeInfo).toFuture());
   }

@@ -8,6 +8,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.server.http.RestRequest;
 import java.util.Comparator;
 import java.util.List;
@@ -25,9 +26,14 @@ import org.jspecify.annotations.Nullable;
  * @param ignoreUnavailable whether an unknown name is left out instead of failing with 404
  * @param allowNoIndices whether a pattern or the whole expression may match nothing
  * @param expandWildcards false if patterns match no index
+ * @param indexScope patterns match only its names, and any other exact name fails with 403
  */
 public record IndexSelector(
-    String expression, boolean ignoreUnavailable, boolean allowNoIndices, boolean expandWildcards)
+    String expression,
+    boolean ignoreUnavailable,
+    boolean allowNoIndices,
+    boolean expandWildcards,
+    IndexScope indexScope)
     implements IndexTarget {
   /** No index is throttled, so {@code ignore_throttled} changes nothing. */
   public static final List<String> PARAMETERS =
@@ -41,7 +47,12 @@ public record IndexSelector(
   private static final int MAX_RETRY_COUNT = 8;
 
   public IndexSelector(String expression, boolean ignoreUnavailable) {
-    this(expression, ignoreUnavailable, /* allowNoIndices= */ true, /* expandWildcards= */ true);
+    this(
+        expression,
+        ignoreUnavailable,
+        /* allowNoIndices= */ true,
+        /* expandWildcards= */ true,
+        IndexScope.ALL);
   }
 
   /** Reads the path variable {@code index}, all indices by default, and {@link #PARAMETERS}. */
@@ -51,7 +62,8 @@ public record IndexSelector(
         Objects.requireNonNullElse(request.findPathVariable("index"), "_all"),
         request.getBoolean("ignore_unavailable", false),
         request.getBoolean("allow_no_indices", true),
-        indexStates == null || includesOpenIndices(indexStates));
+        indexStates == null || includesOpenIndices(indexStates),
+        request.getIndexScope());
   }
 
   /**
@@ -70,7 +82,11 @@ public record IndexSelector(
 
   @Override
   public List<IndexMetadata> resolveIndices(ClusterMap map) {
-    return map.getNameResolver().resolveExpression(narrowExpression(map));
+    indexScope.checkExpression(expression);
+    List<IndexMetadata> indices =
+        map.getNameResolver().resolveExpression(narrowExpression(map), indexScope);
+    indexScope.checkIndices(expression, indices);
+    return indices;
   }
 
   @Override
@@ -86,7 +102,8 @@ public record IndexSelector(
             : splitTerms()
                 .filter(term -> !IndexNameResolver.isPattern(term))
                 .collect(Collectors.joining(",")),
-        index);
+        index,
+        indexScope);
   }
 
   /** Returns the selected indices in {@code map}, by name. */
@@ -175,8 +192,8 @@ public record IndexSelector(
     return narrowed;
   }
 
-  private static void checkMatchExists(ClusterMap map, String expression, String reportedName) {
-    if (map.getNameResolver().resolveExpression(expression).isEmpty()) {
+  private void checkMatchExists(ClusterMap map, String expression, String reportedName) {
+    if (map.getNameResolver().resolveExpression(expression, indexScope).isEmpty()) {
       throw IndexNameResolver.createNotFoundException(reportedName);
     }
   }

@@ -6,6 +6,8 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.mapping.SourceFilter;
@@ -18,10 +20,14 @@ import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.common.Parameters;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -33,18 +39,20 @@ public final class GetEndpoints {
   private record Item(GetRequest request, SourceFilter filter) {}
 
   private final SearchCoordinator coordinator;
+  private final Supplier<ClusterMap> mapSupplier;
 
-  public GetEndpoints(SearchCoordinator coordinator) {
+  public GetEndpoints(SearchCoordinator coordinator, Supplier<ClusterMap> mapSupplier) {
+    this.mapSupplier = mapSupplier;
     this.coordinator = coordinator;
   }
 
   public void register(Router router) {
-    router.register(
+    router.registerScoped(
         createRoute("GET HEAD", "/{index}/_doc/{id}")
             .withParameters("version", "version_type", "stored_fields"),
         this::getDocument);
-    router.register(createRoute("GET HEAD", "/{index}/_source/{id}"), this::getSource);
-    router.register(
+    router.registerScoped(createRoute("GET HEAD", "/{index}/_source/{id}"), this::getSource);
+    router.registerScoped(
         createRoute("GET POST", "/_mget", "/{index}/_mget").withBody(), this::getDocuments);
   }
 
@@ -113,8 +121,7 @@ public final class GetEndpoints {
       RestRequest request, Function<GetResult, RestResponse> renderer) {
     GetRequest get =
         new GetRequest(request.getPathVariable("index"), request.getPathVariable("id"));
-    return coordinator
-        .getDocuments(List.of(get), request.getMemoryAccount())
+    return fetchAllowed(request, List.of(get))
         .thenApply(
             results ->
                 results.getFirst() instanceof GetResult.Failed failed
@@ -137,13 +144,40 @@ public final class GetEndpoints {
       throw ErrorType.VALIDATION.createException(
           "[mget] may have at most %d documents, got %d", MAX_DOCUMENT_COUNT, items.size());
     }
-    return coordinator
-        .getDocuments(items.stream().map(Item::request).toList(), request.getMemoryAccount())
+    return fetchAllowed(request, items.stream().map(Item::request).toList())
         .thenApply(
             results ->
                 RestResponse.ofJson(200, json -> writeResults(json, results, items))
                     .withExpectedBytes(
                         results.stream().mapToLong(GetEndpoints::estimateBytes).sum()));
+  }
+
+  /** Returns a result for each of {@code gets}, which is a 403 outside the caller's scope. */
+  private CompletableFuture<List<GetResult>> fetchAllowed(
+      RestRequest request, List<GetRequest> gets) {
+    IndexScope scope = request.getIndexScope();
+    Set<String> forbiddenNames =
+        gets.stream()
+            .map(GetRequest::index)
+            .filter(name -> !scope.allowsDocuments(name, mapSupplier))
+            .collect(Collectors.toSet());
+    List<GetRequest> allowed =
+        gets.stream().filter(get -> !forbiddenNames.contains(get.index())).toList();
+    return coordinator
+        .getDocuments(allowed, request.getMemoryAccount())
+        .thenApply(
+            results -> {
+              Iterator<GetResult> remaining = results.iterator();
+              List<GetResult> allResults = new ArrayList<>(gets.size());
+              for (GetRequest get : gets) {
+                allResults.add(
+                    forbiddenNames.contains(get.index())
+                        ? new GetResult.Failed(
+                            get.index(), get.id(), scope.createForbiddenException(get.index()))
+                        : remaining.next());
+              }
+              return allResults;
+            });
   }
 
   private static long estimateBytes(GetResult result) {

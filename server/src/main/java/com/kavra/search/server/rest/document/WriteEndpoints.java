@@ -2,6 +2,7 @@ package com.kavra.search.server.rest.document;
 
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.SourceFilter;
@@ -84,25 +85,25 @@ public final class WriteEndpoints {
   }
 
   public void register(Router router) {
-    router.register(
+    router.registerScoped(
         createSingleRoute("PUT POST", "/{index}/_doc/{id}").withParameters("op_type").withBody(),
         this::indexDocument);
-    router.register(
+    router.registerScoped(
         createSingleRoute("POST", "/{index}/_doc").withParameters("op_type").withBody(),
         this::indexDocument);
-    router.register(
+    router.registerScoped(
         createSingleRoute("PUT POST", "/{index}/_create/{id}").withBody(),
         request -> writeDocument(request, WriteKind.CREATE));
-    router.register(
+    router.registerScoped(
         createSingleRoute("POST", "/{index}/_update/{id}")
             .withParameters("retry_on_conflict")
             .withParameters(Parameters.SOURCE_FILTER)
             .withBody(),
         request -> writeDocument(request, WriteKind.UPDATE));
-    router.register(
+    router.registerScoped(
         createSingleRoute("DELETE", "/{index}/_doc/{id}"),
         request -> writeDocument(request, WriteKind.DELETE));
-    router.register(
+    router.registerScoped(
         createRoute("PUT POST", "/_bulk", "/{index}/_bulk")
             .withParameters(Parameters.SOURCE_FILTER)
             .withBody(),
@@ -127,7 +128,11 @@ public final class WriteEndpoints {
 
   private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteKind kind) {
     Options options = Options.read(request);
-    WriteBuilder builder = new WriteBuilder(kind, request.getPathVariable("index"));
+    String index = request.getPathVariable("index");
+    if (!request.getIndexScope().allowsDocuments(index, mapSupplier)) {
+      throw request.getIndexScope().createForbiddenException(index);
+    }
+    WriteBuilder builder = new WriteBuilder(kind, index);
     builder.id = request.findPathVariable("id");
     builder.ifSeqNo = request.findLong("if_seq_no");
     builder.ifPrimaryTerm = request.findLong("if_primary_term");
@@ -152,6 +157,16 @@ public final class WriteEndpoints {
             request.findPathVariable("index"),
             readSourceFilter(request),
             request.getMemoryAccount());
+    IndexScope scope = request.getIndexScope();
+    items.replaceAll(
+        item ->
+            scope.allowsDocuments(item.index(), mapSupplier)
+                ? item
+                : new BulkItem.Invalid(
+                    item.kind(),
+                    item.index(),
+                    item.id(),
+                    scope.createForbiddenException(item.index())));
     List<WriteRequest> writes = new ArrayList<>(items.size());
     for (BulkItem item : items) {
       if (item instanceof BulkItem.Valid valid) {

@@ -54,13 +54,13 @@ public final class IndexEndpoints {
         timeouts.limitHandler(this::createIndex));
     router.register(
         createRoute(Role.ADMIN, "DELETE", "/{index}"), timeouts.limitHandler(this::deleteIndices));
-    router.register(
+    router.registerScoped(
         createRoute(Role.SEARCH, "HEAD", "/{index}").withParameters(DESCRIPTION_PARAMETERS),
         timeouts.limitHandler(this::checkExistence));
     router.register(
         createRoute(Role.SEARCH, "GET", "/{index}").withParameters(DESCRIPTION_PARAMETERS),
         timeouts.limitHandler(this::getIndices));
-    router.register(
+    router.registerScoped(
         createRoute(Role.SEARCH, "GET", "/_mapping", "/{index}/_mapping").withParameters("local"),
         timeouts.limitHandler(this::getMappings));
     router.register(
@@ -68,7 +68,7 @@ public final class IndexEndpoints {
             .withParameters("write_index_only")
             .withBody(),
         timeouts.limitHandler(this::putMapping));
-    router.register(
+    router.registerScoped(
         createRoute(Role.SEARCH, "GET", "/_settings", "/{index}/_settings")
             .withParameters(DESCRIPTION_PARAMETERS),
         timeouts.limitHandler(this::getSettings));
@@ -80,7 +80,7 @@ public final class IndexEndpoints {
     router.register(
         createRoute(Role.ADMIN, "PUT", "/{index}/_block/write"),
         timeouts.limitHandler(this::blockWrites));
-    router.register(
+    router.registerScoped(
         createRoute(Role.SEARCH, "GET POST", "/_refresh", "/{index}/_refresh"),
         timeouts.limitHandler(this::acknowledgeMaintenance));
     router.register(

@@ -12,6 +12,7 @@ import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
+import com.kavra.search.server.rest.common.IndexSelector;
 import com.kavra.search.server.rest.common.Parameters;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code _explain}: whether one document matches a query, and how its score is computed. */
 record ExplainEndpoint(SearchCoordinator coordinator) {
   void register(Router router) {
-    router.register(
+    router.registerScoped(
         Route.of(Role.SEARCH, "GET POST", "/{index}/_explain/{id}")
             .withParameters(Parameters.ROUTING, "preference")
             .withParameters(SearchBodies.QUERY_PARAMETERS)
@@ -43,14 +44,18 @@ record ExplainEndpoint(SearchCoordinator coordinator) {
                 .get("query"));
     body.withArray("/query/bool/filter/ids/values").add(request.getPathVariable("id"));
     ParsedSearch search = ParsedSearch.parseDerived(body);
-    return runSearch(request, () -> request.getPathVariable("index"), search)
+    return runSearch(request, IndexSelector.of(request), search)
         .thenCompose(
             response -> {
               if (!response.hits().isEmpty() || response.aliasFilters().isEmpty()) {
                 return renderResult(request, response.hits(), /* passesFilter= */ true).toFuture();
               }
               // A document outside the alias filter exists, and does not match.
-              return runSearch(request, PinnedIndices.fromMetadata(response.indices()), search)
+              return runSearch(
+                      request,
+                      PinnedIndices.fromMetadata(response.indices())
+                          .withIndexScope(request.getIndexScope()),
+                      search)
                   .thenApply(
                       unfiltered ->
                           renderResult(request, unfiltered.hits(), /* passesFilter= */ false));

@@ -225,6 +225,7 @@ final class MultiSearch {
         }
       }
     }
-    return new IndexSelector(expression, ignoreUnavailable, allowNoIndices, expandWildcards);
+    return new IndexSelector(
+        expression, ignoreUnavailable, allowNoIndices, expandWildcards, defaults.indexScope());
   }
 }

@@ -6,6 +6,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.HashMap;
@@ -16,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Indices by id, so that no other index can take their place by taking over a name or an alias. */
 record PinnedIndices(
-    List<Index> indices, List<UsedStatistics> pinnedStatistics, Map<IndexId, String> aliasFilters)
+    List<Index> indices,
+    List<UsedStatistics> pinnedStatistics,
+    Map<IndexId, String> aliasFilters,
+    IndexScope indexScope)
     implements IndexTarget {
   record Index(String name, IndexId id) {}
 
   PinnedIndices(List<Index> indices) {
-    this(indices, List.of(), Map.of());
+    this(indices, List.of(), Map.of(), IndexScope.ALL);
   }
 
   static PinnedIndices fromMetadata(List<IndexMetadata> indices) {
@@ -30,11 +34,15 @@ record PinnedIndices(
   }
 
   PinnedIndices withStatistics(List<UsedStatistics> statistics) {
-    return new PinnedIndices(indices, statistics, aliasFilters);
+    return new PinnedIndices(indices, statistics, aliasFilters, indexScope);
   }
 
   PinnedIndices withAliasFilters(Map<IndexId, String> filters) {
-    return new PinnedIndices(indices, pinnedStatistics, filters);
+    return new PinnedIndices(indices, pinnedStatistics, filters, indexScope);
+  }
+
+  PinnedIndices withIndexScope(IndexScope scope) {
+    return new PinnedIndices(indices, pinnedStatistics, aliasFilters, scope);
   }
 
   /** Reads what {@link #writeAliasFilters} wrote at the end of a scroll id. */

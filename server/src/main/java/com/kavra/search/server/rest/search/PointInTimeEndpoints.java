@@ -37,13 +37,13 @@ public final class PointInTimeEndpoints {
   }
 
   public void register(Router router) {
-    router.register(
+    router.registerScoped(
         Route.of(Role.SEARCH, "POST", "/{index}" + PATH)
             .withParameters(IndexSelector.PARAMETERS)
             .withParameters(
                 "keep_alive", "allow_partial_pit_creation", "preference", Parameters.ROUTING),
         this::createPointInTime);
-    router.register(
+    router.registerScoped(
         Route.of(Role.SEARCH, "DELETE", PATH).withBody(),
         request ->
             deletePointsInTime(
@@ -72,7 +72,7 @@ public final class PointInTimeEndpoints {
       throw ErrorType.VALIDATION.createException(
           "[indices] cannot be used with point in time, got [%.200s]", selector.expression());
     }
-    return new PointInTimeTarget(pointInTime);
+    return new PointInTimeTarget(pointInTime, selector.indexScope());
   }
 
   private CompletableFuture<RestResponse> createPointInTime(RestRequest request) {

@@ -33,7 +33,7 @@ final class ScrollEndpoints {
   }
 
   void register(Router router) {
-    router.register(
+    router.registerScoped(
         Route.of(Role.SEARCH, "GET POST", PATHS)
             .withParameters("scroll", "scroll_id")
             .withParameters(ResponseFormat.PARAMETERS)
@@ -41,7 +41,7 @@ final class ScrollEndpoints {
             .asSearch(),
         this::continueScroll);
     // A scroll holds nothing that could be freed.
-    router.register(
+    router.registerScoped(
         Route.of(Role.SEARCH, "DELETE", PATHS).withParameters("scroll_id").withBody(),
         _ -> RestResponse.ofValue(ImmutableMap.of("succeeded", true, "num_freed", 0)).toFuture());
   }
@@ -63,7 +63,8 @@ final class ScrollEndpoints {
     return cursor
         .fetchPage(
             new SearchSequence(
-                SearchSequence.createSearcher(coordinator, request), cursor.indices()))
+                SearchSequence.createSearcher(coordinator, request),
+                cursor.indices().withIndexScope(request.getIndexScope())))
         .thenApply(page -> renderPage(request, page, /* isFirstPage= */ false, startNanos));
   }
 

@@ -46,7 +46,7 @@ public final class SearchEndpoints {
   }
 
   public void register(Router router) {
-    router.register(
+    router.registerScoped(
         createRoute("_search")
             .withParameters(SearchBodies.SCALAR_PARAMETERS)
             .withParameters(SearchBodies.LIST_PARAMETERS)
@@ -58,9 +58,9 @@ public final class SearchEndpoints {
         this::search);
     scrolls.register(router);
     new ExplainEndpoint(coordinator).register(router);
-    router.register(
+    router.registerScoped(
         createRoute("_count").withParameters(SearchBodies.QUERY_PARAMETERS), this::count);
-    router.register(
+    router.registerScoped(
         createRoute("_msearch")
             .withParameters(ResponseFormat.PARAMETERS)
             .withParameters(TUNING_PARAMETERS)

@@ -63,7 +63,10 @@ final class SearchSequence {
             : failure);
   }
 
-  /** Runs {@code read}, and runs it again if an index is deleted between two of its searches. */
+  /**
+   * Runs {@code read}, and runs it again if an index is deleted, or leaves the caller's scope,
+   * between two of its searches.
+   */
   static <T> CompletableFuture<T> runWithRestarts(
       Searcher searcher, IndexTarget target, Function<SearchSequence, CompletableFuture<T>> read) {
     return runAttempt(searcher, target, read, 0);
@@ -82,7 +85,8 @@ final class SearchSequence {
               target =
                   PinnedIndices.fromMetadata(indices)
                       .withStatistics(response.statistics())
-                      .withAliasFilters(aliasFilters);
+                      .withAliasFilters(aliasFilters)
+                      .withIndexScope(target.indexScope());
               return response;
             });
   }
@@ -97,7 +101,8 @@ final class SearchSequence {
         searcher,
         PinnedIndices.fromMetadata(selectedIndices)
             .withStatistics(target.pinnedStatistics())
-            .withAliasFilters(aliasFilters));
+            .withAliasFilters(aliasFilters)
+            .withIndexScope(target.indexScope()));
   }
 
   /** Returns the indices that the last search has read, always in the same order. */
@@ -115,7 +120,9 @@ final class SearchSequence {
         .exceptionallyCompose(
             failure -> {
               KavraException error = KavraException.from(failure);
-              if (searches.indices.isEmpty() || error.getType() != ErrorType.INDEX_NOT_FOUND) {
+              if (searches.indices.isEmpty()
+                  || (error.getType() != ErrorType.INDEX_NOT_FOUND
+                      && error.getType() != ErrorType.FORBIDDEN)) {
                 return CompletableFuture.failedFuture(failure);
               }
               if (restartCount == MAX_RESTART_COUNT) {
