@@ -307,6 +307,23 @@ test('runs every action of the bulk helper, and both scroll helpers, with defaul
   assert.deepEqual(pageSizes, [...Array(50).fill(10), 5]);
 });
 
+test('runs jobs as tasks', async () => {
+  const { total } = (await client.reindex({ refresh: true, body: { source: { index }, dest: { index: 'copied' } } })).body;
+  assert.equal(total, (await client.count({ index })).body.count);
+  const startUpdate = async () =>
+    (await client.updateByQuery({ index: 'copied', scroll_size: 1, requests_per_second: 0.01, wait_for_completion: false })).body.task;
+
+  const firstTask = await startUpdate();
+  assert.deepEqual(Object.keys((await client.tasks.list({ actions: '*byquery', group_by: 'parents' })).body.tasks), [firstTask]);
+  await client.updateByQueryRethrottle({ task_id: firstTask, requests_per_second: -1 });
+  assert.equal((await client.tasks.get({ task_id: firstTask, wait_for_completion: true })).body.response.updated, total);
+
+  const secondTask = await startUpdate();
+  await client.tasks.cancel({ task_id: secondTask, wait_for_completion: true });
+  assert.equal((await client.tasks.get({ task_id: secondTask })).body.task.cancelled, true);
+  await client.indices.delete({ index: 'copied' });
+});
+
 test('takes and restores a snapshot', async () => {
   const { snapshot } = client;
   const repository = 'main';

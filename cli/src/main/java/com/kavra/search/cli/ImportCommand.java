@@ -1,11 +1,9 @@
 package com.kavra.search.cli;
 
-import com.google.common.base.Stopwatch;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.DecimalSeparator;
 import com.kavra.search.cli.importer.ImportOptions;
 import com.kavra.search.cli.importer.Importer;
-import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -14,14 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import me.tongfei.progressbar.ConsoleProgressBarConsumer;
-import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
-import me.tongfei.progressbar.ProgressBarBuilder;
-import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,10 +28,7 @@ import picocli.CommandLine.TypeConversionException;
 /** {@code kavra import}. */
 @Command(name = "import", description = "Imports JSON, JSON Lines or CSV files, gzipped or zipped.")
 final class ImportCommand implements Callable<Integer> {
-  private static final int PROGRESS_BAR_WIDTH = 80;
-  private static final int LINE_INTERVAL_MILLIS = 5000;
-  private static final boolean IS_TERMINAL =
-      Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+
   private static final String ERASE_LINE = "\r\033[K";
 
   @Spec private CommandSpec spec = CommandSpec.create();
@@ -100,7 +89,11 @@ final class ImportCommand implements Callable<Integer> {
         new ImportOptions.Csv(delimiter, hasQuoting, headerLine, decimalSeparator, allowsShortRows);
     var options = new ImportOptions(index, idField, format, encoding, csv);
     var importer = new Importer(connection.createClient(), options, this::printNote);
-    try (ProgressBar progressBar = createProgressBar(totalBytes)) {
+    try (ProgressBar progressBar =
+        ProgressBars.createBuilder("Importing")
+            .setInitialMax(totalBytes)
+            .setUnit(" KB", 1000)
+            .build()) {
       importer.importFiles(
           files,
           byteCount ->
@@ -145,28 +138,6 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private void printNote(String note) {
-    spec.commandLine().getErr().println(IS_TERMINAL ? ERASE_LINE + note : note);
-  }
-
-  /** On a terminal the bar redraws itself. Elsewhere a long import prints it every few seconds. */
-  private static ProgressBar createProgressBar(long totalBytes) {
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    Consumer<String> printLine =
-        line -> {
-          if (stopwatch.elapsed().toMillis() >= LINE_INTERVAL_MILLIS) {
-            System.err.println(line);
-          }
-        };
-    return new ProgressBarBuilder()
-        .setTaskName("Importing")
-        .setInitialMax(totalBytes)
-        .setUnit(" KB", 1000)
-        .setStyle(ProgressBarStyle.ASCII)
-        .setUpdateIntervalMillis(IS_TERMINAL ? 200 : LINE_INTERVAL_MILLIS)
-        .setConsumer(
-            IS_TERMINAL
-                ? new ConsoleProgressBarConsumer(System.err, PROGRESS_BAR_WIDTH)
-                : new DelegatingProgressBarConsumer(printLine, PROGRESS_BAR_WIDTH))
-        .build();
+    spec.commandLine().getErr().println(ProgressBars.IS_TERMINAL ? ERASE_LINE + note : note);
   }
 }

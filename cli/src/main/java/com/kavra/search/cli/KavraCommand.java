@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       ClusterCommand.class,
       ImportCommand.class,
+      ReindexCommand.class,
       RecoverCommand.class,
       BenchCommand.class,
       SecurityCommand.class,

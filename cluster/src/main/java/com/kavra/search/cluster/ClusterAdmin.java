@@ -12,6 +12,7 @@ import com.kavra.search.model.cluster.IndexDefinition;
 import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import java.time.Duration;
@@ -132,4 +133,7 @@ public interface ClusterAdmin {
    * member is down or runs an earlier release. Once accepted, it continues even if this call fails.
    */
   CompletableFuture<Void> finalizeUpgrade();
+
+  /** Applies {@code change}. An attempt that is not the current one gets {@code JOB_SUPERSEDED}. */
+  CompletableFuture<Void> changeJob(JobChange change);
 }

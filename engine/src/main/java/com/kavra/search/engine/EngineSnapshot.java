@@ -50,6 +50,9 @@ public interface EngineSnapshot {
   /** Counts a search of every leaf. The more there are, the fewer segments the engine keeps. */
   default void recordSearch() {}
 
+  /** Returns a scan that also covers hidden and fenced partitions. */
+  DocumentRevision.Scan startRevisionScan();
+
   /** Returns the number of live documents in all partitions. */
   long getLiveDocumentCount();
 

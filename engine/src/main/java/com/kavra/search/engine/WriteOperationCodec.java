@@ -3,6 +3,7 @@ package com.kavra.search.engine;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.document.JobTag;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 
@@ -19,6 +20,7 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
   private static final int NO_CONDITION = 0;
   private static final int IF_SEQ_NO = 1;
   private static final int EXTERNAL_VERSION = 2;
+  private static final int IN_JOB = 3;
 
   @Override
   public void write(BinaryWriter writer, WriteOperation operation) {
@@ -93,6 +95,10 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
           writer.writeByte(IF_SEQ_NO).writeVarLong(seqNo).writeVarLong(primaryTerm);
       case WriteCondition.ExternalVersion(long version, boolean allowEqual) ->
           writer.writeByte(EXTERNAL_VERSION).writeVarLong(version).writeBoolean(allowEqual);
+      case WriteCondition.InJob inJob -> {
+        JobTag.CODEC.write(writer.writeByte(IN_JOB), inJob.tag());
+        writeCondition(writer, inJob.condition());
+      }
     }
   }
 
@@ -103,6 +109,7 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
       case IF_SEQ_NO -> new WriteCondition.IfSeqNo(reader.readVarLong(), reader.readVarLong());
       case EXTERNAL_VERSION ->
           new WriteCondition.ExternalVersion(reader.readVarLong(), reader.readBoolean());
+      case IN_JOB -> new WriteCondition.InJob(JobTag.CODEC.read(reader), readCondition(reader));
       default -> throw new IllegalArgumentException("unknown write condition tag " + tag);
     };
   }

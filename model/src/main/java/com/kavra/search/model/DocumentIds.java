@@ -11,6 +11,9 @@ public final class DocumentIds {
   /** The longest permitted id, in UTF-8 bytes. */
   public static final int MAX_LENGTH_BYTES = 512;
 
+  /** The low bits of a hash that {@link #toOrderValue} drops. */
+  public static final int UNORDERED_BIT_COUNT = 11;
+
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private DocumentIds() {}
@@ -23,6 +26,14 @@ public final class DocumentIds {
   /** Returns the XXH3 hash of an id given as a range of UTF-8 bytes. */
   public static long computeHash(byte[] utf8, int offset, int length) {
     return HASHER.hashBytesToLong(utf8, offset, length);
+  }
+
+  /**
+   * Returns the {@code _doc} sort value of the id whose hash is {@code idHash}. It has 53 bits, so
+   * that a JavaScript client can return it in {@code search_after}.
+   */
+  public static long toOrderValue(long idHash) {
+    return idHash >> UNORDERED_BIT_COUNT;
   }
 
   /** Returns the slot of the id whose hash is {@code idHash}. */

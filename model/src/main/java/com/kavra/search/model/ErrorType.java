@@ -49,7 +49,9 @@ public enum ErrorType {
    */
   SEARCH_TIMEOUT(429, "timeout_exception"),
   /** A point in time has expired, or was deleted or lost. Release 0.3.0 cannot decode it. */
-  SEARCH_CONTEXT_MISSING(404, "search_context_missing_exception");
+  SEARCH_CONTEXT_MISSING(404, "search_context_missing_exception"),
+  /** The attempt of a job is not its current one. Release 0.3.0 cannot decode it. */
+  JOB_SUPERSEDED(409, "job_superseded_exception");
 
   private final int httpStatus;
   private final String typeName;

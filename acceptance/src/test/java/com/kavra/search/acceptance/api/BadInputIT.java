@@ -80,7 +80,7 @@ class BadInputIT {
           PUT /shop/_doc/1?pipeline=a | {} | 400 | pipeline
           POST /_unknown | {} | 400 | no handler found for uri [/_unknown]
           PUT /_unknown/_doc/1 | {} | 400 | no handler found
-          POST /shop/_delete_by_query?wait_for_completion=maybe | {} | 400 | one of [true], got
+          POST /shop/_delete_by_query?wait_for_completion=maybe | {} | 400 | true or false, got
           POST /shop/_search?expand_wildcards=some | {} | 400 | expand_wildcards
           PUT /shop/_doc/1?refresh=soon | {} | 400 | soon
           PUT /shop/_doc/1?if_seq_no=0 | {} | 400 | if_primary_term

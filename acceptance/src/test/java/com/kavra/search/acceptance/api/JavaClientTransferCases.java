@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.opensearch.client.json.JsonData;
 import org.opensearch.client.opensearch.OpenSearchClient;
 import org.opensearch.client.opensearch._helpers.bulk.BulkIngester;
+import org.opensearch.client.opensearch._types.Refresh;
+import org.opensearch.client.opensearch.core.UpdateByQueryRequest;
 import org.opensearch.client.opensearch.core.search.SearchResult;
 
 /** The tests of {@link JavaClientIT} that load, read, delete or back up a whole index. */
@@ -45,6 +47,44 @@ interface JavaClientTransferCases {
     assertThat(deletion.deleted()).isEqualTo(2400);
     assertThat(deletion.failures()).isEmpty();
     assertThat(client.count(c -> c.index("ingested")).count()).isEqualTo(100);
+  }
+
+  @Test
+  default void runsJobsAsTasks() throws IOException {
+    OpenSearchClient client = getClient();
+    ingestItems("job-source", 4);
+    assertThat(
+            client
+                .reindex(
+                    r ->
+                        r.source(s -> s.index("job-source"))
+                            .dest(d -> d.index("job-copy"))
+                            .refresh(Refresh.True))
+                .created())
+        .isEqualTo(4);
+    UpdateByQueryRequest update =
+        UpdateByQueryRequest.of(
+            u ->
+                u.index("job-copy")
+                    .scrollSize(1)
+                    .requestsPerSecond(0.01f)
+                    .waitForCompletion(false));
+
+    String firstTask = client.updateByQuery(update).task();
+    assertThat(client.tasks().list(l -> l.actions("*byquery")).nodes().values())
+        .anyMatch(node -> node.tasks().containsKey(firstTask));
+    client.updateByQueryRethrottle(r -> r.taskId(firstTask).requestsPerSecond(-1f));
+    assertThat(
+            client
+                .tasks()
+                .get(g -> g.taskId(firstTask).waitForCompletion(true))
+                .response()
+                .updated())
+        .isEqualTo(4);
+
+    String secondTask = client.updateByQuery(update).task();
+    client.tasks().cancel(c -> c.taskId(secondTask).waitForCompletion(true));
+    assertThat(client.tasks().get(g -> g.taskId(secondTask)).task().cancelled()).isTrue();
   }
 
   @Test

@@ -7,9 +7,11 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.document.WriteEndpoints;
+import com.kavra.search.server.rest.job.JobEndpoints;
 import com.kavra.search.server.rest.search.PointInTimeEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -56,7 +58,13 @@ public final class RouteCoverage {
     Router router = new Router();
     SearchCoordinator searches = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
     RestApi.register(
-        router, "node", null, null, new WriteEndpoints(null, null, null, null), searches);
+        router,
+        "node",
+        null,
+        null,
+        new WriteEndpoints(null, null, null, null),
+        new JobEndpoints(null, searches, List.of()),
+        searches);
     new PointInTimeEndpoints(null).register(router);
     new RepositoryEndpoints(null, null).register(router);
     new SnapshotEndpoints(null, null).register(router);

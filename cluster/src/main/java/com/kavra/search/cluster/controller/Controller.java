@@ -17,6 +17,8 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.job.Job;
+import com.kavra.search.model.job.JobChange;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.lang.ref.Reference;
@@ -249,6 +251,7 @@ final class Controller {
               map -> TemplatePlanner.planDeletion(map, delete.kind(), delete.namePattern()));
       case ControllerRequest.StartSnapshotJob start ->
           commitAndReply(received, map -> SnapshotPlanner.planStart(map, start.job()));
+      case ControllerRequest.ChangeJob(JobChange change) -> changeJob(received, change);
       case ControllerRequest.RepairIndex(IndexRepair repair) ->
           commitAndReply(received, repair::planChanges);
       case ControllerRequest.RecordRecovery recovery ->
@@ -273,6 +276,33 @@ final class Controller {
               .requestRun()
               .thenApply(status -> new ControllerReply.Status(status.mapVersion(), status));
     };
+  }
+
+  private CompletableFuture<ControllerReply> changeJob(ReceivedRequest received, JobChange change) {
+    Function<Consumer<SchemaChangePlanner>, CompletableFuture<ClusterMap>> schemaChanger =
+        request ->
+            schemas.changeSchema(
+                received.getId(), request, received.computeDeadline(REQUEST_TIMEOUT));
+    CompletableFuture<ClusterMap> commit =
+        switch (change) {
+          case JobChange.Register(Job job) ->
+              commitOnce(received, map -> JobPlanner.planRegistration(map, job));
+          case JobChange.TakeOver takeOver ->
+              commitOnce(received, map -> JobPlanner.planTakeOver(map, takeOver));
+          // Checkpoints are numbered, and too frequent for the map's record of applied requests.
+          case JobChange.Checkpoint checkpoint ->
+              context.committer().commitChanges(map -> JobPlanner.planCheckpoint(map, checkpoint));
+          case JobChange.Cancel(long jobId) ->
+              commitOnce(received, map -> JobPlanner.planCancellation(map, jobId));
+          case JobChange.Rethrottle rethrottle ->
+              commitOnce(received, map -> JobPlanner.planRethrottle(map, rethrottle));
+          case JobChange.FenceSource fence ->
+              schemaChanger.apply(planner -> JobPlanner.planFence(planner, fence));
+          case JobChange.SwapAliases swap ->
+              schemaChanger.apply(planner -> JobPlanner.planSwap(planner, swap));
+        };
+    // Waiting for a push would let one slow node delay every job.
+    return commit.thenApply(map -> new ControllerReply.Done(map.getVersion()));
   }
 
   private CompletableFuture<ControllerReply> changeSchema(

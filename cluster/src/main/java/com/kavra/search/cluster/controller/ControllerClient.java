@@ -32,6 +32,7 @@ import com.kavra.search.model.cluster.IndexNames;
 import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
@@ -227,6 +228,11 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> startSnapshotJob(SnapshotJob job) {
     return sendChange(() -> new ControllerRequest.StartSnapshotJob(job));
+  }
+
+  @Override
+  public CompletableFuture<Void> changeJob(JobChange change) {
+    return sendChange(() -> new ControllerRequest.ChangeJob(change));
   }
 
   @Override

@@ -18,6 +18,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingUpdate;
@@ -33,6 +34,7 @@ sealed interface ControllerRequest {
   /** Throws a 400 if a controller of {@code version} could not decode all of this request. */
   default void checkSupportedBy(FeatureVersion version) {
     switch (this) {
+      case ChangeJob _ -> version.checkSupports(FeatureVersion.V4, "a task");
       case PutTemplate _, DeleteTemplates _ ->
           version.checkSupports(FeatureVersion.V4, "a template");
       case CreateIndex create when !create.index().aliasOptions().isEmpty() ->
@@ -111,6 +113,8 @@ sealed interface ControllerRequest {
       implements ControllerRequest {}
 
   record StartSnapshotJob(SnapshotJob job) implements ControllerRequest {}
+
+  record ChangeJob(JobChange change) implements Retryable {}
 
   record FinishRecovery() implements Retryable {}
 

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -60,8 +61,49 @@ final class SchemaChangePlanner {
   /** The index and alias names whose meaning the request reads or changes. */
   private final Set<String> affectedNames = new HashSet<>();
 
+  private boolean refusesPreviousEpoch;
+
   SchemaChangePlanner(ClusterMap map) {
     this.map = map;
+  }
+
+  ClusterMap getMap() {
+    return map;
+  }
+
+  /** Makes the shards of {@code index} refuse every request from a map without this change. */
+  void advanceEpoch(IndexMetadata index) {
+    checkShardsReachable(index);
+    putIndex(index.createSuccessor(index.settings(), index.schema().mapping(), index.aliases()));
+    refusesPreviousEpoch = true;
+  }
+
+  /**
+   * Gives {@code destination} the aliases of {@code source}, which is deleted or gets a write
+   * block.
+   */
+  void replaceIndex(IndexMetadata source, IndexMetadata destination, boolean deletesSource) {
+    List<String> aliases = new ArrayList<>(source.aliases());
+    if (deletesSource) {
+      deleteIndices(List.of(source.id()));
+      aliases.add(source.name());
+    } else {
+      IndexSettings writeBlock =
+          new IndexSettings(new TreeMap<>(Map.of(IndexSettings.WRITE_BLOCK_KEY, List.of("true"))));
+      changeIndex(
+          source, source.settings().merge(writeBlock), source.schema().mapping(), List.of());
+    }
+    for (String alias : aliases) {
+      addAlias(
+          new AliasAction(
+              AliasAction.Type.ADD,
+              destination.name(),
+              alias,
+              source.getAliasOptions(alias),
+              null));
+    }
+    checkWriteIndices();
+    refusesPreviousEpoch = true;
   }
 
   /** Makes the sender define {@code index} again if it has applied outdated templates. */
@@ -274,11 +316,15 @@ final class SchemaChangePlanner {
         : Optional.of(
             new SchemaChange(
                 map.getNextOperationId(),
-                EpochCompatibility.markCompatibleIndices(map, updatedIndices.values()),
+                refusesPreviousEpoch
+                    ? List.copyOf(updatedIndices.values())
+                    : EpochCompatibility.markCompatibleIndices(map, updatedIndices.values()),
                 List.copyOf(deletedIndices)));
   }
 
-  /** Returns the map changes that go into the same log entry as {@link #buildChange}. */
+  /**
+   * Returns the map changes that go into the same log entry as {@link #buildChange}. Modifiable.
+   */
   List<MapChange> getPreparations() {
     return preparations;
   }

@@ -356,7 +356,8 @@ final class MoveDriver {
               move,
               changes,
               getPartitionState().nextGeneration(),
-              source.getStateMachine().listEmptiedShardsForActivation(source.getShardId())));
+              source.getStateMachine().listEmptiedShardsForActivation(source.getShardId()),
+              getMetadata().getJobs().exportJobs(move.partition()::equals)));
     } else {
       sendToTarget(new ShardCommand.ApplyChanges(move, changes));
     }

@@ -9,6 +9,8 @@ import com.kavra.search.cluster.controller.ControllerClient;
 import com.kavra.search.cluster.controller.ControllerService;
 import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.health.SlowNodeDetector;
+import com.kavra.search.cluster.job.JobContext;
+import com.kavra.search.cluster.job.JobService;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.MembershipService;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
@@ -76,6 +78,7 @@ public final class ClusterNode {
   private final ControllerService controllerService;
   private final WriteCoordinator writeCoordinator;
   private final SearchService searchService;
+  private final JobService jobService;
   private final WarmUpSource warmUpSource;
   private final NodeHealth health;
   private final SlowNodeDetector slowNodeDetector;
@@ -204,6 +207,19 @@ public final class ClusterNode {
             shardService,
             shardClient,
             replicas::findGroup);
+    jobService =
+        new JobService(
+            new JobContext(
+                environment.getLocalNodeId(),
+                resources.executors().createExecutor("jobs"),
+                mapSource,
+                admin,
+                shardClient,
+                searchService,
+                searchService.getChangeFeed(),
+                writeCoordinator::write,
+                resources.scheduler().getMemoryBudget()),
+            createRandom.get());
   }
 
   /**
@@ -219,6 +235,7 @@ public final class ClusterNode {
             () -> {
               node.recoveryParticipant.start();
               node.controllerService.start();
+              node.jobService.start();
               node.membership.start(node.replicas::getReports);
               node.seedCheck.getSupersession().thenAccept(node.membership::leaveEmptyCluster);
               node.seedCheck.start();
@@ -264,6 +281,10 @@ public final class ClusterNode {
 
   public WriteCoordinator getWriteCoordinator() {
     return writeCoordinator;
+  }
+
+  public JobService getJobService() {
+    return jobService;
   }
 
   public ReplicationService getReplicationService() {

@@ -5,6 +5,7 @@ import com.kavra.search.cluster.search.IndexingControl;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.changes.ChangeFeed;
 import com.kavra.search.cluster.search.fanout.FanOutMetrics;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.RetentionCheck;
@@ -34,6 +35,7 @@ public final class SearchService implements SearchCoordinator {
   private final StatisticsService statistics;
   private final QueryService queries;
   private final GetService gets;
+  private final ChangeFeed changeFeed;
   private final IndexingControl indexingControl;
 
   /** Creates the services and registers their message handlers. */
@@ -51,6 +53,7 @@ public final class SearchService implements SearchCoordinator {
     statistics = new StatisticsService(environment, dispatcher, server);
     queries = new QueryService(environment, dispatcher, server, statistics);
     gets = new GetService(dispatcher, server, new RetentionCheck(environment.tombstoneRetention()));
+    changeFeed = new ChangeFeed(dispatcher, server);
     indexingControl =
         new IndexingControl(
             environment.transport(), environment.mapSource(), environment.scheduler());
@@ -90,6 +93,10 @@ public final class SearchService implements SearchCoordinator {
 
   public PointInTimeService getPointsInTime() {
     return queries.getPointsInTime();
+  }
+
+  ChangeFeed getChangeFeed() {
+    return changeFeed;
   }
 
   public SearchReplay getReplay() {

@@ -46,6 +46,11 @@ public interface IndexTarget {
     return List.of();
   }
 
+  /** Returns whether the search is in the expensive class whatever its estimated cost. */
+  default boolean isBatchWork() {
+    return false;
+  }
+
   /** Returns the JSON of the query that restricts {@code index}, or null if none does. */
   default @Nullable String findAliasFilter(IndexMetadata index) {
     return IndexNameResolver.findAliasFilter(expression(), index, indexScope());

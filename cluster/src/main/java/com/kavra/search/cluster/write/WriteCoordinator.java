@@ -130,6 +130,12 @@ public final class WriteCoordinator {
    */
   public CompletableFuture<List<WriteOutcome>> write(
       List<WriteRequest> requests, Duration timeout) {
+    return write(requests, timeout, /* isBatchWork= */ false);
+  }
+
+  /** With {@code isBatchWork}, even a small request is admitted and paced as a batch write. */
+  public CompletableFuture<List<WriteOutcome>> write(
+      List<WriteRequest> requests, Duration timeout, boolean isBatchWork) {
     if (requests.isEmpty()) {
       return completedFuture(List.of());
     }
@@ -143,7 +149,7 @@ public final class WriteCoordinator {
       maxWriteBytes = Math.max(maxWriteBytes, writeBytes);
     }
     long startNanos = executor.getMonotonicNanos();
-    boolean isBatch = sizeBytes >= BatchPacer.MIN_BATCH_BYTES;
+    boolean isBatch = isBatchWork || sizeBytes >= BatchPacer.MIN_BATCH_BYTES;
     AdmissionQueue admissionQueue = isBatch ? batchQueue : ordinaryQueue;
     WriteAdmission admission = admissionQueue.getAdmission();
     CompletableFuture<Void> admitted =

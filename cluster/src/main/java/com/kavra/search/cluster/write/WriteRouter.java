@@ -140,8 +140,14 @@ final class WriteRouter implements ShardChannel.Listener {
     }
   }
 
-  /** Returns null if the index is deleted, or if the map lacks a generation that a shard named. */
+  /**
+   * Returns null if the index is deleted or fenced, or if the map lacks a generation that a shard
+   * named.
+   */
   private @Nullable ShardChannel chooseChannel(PendingWrite write, ClusterMap map) {
+    if (map.isWriteFenced(write.getValidated().index().id())) {
+      return null;
+    }
     ShardLocation target = write.redirectTarget;
     write.redirectTarget = null;
     if (target != null && !map.isShardDeleted(target.shardId())) {

@@ -7,6 +7,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.job.Job;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -50,7 +51,9 @@ public final class ClusterMap {
   final Map<String, RepositoryInfo> repositories;
   final Map<IndexTemplate.Key, IndexTemplate> templates;
   final Map<String, SnapshotJob> snapshotJobs;
+  final Map<Long, Job> jobs;
   final Map<Long, AppliedRequest> appliedRequests;
+  private final List<IndexId> fencedIndices;
   private final IndexNameResolver nameResolver;
 
   ClusterMap(long version, ClusterMapBuilder builder) {
@@ -75,6 +78,8 @@ public final class ClusterMap {
     repositories = builder.repositories.freeze();
     templates = builder.templates.freeze();
     snapshotJobs = builder.snapshotJobs.freeze();
+    jobs = builder.jobs.freeze();
+    fencedIndices = jobs.values().stream().flatMap(job -> job.findFencedIndex().stream()).toList();
     appliedRequests = builder.appliedRequests.freeze();
     nameResolver = new IndexNameResolver(indices.values());
   }
@@ -202,6 +207,15 @@ public final class ClusterMap {
   /** Returns an index that must be in this map, as the index of every shard is. */
   public IndexMetadata getIndex(IndexId indexId) {
     return getRequired(indices, indexId);
+  }
+
+  /** Returns the open index that has both {@code indexId} and {@code name}, or throws a 404. */
+  public IndexMetadata resolveIndex(IndexId indexId, String name) {
+    IndexMetadata index = indices.get(indexId);
+    if (index == null || !index.open() || !index.name().equals(name)) {
+      throw IndexNameResolver.createNotFoundException(name);
+    }
+    return index;
   }
 
   /** Returns the lookups by name, alias and wildcard, which see open indices only. */
@@ -349,6 +363,30 @@ public final class ClusterMap {
     return job != null && job.isActive();
   }
 
+  /** Returns the by-query and reindex jobs that run, and the latest that have ended. */
+  public Collection<Job> getJobs() {
+    return jobs.values();
+  }
+
+  public @Nullable Job findJob(long jobId) {
+    return jobs.get(jobId);
+  }
+
+  /** Returns the job {@code jobId}, or throws a 404. */
+  public Job resolveJob(long jobId) {
+    Job job = jobs.get(jobId);
+    if (job == null) {
+      throw ErrorType.NOT_FOUND.createException(
+          "task [%d] is not running and has no stored result", jobId);
+    }
+    return job;
+  }
+
+  /** Returns whether writes to an index must wait for the cutover of a live reindex. */
+  public boolean isWriteFenced(IndexId indexId) {
+    return fencedIndices.contains(indexId);
+  }
+
   /** Returns the definition that a pending change gives an index, or else the published one. */
   public IndexMetadata getNewestDefinition(IndexId indexId) {
     return getSchemaChanges().stream()
@@ -456,6 +494,7 @@ public final class ClusterMap {
     getRepositories().forEach(repository -> changes.add(new MapChange.PutRepository(repository)));
     templates.values().forEach(template -> changes.add(new MapChange.PutTemplate(template)));
     getSnapshotJobs().forEach(job -> changes.add(new MapChange.PutSnapshotJob(job)));
+    getJobs().forEach(job -> changes.add(new MapChange.PutJob(job)));
     getAppliedRequests().forEach(request -> changes.add(new MapChange.PutAppliedRequest(request)));
     return new MapUpdate(0, version, changes);
   }

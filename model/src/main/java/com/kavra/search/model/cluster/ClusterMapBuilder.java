@@ -6,6 +6,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.job.Job;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -34,6 +35,7 @@ final class ClusterMapBuilder {
   CopyOnWriteTable<String, RepositoryInfo> repositories = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexTemplate.Key, IndexTemplate> templates = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<String, SnapshotJob> snapshotJobs = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<Long, Job> jobs = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<Long, AppliedRequest> appliedRequests = new CopyOnWriteTable<>(Map.of());
 
   ClusterMapBuilder() {}
@@ -59,6 +61,7 @@ final class ClusterMapBuilder {
     repositories = new CopyOnWriteTable<>(base.repositories);
     templates = new CopyOnWriteTable<>(base.templates);
     snapshotJobs = new CopyOnWriteTable<>(base.snapshotJobs);
+    jobs = new CopyOnWriteTable<>(base.jobs);
     appliedRequests = new CopyOnWriteTable<>(base.appliedRequests);
   }
 
@@ -120,6 +123,10 @@ final class ClusterMapBuilder {
       case MapChange.RemoveTemplate(IndexTemplate.Key key) -> templates.edit().remove(key);
       case MapChange.PutSnapshotJob(SnapshotJob job) -> snapshotJobs.edit().put(job.id(), job);
       case MapChange.RemoveSnapshotJob(String jobId) -> snapshotJobs.edit().remove(jobId);
+      case MapChange.PutJob(Job job) -> jobs.edit().put(job.id(), job);
+      case MapChange.PutJobState put ->
+          jobs.edit().computeIfPresent(put.jobId(), (_, job) -> job.withState(put.state()));
+      case MapChange.RemoveJob(long jobId) -> jobs.edit().remove(jobId);
       case MapChange.PutAppliedRequest(AppliedRequest request) -> putAppliedRequest(request);
     }
   }

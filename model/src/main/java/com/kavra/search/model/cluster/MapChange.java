@@ -6,6 +6,8 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.job.Job;
+import com.kavra.search.model.job.JobState;
 import java.util.List;
 
 /** One edit of the cluster map. {@link ClusterMapBuilder#apply} defines the effect of each. */
@@ -89,4 +91,10 @@ public sealed interface MapChange {
   record PutTemplate(IndexTemplate template) implements MapChange {}
 
   record RemoveTemplate(IndexTemplate.Key key) implements MapChange {}
+
+  record PutJob(Job job) implements MapChange {}
+
+  record PutJobState(long jobId, JobState state) implements MapChange {}
+
+  record RemoveJob(long jobId) implements MapChange {}
 }

@@ -19,4 +19,7 @@ public sealed interface WriteCondition {
    * @param allowEqual whether an equal version also applies ({@code external_gte})
    */
   record ExternalVersion(long version, boolean allowEqual) implements WriteCondition {}
+
+  /** The shard accepts {@code tag}, and {@code condition} holds. Needs feature version 4. */
+  record InJob(JobTag tag, WriteCondition condition) implements WriteCondition {}
 }

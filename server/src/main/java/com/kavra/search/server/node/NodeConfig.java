@@ -12,9 +12,11 @@ import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.scheduler.SchedulerConfig;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -27,6 +29,7 @@ import java.util.regex.Pattern;
  *     AnalysisFingerprint}. It lets a cluster roll to a new JDK release, and is off because
  *     documents with newly assigned characters then need reindexing. See
  *     journal/feature-versions.md.
+ * @param remoteReindexAllowlist the only hosts from which {@code _reindex} may read
  */
 public record NodeConfig(
     Path dataDirectory,
@@ -34,6 +37,7 @@ public record NodeConfig(
     boolean bootstrap,
     Duration stopDelay,
     boolean allowsUnicodeChange,
+    List<InetSocketAddress> remoteReindexAllowlist,
     SecurityConfig security,
     SchedulerConfig scheduler,
     EngineSettings engine,
@@ -108,6 +112,8 @@ public record NodeConfig(
         logType);
     Duration stopDelay = reader.getDuration("http.stop_delay", DEFAULT_STOP_DELAY);
     boolean allowsUnicodeChange = reader.getBoolean("analysis.allow_unicode_change");
+    List<InetSocketAddress> remoteReindexAllowlist =
+        reader.getAddresses("reindex.remote.allowlist");
     reader.rejectUnreadKeys();
     return new NodeConfig(
         dataDirectory,
@@ -115,6 +121,7 @@ public record NodeConfig(
         bootstrap,
         stopDelay,
         allowsUnicodeChange,
+        remoteReindexAllowlist,
         security,
         scheduler,
         engine,

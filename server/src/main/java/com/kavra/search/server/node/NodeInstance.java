@@ -33,6 +33,7 @@ import com.kavra.search.server.metrics.WriteMetrics;
 import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.cluster.DocumentCounter;
 import com.kavra.search.server.rest.document.WriteEndpoints;
+import com.kavra.search.server.rest.job.JobEndpoints;
 import com.kavra.search.server.rest.search.PointInTimeEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
@@ -251,6 +252,10 @@ final class NodeInstance implements Closeable {
     String nodeName = config.getNode().name();
     WriteMetrics writeMetrics = new WriteMetrics(node.getWriteCoordinator());
     Router router = new Router();
+    JobEndpoints jobEndpoints =
+        new JobEndpoints(
+            node.getJobService(), node.getSearchService(), config.remoteReindexAllowlist());
+    jobEndpoints.registerLiveReindex(router);
     RestApi.register(
         router,
         nodeName,
@@ -261,6 +266,7 @@ final class NodeInstance implements Closeable {
             node.getWriteCoordinator()::checkAdmission,
             node.getMapSource()::getMap,
             writeMetrics::countInvalidItems),
+        jobEndpoints,
         node.getSearchService());
     ClusterEndpoints.register(
         router, node.getMapSource(), node.getAdmin(), new DocumentCounter(node.getSearchService()));

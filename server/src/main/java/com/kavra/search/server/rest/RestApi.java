@@ -16,7 +16,8 @@ import com.kavra.search.server.rest.index.AliasEndpoints;
 import com.kavra.search.server.rest.index.AnalyzeEndpoint;
 import com.kavra.search.server.rest.index.IndexEndpoints;
 import com.kavra.search.server.rest.index.TemplateEndpoints;
-import com.kavra.search.server.rest.search.DeleteByQueryEndpoint;
+import com.kavra.search.server.rest.job.JobEndpoints;
+import com.kavra.search.server.rest.job.TaskEndpoints;
 import com.kavra.search.server.rest.search.SearchEndpoints;
 
 /** The supported subset of the OpenSearch API, which docs/reference/api.md describes. */
@@ -30,6 +31,7 @@ public final class RestApi {
       ClusterMapSource mapSource,
       ClusterAdmin admin,
       WriteEndpoints writeEndpoints,
+      JobEndpoints jobEndpoints,
       SearchCoordinator searchCoordinator) {
     new InfoEndpoint(nodeName, mapSource).register(router);
     new NodesEndpoint(mapSource).register(router);
@@ -43,7 +45,8 @@ public final class RestApi {
     new AnalyzeEndpoint(mapSource).register(router);
     writeEndpoints.register(router);
     new GetEndpoints(searchCoordinator, () -> mapSource.getMap()).register(router);
-    new DeleteByQueryEndpoint(searchCoordinator, writeEndpoints.getCoordinator()).register(router);
+    jobEndpoints.register(router);
+    new TaskEndpoints(mapSource, admin).register(router);
     new SearchEndpoints(mapSource, searchCoordinator).register(router);
   }
 }

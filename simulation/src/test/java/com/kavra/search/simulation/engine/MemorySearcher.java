@@ -15,8 +15,10 @@ import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.job.JobCursor;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SortKey;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +29,8 @@ import java.util.function.Supplier;
 
 /**
  * Searches {@link MemorySnapshot}s. Every query matches every live document. A sorted search sorts
- * by value, and a scored one gives each document a score from the statistics of its title word.
+ * by value or by {@code _doc} and {@code _id}, and a scored one gives each document a score from
+ * the statistics of its title word.
  */
 public final class MemorySearcher implements SnapshotSearcher {
   private static final List<StatisticsKey> ALL_KEYS =
@@ -75,6 +78,19 @@ public final class MemorySearcher implements SnapshotSearcher {
           for (DocumentState document : getLiveDocuments(snapshot, scope.partitions())) {
             long value = Listing.readValue(document.source());
             boolean isScored = request.sort().isEmpty();
+            boolean isInIdOrder = !isScored && request.sort().getFirst() instanceof SortKey.Doc;
+            if (isInIdOrder
+                && !request.searchAfter().isEmpty()
+                && new JobCursor(0, request.searchAfter().getLast().asText())
+                    .hasPassed(document.id())) {
+              continue;
+            }
+            List<SortValue> sortValues =
+                isInIdOrder
+                    ? List.of(
+                        new SortValue.OfLong(JobCursor.computeOrderValue(document.id())),
+                        new SortValue.OfString(document.id()))
+                    : List.of(new SortValue.OfLong(value));
             hits.add(
                 new RankedHit(
                     0,
@@ -82,7 +98,7 @@ public final class MemorySearcher implements SnapshotSearcher {
                     isScored ? computeScore(search, statistics, value) : Float.NaN,
                     DocumentIds.computeHash(document.id()),
                     search.getIndexId(),
-                    isScored ? List.of() : List.of(new SortValue.OfLong(value))));
+                    isScored ? List.of() : sortValues));
           }
           hits.sort((left, right) -> ResultMerger.compareHits(request.sort(), left, right));
           RankedHit threshold = scope.threshold();

@@ -1,12 +1,14 @@
 package com.kavra.search.simulation.engine;
 
 import com.kavra.search.engine.DocumentAddress;
+import com.kavra.search.engine.DocumentRevision;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -47,6 +49,30 @@ public final class MemorySnapshot implements EngineSnapshot {
       }
     }
     return null;
+  }
+
+  @Override
+  public DocumentRevision.Scan startRevisionScan() {
+    Iterator<MemoryPartition> remaining = partitions.iterator();
+    return collector -> {
+      checkRetained();
+      if (!remaining.hasNext()) {
+        return false;
+      }
+      MemoryPartition partition = remaining.next();
+      for (DocumentState state : partition.states().values()) {
+        if (collector.selectRevision(partition.id().toOrdinal(), state.sequenceNumber())) {
+          collector.collectRevision(
+              new DocumentRevision(
+                  partition.id(),
+                  state.id(),
+                  state.version(),
+                  state.sequenceNumber(),
+                  state.isTombstone()));
+        }
+      }
+      return true;
+    };
   }
 
   @Override

@@ -168,7 +168,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   /** Completes when the search may fan out. A search that starts again keeps its permit. */
   private CompletableFuture<Void> admitSearch(ReadScope scope, List<SearchedIndex> indices) {
     if (searchClass == SearchClass.EXPENSIVE
-        || !Iterables.any(indices, SearchedIndex::isExpensive)) {
+        || !(target.isBatchWork() || Iterables.any(indices, SearchedIndex::isExpensive))) {
       return completedFuture(null);
     }
     trace.enterPhase(Phase.ADMISSION);

@@ -24,6 +24,8 @@ public sealed interface CommandResult extends EntryResult {
 
   record SessionOpened(long sessionId) implements CommandResult {}
 
+  record JobOpened(JobReceipts job) implements CommandResult {}
+
   /**
    * Every partition that a shard's log has named, and the shard's schema.
    *

@@ -59,6 +59,12 @@ public sealed interface ShardCommand {
   /** Registers a write session (I3). Results in {@link CommandResult.SessionOpened}. */
   record OpenSession() implements ShardCommand {}
 
+  /**
+   * Admits the writes of {@code attempt} of a job, and refuses those of earlier ones. Results in
+   * {@link CommandResult.JobOpened}. Needs feature version 4.
+   */
+  record OpenJob(long jobId, long attempt) implements ShardCommand {}
+
   /** Ends the write sessions that no entry after {@code logIndex} has used. */
   record ExpireSessions(long logIndex) implements ShardCommand {}
 
@@ -225,13 +231,16 @@ public sealed interface ShardCommand {
    * @param nextGeneration the partition's seal, as in {@link PartitionState}
    * @param emptiedShards if the source owns no other partition, it and those for which it reported.
    *     Empty before feature version 4.
+   * @param jobs the source's jobs, with the receipts of the partition
    */
   record Activate(
       MoveId move,
       ChangeBatch changes,
       @Nullable ShardLocation nextGeneration,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<EmptiedShard> emptiedShards)
+          List<EmptiedShard> emptiedShards,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<JobReceipts> jobs)
       implements ChangeCommand {}
 
   /** Ensures that the move never activates, unless it already has. */

@@ -54,6 +54,8 @@ final class CommandApplier {
       case ShardCommand.Retire retire -> retirePartitions(retire.partitions());
       case ShardCommand.OpenSession _ ->
           new CommandResult.SessionOpened(metadata.openSession(logIndex));
+      case ShardCommand.OpenJob open ->
+          new CommandResult.JobOpened(metadata.getJobs().openJob(open.jobId(), open.attempt()));
       case ShardCommand.ExpireSessions expire ->
           runAction(() -> metadata.getSessions().expireSessionsIdleSince(expire.logIndex()));
       case ShardCommand.ExpireTombstones expire ->

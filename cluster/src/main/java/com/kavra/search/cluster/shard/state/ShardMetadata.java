@@ -13,6 +13,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.EmptiedShard;
+import com.kavra.search.cluster.shard.protocol.JobReceipts;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
@@ -46,6 +47,7 @@ public final class ShardMetadata {
   private static final int MAX_EMPTIED_SHARD_COUNT = 16;
 
   private final SessionTable sessions;
+  private final JobTable jobs = new JobTable();
   private final SortedMap<PartitionId, OutgoingMove> outgoingMoves = new TreeMap<>();
   private volatile IndexSchema schema =
       new IndexSchema(0, Mapping.EMPTY, AnalysisSettings.EMPTY)
@@ -70,7 +72,9 @@ public final class ShardMetadata {
       // Absent before feature version 4.
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ComparisonState comparisonState,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<EmptiedShard> emptiedShards) {}
+          List<EmptiedShard> emptiedShards,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<JobReceipts> jobs) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   private record StoredChangePart(PartitionId partition, byte[] bytes) {}
@@ -203,6 +207,10 @@ public final class ShardMetadata {
     return movesWithoutFiles;
   }
 
+  public JobTable getJobs() {
+    return jobs;
+  }
+
   /** Opens a write session, and returns its id. */
   long openSession(long logIndex) {
     return sessions.openSession(recoveryNumber, logIndex);
@@ -282,7 +290,8 @@ public final class ShardMetadata {
                 .toList(),
             movesWithoutFiles,
             comparisonState.equals(ComparisonState.INITIAL) ? null : comparisonState,
-            emptiedShards));
+            emptiedShards,
+            jobs.exportJobs(_ -> true)));
     writer.writeList(outgoingMoves.values(), (output, move) -> move.writeTo(output));
   }
 
@@ -295,6 +304,7 @@ public final class ShardMetadata {
     metadata.isIndexDeleted = fields.isIndexDeleted();
     metadata.recoveryNumber = fields.recoveryNumber();
     metadata.emptiedShards = fields.emptiedShards();
+    metadata.jobs.importJobs(fields.jobs());
     metadata.movesWithoutFiles.addAll(fields.movesWithoutFiles());
     fields.changeParts().forEach(part -> metadata.changeParts.put(part.partition(), part.bytes()));
     SortedMap<PartitionId, PartitionState> states = new TreeMap<>();

@@ -21,8 +21,12 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.document.JobTag;
+import com.kavra.search.model.document.WriteCondition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -35,6 +39,7 @@ final class WriteApplier {
   private record DecodedWrites(
       List<PartitionId> firstPartitions,
       List<WriteOperation> operations,
+      Map<Integer, JobTag> jobTagsByIndex,
       WriteSequence sequence,
       boolean isBufferFull,
       FeatureVersion version) {}
@@ -52,18 +57,34 @@ final class WriteApplier {
   EntryResult.Writes applyEntry(long logIndex, ShardEntry.Writes entry) {
     List<PartitionId> firstPartitions = new ArrayList<>();
     List<WriteOperation> operations = new ArrayList<>();
+    Map<Integer, JobTag> jobTagsByIndex = new HashMap<>();
     visitWrites(
         entry,
         (partition, operation) -> {
           firstPartitions.add(partition);
-          operations.add(operation);
+          if (operation.condition() instanceof WriteCondition.InJob inJob) {
+            jobTagsByIndex.put(operations.size(), inJob.tag());
+            operations.add(
+                new WriteOperation(
+                    operation.id(),
+                    operation.action(),
+                    inJob.condition(),
+                    operation.columnValues()));
+          } else {
+            operations.add(operation);
+          }
         });
     List<BatchResult> results = new ArrayList<>(entry.batches().size());
     try (WriteSequence sequence =
         engine.startWrites(operations, entry.timestampMillis(), entry.budget())) {
       DecodedWrites writes =
           new DecodedWrites(
-              firstPartitions, operations, sequence, entry.isBufferFull(), entry.version());
+              firstPartitions,
+              operations,
+              jobTagsByIndex,
+              sequence,
+              entry.isBufferFull(),
+              entry.version());
       int nextIndex = 0;
       for (WriteBatch batch : entry.batches()) {
         int firstIndex = nextIndex;
@@ -128,6 +149,28 @@ final class WriteApplier {
   }
 
   private ItemResult applyWrite(
+      DecodedWrites writes,
+      int index,
+      PartitionId partition,
+      PartitionState state,
+      boolean hasPreviousEpoch) {
+    JobTag tag = writes.jobTagsByIndex.isEmpty() ? null : writes.jobTagsByIndex.get(index);
+    if (tag == null) {
+      return applyToEngine(writes, index, partition, state, hasPreviousEpoch);
+    }
+    String id = writes.operations.get(index).id();
+    OperationOutcome knownOutcome = metadata.getJobs().findOutcome(tag, id);
+    if (knownOutcome != null) {
+      return new ItemResult.Finished(knownOutcome);
+    }
+    ItemResult result = applyToEngine(writes, index, partition, state, hasPreviousEpoch);
+    if (result instanceof ItemResult.Finished(OperationOutcome outcome)) {
+      metadata.getJobs().recordOutcome(tag, partition, id, outcome);
+    }
+    return result;
+  }
+
+  private ItemResult applyToEngine(
       DecodedWrites writes,
       int index,
       PartitionId partition,

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.EmptiedShard;
 import com.kavra.search.cluster.shard.state.ShardSnapshot;
 import com.kavra.search.engine.DocumentAddress;
+import com.kavra.search.engine.DocumentRevision;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
@@ -129,6 +130,11 @@ final class FakeShard {
 
     @Override
     public DocumentState getDocument(String id, Predicate<PartitionId> partitions) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public DocumentRevision.Scan startRevisionScan() {
       throw new UnsupportedOperationException();
     }
 

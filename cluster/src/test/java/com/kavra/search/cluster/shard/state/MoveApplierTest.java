@@ -138,7 +138,8 @@ final class MoveApplierTest {
     ShardCommand.Import delayedImport = importPartition(MOVE, source, target);
     source.applyCommand(new ShardCommand.Fence(MOVE));
     ShardCommand delayedActivation =
-        new ShardCommand.Activate(MOVE, source.collectChanges(MOVE, target), null, List.of());
+        new ShardCommand.Activate(
+            MOVE, source.collectChanges(MOVE, target), null, List.of(), List.of());
     target.applyCommand(new ShardCommand.Abort(MOVE));
     target.writeCheckpoint();
     target.restart();
@@ -306,7 +307,8 @@ final class MoveApplierTest {
             move,
             from.collectChanges(move, to),
             from.getState(PARTITION).nextGeneration(),
-            from.getStateMachine().listEmptiedShardsForActivation(from.getLocation().shardId())));
+            from.getStateMachine().listEmptiedShardsForActivation(from.getLocation().shardId()),
+            List.of()));
     from.applyCommand(new ShardCommand.Drop(move));
   }
 }

@@ -162,6 +162,7 @@ final class ReplayedImportTest {
                 MOVE,
                 new ChangeBatch(IDS.size(), IDS.size(), new byte[0], schema),
                 null,
+                List.of(),
                 List.of()));
         target.setWriteSchema(schema);
         target.applyEntry(
@@ -208,6 +209,7 @@ final class ReplayedImportTest {
             batch.encodedStates(),
             NEW_SCHEMA),
         null,
+        List.of(),
         List.of());
   }
 }

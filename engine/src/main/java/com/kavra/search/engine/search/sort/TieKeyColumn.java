@@ -1,17 +1,18 @@
 package com.kavra.search.engine.search.sort;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.kavra.search.model.DocumentIds.toOrderValue;
 
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.query.Scalar;
 import java.io.Reader;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts by the hash of {@code _id}, which is the {@code _doc} order. */
 public record TieKeyColumn(boolean descending) implements SortColumn {
-  private static final int DROPPED_BIT_COUNT = 11;
 
   @Override
   public Reader openReader(LeafContext context) {
@@ -48,11 +49,6 @@ public record TieKeyColumn(boolean descending) implements SortColumn {
    */
   public static long toTieKey(long orderValue) {
     return Math.clamp(orderValue, toOrderValue(Long.MIN_VALUE), toOrderValue(Long.MAX_VALUE))
-        << DROPPED_BIT_COUNT;
-  }
-
-  /** Keeps 53 bits, so that a JavaScript client can return the value in {@code search_after}. */
-  private static long toOrderValue(long tieKey) {
-    return tieKey >> DROPPED_BIT_COUNT;
+        << DocumentIds.UNORDERED_BIT_COUNT;
   }
 }

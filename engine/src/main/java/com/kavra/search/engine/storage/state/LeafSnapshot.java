@@ -2,6 +2,7 @@ package com.kavra.search.engine.storage.state;
 
 import com.google.common.collect.ImmutableSet;
 import com.kavra.search.engine.DocumentAddress;
+import com.kavra.search.engine.DocumentRevision;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
@@ -167,6 +168,11 @@ public final class LeafSnapshot implements EngineSnapshot {
   @Override
   public void recordSearch() {
     context.searchCounter().increment();
+  }
+
+  @Override
+  public DocumentRevision.Scan startRevisionScan() {
+    return new RevisionScan(this);
   }
 
   @Override

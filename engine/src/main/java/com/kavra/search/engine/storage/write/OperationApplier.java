@@ -488,6 +488,8 @@ final class OperationApplier {
     long currentVersion = current == null ? 0 : current.getVersion();
     switch (operation.condition()) {
       case WriteCondition.None _ -> {}
+      case WriteCondition.InJob _ ->
+          throw new IllegalStateException("the shard must remove the tag of a job");
       case WriteCondition.IfSeqNo condition -> checkSequenceNumber(condition);
       case WriteCondition.ExternalVersion(long version, boolean allowEqual) -> {
         if (version < 0) {

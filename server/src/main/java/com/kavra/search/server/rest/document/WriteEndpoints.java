@@ -45,9 +45,8 @@ public final class WriteEndpoints {
       Parameters.checkChoice(request, "refresh", "", "true", "false", "wait_for");
       Parameters.checkChoice(request, "wait_for_active_shards", "1");
       Parameters.checkChoice(request, "require_alias", "false");
-      Duration timeout = request.getDuration("timeout", WriteCoordinator.DEFAULT_TIMEOUT);
       return new Options(
-          timeout.isZero() ? ZERO_TIMEOUT_SUBSTITUTE : timeout,
+          getTimeout(request),
           !"wait_for".equals(request.findParameter("refresh"))
               && request.getBoolean("refresh", false));
     }
@@ -79,9 +78,10 @@ public final class WriteEndpoints {
     this.coordinator = coordinator;
   }
 
-  /** Returns where these endpoints send writes, for another endpoint that writes. */
-  public Coordinator getCoordinator() {
-    return coordinator;
+  /** Returns the {@code timeout} of a request that writes. */
+  public static Duration getTimeout(RestRequest request) {
+    Duration timeout = request.getDuration("timeout", WriteCoordinator.DEFAULT_TIMEOUT);
+    return timeout.isZero() ? Options.ZERO_TIMEOUT_SUBSTITUTE : timeout;
   }
 
   public void register(Router router) {

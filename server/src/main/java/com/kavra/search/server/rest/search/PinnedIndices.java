@@ -5,7 +5,6 @@ import com.kavra.search.cluster.search.UsedStatistics;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -77,19 +76,14 @@ record PinnedIndices(
 
   @Override
   public List<IndexMetadata> resolveIndices(ClusterMap map) {
-    return indices.stream().distinct().map(index -> resolveIndex(map, index)).toList();
+    return indices.stream()
+        .distinct()
+        .map(index -> map.resolveIndex(index.id, index.name))
+        .toList();
   }
 
   @Override
   public @Nullable String findAliasFilter(IndexMetadata index) {
     return aliasFilters.get(index.id());
-  }
-
-  private static IndexMetadata resolveIndex(ClusterMap map, Index index) {
-    IndexMetadata metadata = map.findIndex(index.id);
-    if (metadata == null || !metadata.open() || !metadata.name().equals(index.name)) {
-      throw IndexNameResolver.createNotFoundException(index.name);
-    }
-    return metadata;
   }
 }

@@ -1,10 +1,13 @@
-package com.kavra.search.server.rest.search;
+package com.kavra.search.server.rest.job;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.job.JobContext;
+import com.kavra.search.cluster.job.JobService;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
@@ -18,19 +21,24 @@ import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.job.JobAction;
+import com.kavra.search.model.job.JobRequest;
+import com.kavra.search.model.job.JobState;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.scheduler.ThreadSerialExecutor;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import com.kavra.search.server.http.RestResponse;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +46,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,15 +138,38 @@ final class QueryDeletionTest {
   }
 
   private RestResponse deleteMatches(boolean proceeds) {
-    ParsedSearch search = ParsedSearch.parse("{\"size\":2,\"sort\":\"_doc\"}".getBytes(UTF_8));
-    return new QueryDeletion(
-            new PageCoordinator(),
-            (requests, _) -> completedFuture(requests.stream().map(this::applyDelete).toList()),
-            new QueryDeletion.Options(search, maxDocumentCount, proceeds, Duration.ofSeconds(1)),
-            new MemoryBudget(1 << 30).openAccount(),
-            INDEX::name)
-        .start()
-        .join();
+    // Without a cluster map the job is never registered, as before the finalization of an upgrade.
+    ClusterMapSource mapSource =
+        Reflection.newProxy(ClusterMapSource.class, (_, _, _) -> ClusterMap.EMPTY);
+    try (ThreadSerialExecutor executor = new ThreadSerialExecutor("jobs")) {
+      JobContext context =
+          new JobContext(
+              new NodeId(1),
+              executor,
+              mapSource,
+              null,
+              null,
+              new PageCoordinator(),
+              null,
+              (requests, _, _) ->
+                  completedFuture(requests.stream().map(this::applyDelete).toList()),
+              new MemoryBudget(1 << 30));
+      JobRequest request =
+          new JobRequest(
+              new JobAction.Delete(),
+              "{}",
+              pages.element().size(),
+              maxDocumentCount,
+              proceeds,
+              1000);
+      return JobRenderer.renderAnswer(
+          new JobService(context, new Random(1))
+              .startJob(
+                  request,
+                  INDEX::name,
+                  new JobService.Options(JobState.UNTHROTTLED, /* waitsForCompletion= */ true))
+              .join());
+    }
   }
 
   private WriteOutcome applyDelete(WriteRequest request) {
@@ -158,7 +190,8 @@ final class QueryDeletionTest {
     @Override
     public CompletableFuture<SearchResponse> search(
         IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount) {
-      List<SearchResponse.Hit> hits = pages.isEmpty() ? List.of() : pages.remove();
+      boolean isCount = search.request().trackTotalHitsUpTo() == SearchRequest.TRACK_ALL_HITS;
+      List<SearchResponse.Hit> hits = pages.isEmpty() || isCount ? List.of() : pages.remove();
       IndexId currentId = hits.isEmpty() ? INDEX.id() : hits.getFirst().rank().indexId();
       IndexMetadata current =
           IndexMetadata.create(currentId, INDEX.name(), 0, IndexSettings.DEFAULTS, Mapping.EMPTY);

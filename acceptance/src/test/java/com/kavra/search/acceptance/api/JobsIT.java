@@ -1,0 +1,276 @@
+package com.kavra.search.acceptance.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.client.RestResponse;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** The REST forms of jobs and tasks. The remote cluster is a loopback server of this test. */
+final class JobsIT {
+  private static final String PASSWORD = "s3cr3tPassw0rd";
+  private static final String AUTHORIZATION =
+      Base64.getEncoder().encodeToString(("migrator:" + PASSWORD).getBytes(UTF_8));
+  private static final Queue<String> REMOTE_REQUESTS = new ConcurrentLinkedQueue<>();
+
+  private static HttpServer remote;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws IOException {
+    remote = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    remote.createContext("/", JobsIT::answerRemoteRequest);
+    remote.start();
+    cluster =
+        TestCluster.start(
+            directory,
+            1,
+            Map.of("reindex.remote.allowlist", "127.0.0.1:" + remote.getAddress().getPort()));
+  }
+
+  @AfterAll
+  static void stopServers() {
+    cluster.close();
+    remote.stop(0);
+  }
+
+  @Test
+  void updateByQueryRunsItsScriptOnTheMatches() {
+    fillIndex("scripted", 10);
+    JsonNode response =
+        post(
+                "/scripted/_update_by_query?scroll_size=3",
+                """
+        {'query': {'range': {'n': {'gte': 3}}}, 'script': {'params': {'skip': 'noop', 'remove': 'delete'},
+         'source': 'if (ctx._source.n == 3) { ctx.op = params.skip } else if (ctx._source.n == 4) { ctx.op = params.remove } else { ctx._source.n += 100; ctx._source.added = true }'}}""")
+            .requireSuccess();
+
+    assertThat(listCounts(response, "total", "updated", "deleted", "noops", "batches"))
+        .containsExactly(7, 5, 1, 1, 3);
+    assertThat(countMatches("scripted", "added:true")).isEqualTo(5);
+    assertThat(get("/scripted/_source/9").get("n").asInt()).isEqualTo(109);
+  }
+
+  @Test
+  void updateByQueryWithoutAScriptIndexesNewFields() {
+    cluster.getClient(0).put("/late", "{\"mappings\": {\"dynamic\": false}}").requireSuccess();
+    fillIndex("late", 4);
+    post("/late/_mapping", "{'properties': {'n': {'type': 'keyword'}}}").requireSuccess();
+
+    assertThat(post("/late/_update_by_query", "").requireSuccess().get("updated").asInt())
+        .isEqualTo(4);
+    assertThat(countMatches("late", "n:2")).isEqualTo(1);
+  }
+
+  @Test
+  void reindexAppliesItsOptions() {
+    fillIndex("original", 5);
+    post("/original/_doc/0?version=70&version_type=external", "{'n': 0, 'secret': 1}")
+        .requireSuccess();
+    String create =
+        "'source': {'index': ['original']}, 'dest': {'index': 'copy', 'op_type': 'create'}";
+
+    post(
+            "/_reindex",
+            """
+        {'source': {'index': 'original', '_source': ['n'], 'query': {'range': {'n': {'lt': 2}}}},
+         'dest': {'index': 'copy', 'version_type': 'external'}, 'script': 'ctx._source.n += 5'}""")
+        .requireSuccess();
+    assertThat(get("/copy/_doc/0").get("_version").asInt()).isEqualTo(70);
+    assertThat(get("/copy/_source/0")).hasToString("{\"n\":5}");
+    assertThat(
+            listCounts(
+                post("/_reindex", "{'conflicts': 'proceed', " + create + "}").requireSuccess(),
+                "created",
+                "version_conflicts"))
+        .containsExactly(3, 2);
+    assertThat(post("/_reindex", "{" + create + "}").status()).isEqualTo(409);
+  }
+
+  @Test
+  void tasksCanBeListedRethrottledAndCancelled() {
+    fillIndex("slow", 6);
+    String options = "?wait_for_completion=false&requests_per_second=0.01&scroll_size=2";
+    String update =
+        post("/slow/_update_by_query" + options, "").requireSuccess().get("task").asString();
+
+    assertThat(get("/_tasks?actions=*byquery&group_by=parents").get("tasks").propertyNames())
+        .containsExactly(update);
+    assertThat(get("/_tasks?actions=*reindex").get("nodes")).isEmpty();
+    assertThat(
+            cluster
+                .getClient(0)
+                .get("/_tasks/" + update + "?wait_for_completion=true&timeout=50ms")
+                .status())
+        .isEqualTo(408);
+    post("/_update_by_query/" + update + "/_rethrottle?requests_per_second=-1", "")
+        .requireSuccess();
+    assertThat(
+            get("/_tasks/" + update + "?wait_for_completion=true").at("/response/updated").asInt())
+        .isEqualTo(6);
+
+    String deletion =
+        post("/slow/_delete_by_query" + options, "{'query': {'match_all': {}}}")
+            .requireSuccess()
+            .get("task")
+            .asString();
+    post("/_tasks/" + deletion + "/_cancel?wait_for_completion=true", "").requireSuccess();
+    JsonNode response = get("/_tasks/" + deletion).get("response");
+    assertThat(response.get("canceled").asString()).isEqualTo("by user request");
+    assertThat(countMatches("slow", "*"))
+        .isGreaterThanOrEqualTo(4)
+        .isEqualTo(6 - response.get("deleted").asInt());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      /bad/_update_by_query?requests_per_second=0 | {} | 400 | a positive number
+      /bad/_update_by_query?scroll_size=0 | {} | 400 | must be positive
+      /bad/_update_by_query?wait_for_completion=false | {'script': 'while (true) {}'} | 400 | while
+      /bad/_update_by_query?wait_for_completion=false | {'query': {'term': {'n': 'x'}}} | 400 | [n]
+      /missing/_update_by_query?wait_for_completion=false | {} | 404 | no such index
+      /_reindex | {'source': {'index': 'bad'}, 'dest': {'index': 'bad'}} | 400 | its source index
+      /_reindex | {'source': {'index': 'bad'}} | 400 | [dest] requires [index]
+      /_reindex | {'source': {'index': []}, 'dest': {'index': 'bad'}} | 400 | [source] requires [index]
+      /_kavra/bad/reindex/other | `` | 400 | has no alias
+      /_tasks/node:1/_cancel | `` | 404 | task [1]
+      /_tasks/1/_cancel | `` | 400 | malformed task id
+      """)
+  void invalidJobIsRefused(String path, String body, int expectedStatus, String expectedReason) {
+    fillIndex("bad", 1);
+    RestResponse response = post(path, body);
+
+    assertThat(response.status()).as(response.body()).isEqualTo(expectedStatus);
+    assertThat(response.getErrorReason()).contains(expectedReason);
+  }
+
+  @Test
+  void remoteReindexCopiesEveryPage() {
+    fillIndex("foreign", 7);
+    JsonNode response =
+        reindexFromRemote(
+                "{'host': 'http://127.0.0.1:PORT', 'username': 'migrator', 'password': 'PASSWORD'}",
+                "foreign")
+            .requireSuccess();
+
+    assertThat(listCounts(response, "total", "created", "batches")).containsExactly(7, 7, 3);
+    assertThat(countMatches("imported", "*")).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      'http://localhost:PORT' | 'PASSWORD' | any | 0 | not allowlisted
+      'http://migrator:PASSWORD@127.0.0.1:PORT' | 'x' | any | 0 | without credentials
+      'file://127.0.0.1:PORT' | 'PASSWORD' | any | 0 | http(s)://host:port
+      'http://127.0.0.1:PORT' | PASSWORD | any | 0 | [remote] must have
+      'http://127.0.0.1:PORT' | 'PASSWORD' | redirect | 1 | status 307
+      'http://127.0.0.1:PORT' | 'PASSWORD' | echo | 1 | status 401: [redacted]
+      'http://127.0.0.1:PORT' | 'PASSWORD' | partial | 1 | failed shards
+      'http://127.0.0.1:PORT' | 'PASSWORD' | missing | 1 | no such index
+      """)
+  void failedRemoteReindexRevealsNoCredentials(
+      String host, String password, String index, int expectedRequestCount, String expectedReason)
+      throws IOException {
+    REMOTE_REQUESTS.clear();
+    RestResponse response =
+        reindexFromRemote(
+            "{'host': %s, 'username': 'migrator', 'password': %s}".formatted(host, password),
+            index);
+
+    assertThat(response.isSuccess()).isFalse();
+    assertThat(response.body()).contains(expectedReason).doesNotContain(PASSWORD, AUTHORIZATION);
+    assertThat(REMOTE_REQUESTS).filteredOn("POST"::equals).hasSize(expectedRequestCount);
+    assertThat(Files.readString(cluster.getNode(0).getLogFile()))
+        .isNotEmpty()
+        .doesNotContain(PASSWORD, AUTHORIZATION);
+  }
+
+  /** Misbehaves for some index names, and otherwise passes the request on to the cluster. */
+  private static void answerRemoteRequest(HttpExchange exchange) throws IOException {
+    REMOTE_REQUESTS.add(exchange.getRequestMethod());
+    String authorization = exchange.getRequestHeaders().getFirst("authorization");
+    exchange.getResponseHeaders().add("location", "/redirected/_search");
+    RestResponse response =
+        switch (exchange.getRequestURI().getPath()) {
+          case "/redirect/_search" -> new RestResponse(307, "{}");
+          case "/echo/_search" -> new RestResponse(401, authorization);
+          case "/partial/_search" ->
+              new RestResponse(200, "{\"_shards\": {\"failed\": 1}, \"hits\": {\"hits\": []}}");
+          default ->
+              ("Basic " + AUTHORIZATION).equals(authorization)
+                  ? cluster
+                      .getClient(0)
+                      .send(
+                          exchange.getRequestMethod(),
+                          exchange.getRequestURI().toString(),
+                          BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()))
+                  : new RestResponse(401, "{}");
+        };
+    try (exchange) {
+      exchange.sendResponseHeaders(response.status(), 0);
+      exchange.getResponseBody().write(response.body().getBytes(UTF_8));
+    }
+  }
+
+  private static RestResponse reindexFromRemote(String connection, String index) {
+    return post(
+        "/_reindex",
+        "{'source': {'remote': %s, 'index': '%s', 'size': 3}, 'dest': {'index': 'imported'}}"
+            .formatted(
+                connection
+                    .replace("PORT", String.valueOf(remote.getAddress().getPort()))
+                    .replace("PASSWORD", PASSWORD),
+                index));
+  }
+
+  private static void fillIndex(String index, int documentCount) {
+    for (int id = 0; id < documentCount; id++) {
+      post("/%s/_doc/%d".formatted(index, id), "{'n': %d}".formatted(id)).requireSuccess();
+    }
+  }
+
+  private static List<Integer> listCounts(JsonNode response, String... names) {
+    return Stream.of(names).map(name -> response.get(name).asInt()).toList();
+  }
+
+  private static int countMatches(String index, String query) {
+    return get("/" + index + "/_count?q=" + query).get("count").asInt();
+  }
+
+  private static JsonNode get(String path) {
+    return cluster.getClient(0).get(path).requireSuccess();
+  }
+
+  private static RestResponse post(String path, String json) {
+    return cluster.getClient(0).post(path, json.replace('\'', '"'));
+  }
+}

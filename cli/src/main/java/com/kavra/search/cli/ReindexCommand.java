@@ -1,0 +1,169 @@
+package com.kavra.search.cli;
+
+import com.google.common.base.Stopwatch;
+import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code kavra reindex}. The cluster does the work, so the command can be stopped and repeated. */
+@Command(
+    name = "reindex",
+    description = "Copies an index that takes writes into a new one, and moves its aliases there.")
+final class ReindexCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
+  private static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
+
+  @Mixin private ConnectionOptions connection = new ConnectionOptions();
+
+  @Parameters(index = "0", paramLabel = "SOURCE", description = "An index, or its alias.")
+  private String source = "";
+
+  @Parameters(index = "1", paramLabel = "DESTINATION", description = "The new index.")
+  private String destination = "";
+
+  @Option(
+      names = "--definition",
+      paramLabel = "FILE",
+      description =
+          "JSON with the new settings and mappings. Without it, DESTINATION must exist and be empty.")
+  private @Nullable Path definitionFile;
+
+  @Option(
+      names = "--delete-source",
+      description = "Deletes the old index at the swap, and makes its name an alias.")
+  private boolean deletesSource;
+
+  @Option(
+      names = "--requests-per-second",
+      paramLabel = "N",
+      description = "Limits the copy to N documents a second.")
+  private double requestsPerSecond = -1;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    RestClient client = connection.createClient();
+    String runningTaskId = findRunningTask(client);
+    String taskId = runningTaskId != null ? runningTaskId : startTask(client);
+    System.out.printf(
+        "Task %s runs in the cluster. To stop it: POST /_tasks/%s/_cancel%n", taskId, taskId);
+    JsonNode task = awaitTask(client, taskId);
+    checkSuccess(task);
+    System.out.printf(
+        "The aliases have moved to [%s]. The old index %s.%n",
+        destination,
+        deletesSource ? "is deleted" : "has a write block; delete it when you no longer need it");
+    return ExitCode.OK;
+  }
+
+  private @Nullable String findRunningTask(RestClient client) {
+    String description = "live reindex from [%s] to [%s]".formatted(source, destination);
+    return client
+        .get("/_tasks?group_by=parents")
+        .requireSuccess()
+        .get("tasks")
+        .propertyStream()
+        .filter(task -> task.getValue().get("description").asString().equals(description))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private String startTask(RestClient client) throws IOException {
+    String destinationPath = "/" + RestClient.escapePathSegment(destination);
+    if (definitionFile != null) {
+      client.put(destinationPath, Files.readString(definitionFile)).requireSuccess();
+    }
+    RestResponse response =
+        client.post(
+            "/_kavra/%s/reindex%s?delete_source=%s&requests_per_second=%s"
+                .formatted(
+                    RestClient.escapePathSegment(source),
+                    destinationPath,
+                    deletesSource,
+                    requestsPerSecond),
+            "");
+    if (!response.isSuccess() && definitionFile != null) {
+      throw new CommandException(
+          "%s; index [%s] was created, so repeat the command without --definition"
+              .formatted(response.getErrorReason(), destination));
+    }
+    return response.requireSuccess().get("task").asString();
+  }
+
+  private static JsonNode awaitTask(RestClient client, String taskId) throws InterruptedException {
+    try (ProgressBar progressBar = ProgressBars.createBuilder("Reindexing").build()) {
+      while (true) {
+        JsonNode task = fetchTask(client, taskId);
+        JsonNode status = task.at("/task/status");
+        String phase = status.path("phase").asString("");
+        long totalCount = status.get("total").asLong();
+        boolean isCopied =
+            task.get("completed").asBoolean()
+                ? findFailure(task) == null
+                : !phase.equals("copying");
+        progressBar
+            .maxHint(totalCount)
+            .stepTo(isCopied ? totalCount : Math.min(totalCount, status.get("created").asLong()))
+            .setExtraMessage(phase);
+        if (task.get("completed").asBoolean()) {
+          return task;
+        }
+      }
+    }
+  }
+
+  private static JsonNode fetchTask(RestClient client, String taskId) throws InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    String reason;
+    do {
+      Thread.sleep(POLL_INTERVAL);
+      try {
+        RestResponse response = client.get("/_tasks/" + taskId);
+        if (!RestResponse.isRetryable(response.status())) {
+          return response.requireSuccess();
+        }
+        reason = response.getErrorReason();
+      } catch (UncheckedIOException e) {
+        reason = e.toString();
+      }
+    } while (stopwatch.elapsed().compareTo(MAX_OUTAGE) < 0);
+    throw new CommandException(
+        "the task continues, but this node does not report it (%s); repeat the command with another --url"
+            .formatted(reason));
+  }
+
+  private void checkSuccess(JsonNode task) {
+    String failure = findFailure(task);
+    if (failure != null) {
+      throw new CommandException(
+          "%s; [%s] is unchanged, and [%s] must be deleted before another attempt"
+              .formatted(failure, source, destination));
+    }
+  }
+
+  private static @Nullable String findFailure(JsonNode task) {
+    JsonNode failure = task.at("/response/failures/0");
+    if (failure.isObject()) {
+      return "document [%s] was refused: %s"
+          .formatted(failure.get("id").asString(), failure.at("/cause/reason").asString());
+    }
+    return task.at("/task/cancelled").asBoolean()
+        ? "the task was cancelled"
+        : task.at("/error/reason").asString(null);
+  }
+}

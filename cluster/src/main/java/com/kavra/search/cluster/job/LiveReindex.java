@@ -1,0 +1,363 @@
+package com.kavra.search.cluster.job;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.engine.DocumentRevision;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.job.Job;
+import com.kavra.search.model.job.JobChange;
+import com.kavra.search.model.job.JobCounter;
+import com.kavra.search.model.job.JobCursor;
+import com.kavra.search.model.job.JobIndex;
+import com.kavra.search.model.job.JobState;
+import com.kavra.search.model.job.LiveStage;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.MemoryAccount;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Copies an index that takes writes, and then replaces it. Confined to the job executor.
+ *
+ * <pre>
+ * COPYING   -> FOLLOWING  after the last document
+ * FOLLOWING -> cutover    after a short round of changes: fence, copy the rest, compare the counts
+ * cutover   -> end        if the counts are equal: swap the aliases
+ * cutover   -> SWEEPING   if they differ, because a tombstone has expired before it was read
+ * cutover   -> FOLLOWING  in a new attempt, if the fence has lasted too long or the node is lost
+ * SWEEPING  -> FOLLOWING  after the last document
+ * </pre>
+ */
+final class LiveReindex {
+  /** Far below the retention of tombstones. A round reads every {@code _seq_no} of the source. */
+  private static final long FOLLOW_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** The round under the fence has the changes made during the one before it. */
+  private static final long MAX_LAST_ROUND_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long SHORT_ROUND_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Well below the default timeout of the writes that wait. */
+  private static final Duration MAX_FENCE_DURATION = Duration.ofSeconds(8);
+
+  /** Leaves writes most of the time if every cutover times out. */
+  private static final long CUTOVER_RETRY_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private final JobAttempt attempt;
+  private final long earliestCutoverNanos;
+  private final JobContext context;
+  private final JobIndex source;
+  private final JobIndex destination;
+  private final JobWriter writer;
+  private long lastRoundEndNanos;
+
+  /** The duration of the last round, or the maximum if it has left changes unread. */
+  private long lastRoundNanos = Long.MAX_VALUE;
+
+  private boolean isSwapRecorded;
+
+  LiveReindex(JobAttempt attempt) {
+    this.attempt = attempt;
+    context = attempt.context;
+    source = attempt.plan.sources().getFirst();
+    destination = requireNonNull(attempt.plan.destination());
+    writer = new JobWriter(attempt, destination);
+    lastRoundEndNanos = attempt.getNanos();
+    earliestCutoverNanos =
+        lastRoundEndNanos
+            + (LiveStage.fromCursor(attempt.cursor) == LiveStage.FOLLOWING
+                ? CUTOVER_RETRY_DELAY_NANOS
+                : 0);
+    isSwapRecorded = attempt.getJob().state().cutover() == JobState.Cutover.SWAPPING;
+  }
+
+  CompletableFuture<Void> replaceIndex() {
+    return context.repeatUntil(() -> isSwapRecorded || attempt.shouldStop(), this::runStep);
+  }
+
+  private CompletableFuture<Void> runStep() {
+    if (attempt.changePositions == null) {
+      return copyChanges().thenCompose(_ -> attempt.storeCheckpoint());
+    }
+    LiveStage stage = LiveStage.fromCursor(attempt.cursor);
+    if (stage != LiveStage.FOLLOWING) {
+      return lastRoundNanos == Long.MAX_VALUE
+              || attempt.getNanos() - lastRoundEndNanos >= FOLLOW_INTERVAL_NANOS
+          ? copyChanges().thenCompose(_ -> scanPage(stage))
+          : scanPage(stage);
+    }
+    long previousRoundNanos = lastRoundNanos;
+    return copyChanges()
+        .thenCompose(
+            _ -> {
+              if (attempt.getNanos() - earliestCutoverNanos < 0) {
+                return context.awaitDelay(Duration.ofSeconds(1));
+              }
+              boolean isConverging =
+                  lastRoundNanos > SHORT_ROUND_NANOS && lastRoundNanos < previousRoundNanos / 4 * 3;
+              return lastRoundNanos > MAX_LAST_ROUND_NANOS || isConverging || attempt.shouldStop()
+                  ? attempt.finishBatch(attempt.getNanos(), List.of())
+                  : runCutover();
+            });
+  }
+
+  private CompletableFuture<Void> scanPage(LiveStage stage) {
+    long startNanos = attempt.getNanos();
+    boolean isCopying = stage == LiveStage.COPYING;
+    return context
+        .callWithAccount(
+            account ->
+                attempt.readWithRetries(
+                    account,
+                    () ->
+                        attempt.scanner.readPage(
+                            isCopying ? source : destination,
+                            attempt.cursor,
+                            attempt.getBatchSize(),
+                            /* isBatchWork= */ true,
+                            account)))
+        .thenApply(page -> page.stream().map(FetchedDocument::id).toList())
+        .thenCompose(
+            ids ->
+                copyDocuments(
+                        ids,
+                        isCopying ? LiveReindex::createCopy : LiveReindex::createDeletionIfMissing)
+                    .thenCompose(
+                        _ -> {
+                          if (ids.isEmpty()) {
+                            attempt.cursor = LiveStage.FOLLOWING.createCursor();
+                            lastRoundNanos = Long.MAX_VALUE;
+                            return attempt.storeCheckpoint();
+                          }
+                          attempt.cursor = new JobCursor(attempt.cursor.stage(), ids.getLast());
+                          return attempt.finishBatch(startNanos, ids);
+                        }));
+  }
+
+  /**
+   * Runs one round. The feed can return a write that is not acknowledged yet, which another replica
+   * may lack. So the round first makes the source's logs quorum-applied, for all later reads.
+   */
+  private CompletableFuture<Void> copyChanges() {
+    long startNanos = attempt.getNanos();
+    return context.callWithAccount(
+        account ->
+            attempt
+                .readWithRetries(
+                    account,
+                    () ->
+                        context.changeFeed().readChanges(source, attempt.changePositions, account))
+                .thenCompose(
+                    changes ->
+                        new JobWriter(attempt, source)
+                            .openShards()
+                            .thenCompose(_ -> applyRevisions(changes.revisions()))
+                            .thenRun(
+                                () -> {
+                                  attempt.changePositions = changes.positions();
+                                  lastRoundEndNanos = attempt.getNanos();
+                                  lastRoundNanos =
+                                      changes.isComplete()
+                                          ? lastRoundEndNanos - startNanos
+                                          : Long.MAX_VALUE;
+                                })));
+  }
+
+  private CompletableFuture<Void> applyRevisions(List<DocumentRevision> revisions) {
+    boolean isCopying = LiveStage.fromCursor(attempt.cursor) == LiveStage.COPYING;
+    Map<String, Long> tombstoneVersions = new HashMap<>();
+    Set<String> ids = new LinkedHashSet<>();
+    for (DocumentRevision revision : revisions) {
+      if (revision.isTombstone()) {
+        tombstoneVersions.put(revision.id(), revision.version());
+      }
+      // The scan will copy the later documents, but an earlier attempt may have copied a deleted
+      // one.
+      if (revision.isTombstone() || !isCopying || attempt.cursor.hasPassed(revision.id())) {
+        ids.add(revision.id());
+      }
+    }
+    return copyDocuments(
+        List.copyOf(ids),
+        document -> {
+          Long version = tombstoneVersions.get(document.id());
+          return document instanceof GetResult.Missing && version != null
+              ? Optional.of(createVersionedWrite(document.id(), new WriteAction.Delete(), version))
+              : createCopy(document);
+        });
+  }
+
+  /**
+   * Reads {@code ids} by GET, which also returns what the mapping excludes from {@code _source}.
+   */
+  private CompletableFuture<Void> copyDocuments(
+      List<String> ids, Function<GetResult, Optional<JobWriter.Write>> writeFactory) {
+    Deque<String> remaining = new ArrayDeque<>(ids);
+    return context.repeatUntil(
+        () -> remaining.isEmpty() || attempt.shouldStop(),
+        () ->
+            context.callWithAccount(
+                account ->
+                    attempt
+                        .readWithRetries(
+                            account,
+                            () ->
+                                readDocuments(
+                                    remaining.stream().limit(attempt.getBatchSize()), account))
+                        .thenCompose(
+                            documents -> {
+                              documents.forEach(_ -> remaining.remove());
+                              attempt.incrementCount(JobCounter.BATCHES);
+                              return writeDocuments(
+                                  documents.stream()
+                                      .map(writeFactory)
+                                      .flatMap(Optional::stream)
+                                      .toList());
+                            })));
+  }
+
+  private CompletableFuture<List<GetResult>> readDocuments(
+      Stream<String> ids, MemoryAccount account) {
+    return context
+        .searches()
+        .getDocuments(ids.map(id -> new GetRequest(source.name(), id)).toList(), account)
+        .thenApply(
+            results -> {
+              for (GetResult result : results) {
+                if (result instanceof GetResult.Failed failed) {
+                  throw failed.error();
+                }
+              }
+              return results;
+            });
+  }
+
+  /**
+   * An id that is created again after its tombstone has expired has a lower version than its copy.
+   */
+  private CompletableFuture<Void> writeDocuments(List<JobWriter.Write> writes) {
+    List<JobWriter.Write> unversioned = new ArrayList<>();
+    return writer
+        .writeAll(
+            writes,
+            (write, outcome) -> {
+              switch (outcome) {
+                case WriteOutcome.Success success ->
+                    attempt.incrementCount(JobCounter.fromResult(success.result()));
+                case WriteOutcome.Failure(KavraException error)
+                    when error.getType() == ErrorType.VERSION_CONFLICT
+                        && write.condition() instanceof WriteCondition.ExternalVersion ->
+                    unversioned.add(
+                        new JobWriter.Write(write.id(), write.action(), WriteCondition.NONE));
+                case WriteOutcome.Failure(KavraException error) ->
+                    attempt.addFailure(destination, write.id(), error);
+              }
+            })
+        .thenCompose(
+            _ -> unversioned.isEmpty() ? completedFuture(null) : writeDocuments(unversioned));
+  }
+
+  private CompletableFuture<Void> runCutover() {
+    Job job = attempt.getJob();
+    // Finds an unavailable destination before any write waits for it.
+    return writer
+        .openShards()
+        .thenCompose(
+            _ -> {
+              SerialExecutor.ScheduledTask timer =
+                  context
+                      .executor()
+                      .schedule(
+                          MAX_FENCE_DURATION,
+                          () ->
+                              attempt.abandonAttempt(
+                                  "the cutover did not finish within %d s"
+                                      .formatted(MAX_FENCE_DURATION.toSeconds())));
+              return sendCutoverStep(new JobChange.FenceSource(job.id(), job.state().attempt()))
+                  .thenCompose(
+                      _ -> {
+                        lastRoundNanos = Long.MAX_VALUE;
+                        return context.repeatUntil(
+                            () -> lastRoundNanos != Long.MAX_VALUE || attempt.shouldStop(),
+                            this::copyChanges);
+                      })
+                  .thenCompose(
+                      _ -> attempt.shouldStop() ? completedFuture(null) : swapIfCountsAgree())
+                  .whenComplete((_, _) -> timer.cancel());
+            });
+  }
+
+  /** The destination has every document of the source, so with equal counts it has no other. */
+  private CompletableFuture<Void> swapIfCountsAgree() {
+    Job job = attempt.getJob();
+    return countDocuments(destination)
+        .thenCombine(countDocuments(source), Math::subtractExact)
+        .thenCompose(
+            surplusCount -> {
+              if (surplusCount < 0) {
+                throw ErrorType.VERSION_CONFLICT.createException(
+                    "index [%s] lacks %d documents, which another client has deleted from it",
+                    destination.name(), -surplusCount);
+              }
+              if (surplusCount > 0) {
+                attempt.cursor = LiveStage.SWEEPING.createCursor();
+                return attempt.storeCheckpoint();
+              }
+              return sendCutoverStep(new JobChange.SwapAliases(job.id(), job.state().attempt()))
+                  .thenRun(() -> isSwapRecorded = true);
+            });
+  }
+
+  /**
+   * The repeat of a step that has taken effect ends the attempt, and the next one reads its state.
+   */
+  private CompletableFuture<Void> sendCutoverStep(JobChange step) {
+    return attempt.callWithRetries(() -> context.admin().changeJob(step));
+  }
+
+  private CompletableFuture<Long> countDocuments(JobIndex index) {
+    return context.callWithAccount(
+        account ->
+            attempt.readWithRetries(account, () -> attempt.scanner.countMatches(index, account)));
+  }
+
+  private static Optional<JobWriter.Write> createCopy(GetResult document) {
+    return document instanceof GetResult.Found found
+        ? Optional.of(
+            createVersionedWrite(
+                found.id(), new WriteAction.Index(found.source()), found.version()))
+        : Optional.empty();
+  }
+
+  private static Optional<JobWriter.Write> createDeletionIfMissing(GetResult document) {
+    return document instanceof GetResult.Missing
+        ? Optional.of(
+            new JobWriter.Write(document.id(), new WriteAction.Delete(), WriteCondition.NONE))
+        : Optional.empty();
+  }
+
+  /** Keeps {@code _version}, by which pipelines with external versions refuse late events. */
+  private static JobWriter.Write createVersionedWrite(String id, WriteAction action, long version) {
+    return new JobWriter.Write(
+        id, action, new WriteCondition.ExternalVersion(version, /* allowEqual= */ true));
+  }
+}

@@ -1,0 +1,157 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.JobFixture.DESTINATION;
+import static com.kavra.search.simulation.scenario.JobFixture.DOCUMENT_COUNT;
+import static com.kavra.search.simulation.scenario.JobFixture.INDEX;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.model.job.JobAction;
+import com.kavra.search.model.job.JobChange;
+import com.kavra.search.model.job.JobState;
+import com.kavra.search.model.job.LiveStage;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.workload.AliasWorkload;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A live reindex loses no acknowledged write, and no search through its alias is stale. */
+final class LiveReindexScenarioTest {
+  private static final String SEEDS = "com.kavra.search.simulation.scenario.JobFixture#listSeeds";
+  private static final String ALIAS = "shop";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientsSeeNoErrorWithoutFaults(boolean deletesSource) {
+    JobFixture fixture = createFixture(1, SimulationSettings.DEFAULT);
+    AliasWorkload workload =
+        new AliasWorkload(fixture.cluster, deletesSource ? INDEX : ALIAS, JobFixture.listIds());
+    startReindex(fixture, deletesSource, 15);
+
+    checkOutcome(fixture, workload);
+    assertThat(workload.getErrors()).isEmpty();
+    assertThat(fixture.findJob().state().attempt()).isEqualTo(1);
+    assertThat(fixture.client.executeBulk(NodeClient.createDeleteRequest(INDEX, "other")))
+        .containsExactly(deletesSource ? 200 : 403);
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void historyIsRightUnderRandomFaults(long seed) {
+    JobFixture fixture = createFixture(seed, SimulationSettings.DEFAULT);
+    AliasWorkload workload = new AliasWorkload(fixture.cluster, ALIAS, JobFixture.listIds());
+    startReindex(fixture, /* deletesSource= */ false, 30);
+    fixture.runWithFaults(50);
+
+    checkOutcome(fixture, workload);
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void historyIsRightIfANodeFailsDuringTheCutover(long seed) {
+    JobFixture fixture = createFixture(seed, SimulationSettings.DEFAULT);
+    Simulator simulator = fixture.simulator;
+    fixture.cluster.getNetwork().setMaxDelay(Duration.ofMillis(10));
+    AliasWorkload workload = new AliasWorkload(fixture.cluster, ALIAS, JobFixture.listIds());
+    startReindex(fixture, /* deletesSource= */ simulator.getRandom().nextBoolean(), 100);
+    JobState.Cutover step = seed % 2 == 0 ? JobState.Cutover.FENCED : JobState.Cutover.SWAPPING;
+    simulator.waitUntil(() -> fixture.findJob().state().cutover() == step);
+    simulator.runFor(Duration.ofMillis(simulator.getRandom().nextInt(seed % 2 == 0 ? 200 : 20)));
+
+    SimulatedNode node =
+        seed % 4 < 2 ? fixture.client.node() : fixture.cluster.findController().orElseThrow();
+    if (simulator.getRandom().nextBoolean()) {
+      node.crash();
+    } else {
+      node.getProcess().pause();
+    }
+    fixture.awaitSuccess();
+    node.ensureRunning();
+
+    checkOutcome(fixture, workload);
+  }
+
+  @Test
+  void cancellationLiftsTheFence() {
+    JobFixture fixture = createFixture(1, SimulationSettings.DEFAULT);
+    AliasWorkload workload = new AliasWorkload(fixture.cluster, ALIAS, JobFixture.listIds());
+    startReindex(fixture, /* deletesSource= */ false, 100);
+    fixture.simulator.waitUntil(
+        () -> fixture.findJob().state().cutover() == JobState.Cutover.FENCED);
+    Hold changes =
+        fixture
+            .cluster
+            .getNetwork()
+            .holdMessages(message -> Scenario.getKind(message).equals("OpenJob"));
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    fixture.simulator.waitFor(
+        fixture.client.getAdmin().changeJob(new JobChange.Cancel(fixture.findJob().id())));
+
+    assertThat(fixture.client.executeBulk(NodeClient.createDeleteRequest(ALIAS, "other")))
+        .containsExactly(200);
+    changes.release();
+    assertThat(fixture.awaitSuccess().isCancelled()).isTrue();
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+    workload.checkHistory(INDEX);
+    assertThat(workload.getErrors()).isEmpty();
+  }
+
+  @Test
+  void deleteWhoseTombstoneHasExpiredIsNotLost() {
+    SimulationSettings settings = SimulationSettings.DEFAULT;
+    JobFixture fixture =
+        createFixture(
+            1, settings.withShard(settings.shard().withTombstoneRetention(Duration.ofSeconds(5))));
+    startReindex(fixture, /* deletesSource= */ false, 0.001);
+    fixture.simulator.waitUntil(
+        () -> fixture.findJob().state().progress().cursor().lastId() != null);
+    fixture.client.executeBulk(
+        NodeClient.createDeleteRequest(
+            ALIAS, fixture.findJob().state().progress().cursor().lastId()));
+    fixture.simulator.runFor(Duration.ofSeconds(90));
+    var _ =
+        fixture
+            .client
+            .getAdmin()
+            .changeJob(new JobChange.Rethrottle(fixture.findJob().id(), JobState.UNTHROTTLED));
+
+    fixture.simulator.waitUntil(
+        () ->
+            LiveStage.fromCursor(fixture.findJob().state().progress().cursor())
+                == LiveStage.SWEEPING);
+    fixture.awaitSuccess();
+    assertThat(fixture.client.getIndex(ALIAS).name()).isEqualTo(DESTINATION);
+    assertThat(fixture.readValues(ALIAS)).hasSize(DOCUMENT_COUNT - 1);
+  }
+
+  private static JobFixture createFixture(long seed, SimulationSettings settings) {
+    JobFixture fixture = new JobFixture(seed, settings);
+    fixture.simulator.waitFor(
+        fixture
+            .client
+            .getAdmin()
+            .updateAliases(List.of(new AliasAction(AliasAction.Type.ADD, INDEX, ALIAS))));
+    return fixture;
+  }
+
+  private static void startReindex(JobFixture fixture, boolean deletesSource, double rate) {
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    fixture.startJob(
+        JobFixture.createRequest(new JobAction.Replace(DESTINATION, deletesSource), Long.MAX_VALUE),
+        ALIAS,
+        rate);
+  }
+
+  private static void checkOutcome(JobFixture fixture, AliasWorkload workload) {
+    fixture.awaitSuccess();
+    fixture.simulator.runFor(Duration.ofSeconds(8));
+    workload.checkHistory(INDEX, DESTINATION);
+  }
+}
