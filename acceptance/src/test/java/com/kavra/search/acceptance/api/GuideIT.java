@@ -95,6 +95,9 @@ final class GuideIT {
     if (response.has("pit_id")) {
       valuesByPlaceholder.put("PIT_ID", response.get("pit_id").asString());
     }
+    if (response.path("task").isString()) {
+      valuesByPlaceholder.put("TASK_ID", response.get("task").asString());
+    }
     valuesByPlaceholder.put("LAST_SORT", hits.path(hits.size() - 1).path("sort").toString());
     return response;
   }
