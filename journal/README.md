@@ -75,7 +75,9 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Membership and disk epochs](membership.md)
 - [Recovery from a lost majority](lost-majority.md)
 - [Replicas that differ went unnoticed](replica-comparison.md)
-- [Snapshots](snapshots.md)
+- [Snapshots](snapshots.md), and [in S3](s3-repositories.md)
+- [Limited keys, and reloading keys and certificates](access-control.md)
+- [Containers](containers.md)
 - [Feature versions and rolling upgrades](feature-versions.md)
 - [Transport](transport.md)
 

@@ -11,7 +11,7 @@ The plan said "No copy is left", and advised deleting the index.
 shard names the copies that it reopens.
 
 The closed replicas do not become candidates. The survivor may have acknowledged writes, and continuing from them would delete its files, so the
-operator decides by [stopping its node](../docs/operations/deployment.md#recovering-from-a-lost-majority).
+operator decides by [stopping its node](../docs/operations/recovery.md).
 
 **Cost.** One more field in the survey.
 

@@ -38,7 +38,30 @@ A job is in the cluster map, so a new controller repeats it, and finds the blobs
 
 ## Speed
 
-[docs/operations/snapshots.md](../docs/operations/snapshots.md#measured) has the figures. The machine's load average was 80 to 125 on 24 cores.
+Three nodes with 2 cores each and 1M listings (one shard, 1.04 to 1.15 GB). The nodes and the repository shared one disk of an
+AMD EPYC virtual machine, and other work shared that disk and those cores. The main job ran at 1,956 searches a second, 60% of the
+3,261 that it sustained there. A quiet machine has a higher peak, and was not measured.
+The figures predate release 0.3.0, so those of later snapshots omit the verification of shared files, which reads them at up to `200mb` a second by default.
+
+    bin/kavra cluster start --dir D --cores 0-5 --heap 3g --set path.repo=R
+    bin/kavra bench small --url URLS --dir D --load-cores 6-8 --listings 1000000 --rate 1956 --seconds 26
+
+| During the main job | Search p99, ms | Write p99, ms |
+|---|---|---|
+| No snapshot, three runs | 13, 19, 14 | 32, 36, 23 |
+| A first snapshot, three runs alternating with those | 14, 17, 11 | 37, 35, 28 |
+| A first snapshot, one separate run | 19 | **64** |
+| A later snapshot, then a restore of one copy, one separate run | 29 | **52** |
+
+| Operation | Time | Speed | Limit |
+|---|---|---|---|
+| First snapshot | 26 to 29 s | 40 to 41 MB/s | 42 MB/s (`40mb`) |
+| The next, after under a minute of the main job | 1.5 s | Copies 7% of the bytes | |
+| The next, with no change | 0.1 s | Copies nothing | |
+| Restore of three copies, until searchable | 6.5 s | 164 MB/s on each node | 210 MB/s (`200mb`) |
+| Snapshot; restore of one copy, both without a limit | 4.1 s; 4.4 s | 262; 243 MB/s | `dd bs=8M oflag=dsync` wrote 246 and 417 MB/s |
+
+The machine's load average was 80 to 125 on 24 cores.
 The first two runs with a snapshot missed the write limit, at 64 and 52 ms, after a run without one at 24 ms; the load rose
 from about 70 to 117 between them. Six alternating runs then showed no difference in latency, and about 0.2 more cores.
 Not measured: a quiet machine, a network file system, and a shard that does not fit in the page cache.

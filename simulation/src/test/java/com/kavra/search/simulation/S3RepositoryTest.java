@@ -48,6 +48,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The contract of a repository, and failed requests, against a SeaweedFS process. */
+@Tag("long")
 final class S3RepositoryTest extends RepositoryContract {
   private static SeaweedFs server;
   private static FaultyHttpProxy proxy;
@@ -185,7 +186,6 @@ final class S3RepositoryTest extends RepositoryContract {
   }
 
   @Test
-  @Tag("long")
   void commitThatRacesAnAbortEitherFailsOrIsRestorable() throws Exception {
     repository = Repository.openBucket(clients, createInfo("direct"), new StallDetector());
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -228,6 +228,20 @@ final class S3RepositoryTest extends RepositoryContract {
 
     clearFaults();
     assertRestorable("a");
+  }
+
+  @Test
+  void damagedManifestIsListedAndKeepsItsBlobsUntilItIsDeleted() throws IOException {
+    createSnapshot("a");
+    S3BlobStore store = openStore("direct");
+    store.writeBlob("kavra-snapshots/a", new ArraySource(new byte[100]));
+
+    repository.deleteSnapshots(List.of(), List.of());
+
+    assertThat(repository.listSnapshots()).singleElement().matches(SnapshotSummary::isDamaged);
+    assertThat(store.listBlobs("kavra-blobs")).hasSize(1);
+    repository.deleteSnapshots(List.of("a"), List.of());
+    assertThat(store.listBlobs("kavra-blobs")).isEmpty();
   }
 
   @Test

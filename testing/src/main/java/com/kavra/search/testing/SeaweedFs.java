@@ -1,6 +1,7 @@
 package com.kavra.search.testing;
 
 import com.google.common.io.Closer;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -103,6 +104,11 @@ public final class SeaweedFs implements AutoCloseable {
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();
+    // SeaweedFS has no option for the directory of these sockets.
+    portsByOption.forEach(
+        (option, port) ->
+            new File("/tmp/seaweedfs-%s-%d.sock".formatted(option.replace(".port.", "-"), port))
+                .delete());
   }
 
   private void allocatePorts() throws IOException {

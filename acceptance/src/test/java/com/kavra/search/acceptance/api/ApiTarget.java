@@ -12,7 +12,7 @@ import java.util.Optional;
  * -Ddisposable.cluster.url}, whose indices the test may delete. Pointing a test at OpenSearch shows
  * that its expectations are OpenSearch's.
  */
-record ApiTarget(RestClient client, Optional<TestCluster> cluster) implements AutoCloseable {
+public record ApiTarget(RestClient client, Optional<TestCluster> cluster) implements AutoCloseable {
   static ApiTarget open(Path directory, int nodeCount) throws IOException {
     String url = System.getProperty("disposable.cluster.url");
     if (url != null) {
@@ -30,7 +30,7 @@ record ApiTarget(RestClient client, Optional<TestCluster> cluster) implements Au
     return new ApiTarget(cluster.getClient(nodeCount - 1), Optional.of(cluster));
   }
 
-  static Path getProjectDirectory() {
+  public static Path getProjectDirectory() {
     return Path.of(System.getProperty("kavra.project.directory"));
   }
 

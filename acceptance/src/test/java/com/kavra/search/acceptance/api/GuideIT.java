@@ -49,6 +49,8 @@ final class GuideIT {
   static List<String> listPages() throws IOException {
     return MoreFiles.listFiles(getGuideDirectory()).stream()
         .map(path -> path.getFileName().toString())
+        // S3SnapshotIT runs the page that needs a bucket.
+        .filter(name -> !name.equals("backups.md"))
         .sorted()
         .toList();
   }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.Documents;
 import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.acceptance.api.ApiTarget;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
@@ -14,6 +15,7 @@ import com.kavra.search.testing.FaultyHttpProxy;
 import com.kavra.search.testing.FaultyHttpProxy.Fault;
 import com.kavra.search.testing.SeaweedFs;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -193,6 +196,26 @@ final class S3SnapshotIT {
     assertThat(texts)
         .noneMatch(
             text -> text.contains(SeaweedFs.ACCESS_KEY) || text.contains(SeaweedFs.SECRET_KEY));
+  }
+
+  @Test
+  void guideExampleRestoresTheIndex() throws IOException {
+    String page =
+        Files.readString(ApiTarget.getProjectDirectory().resolve("docs/guide/backups.md"));
+
+    Pattern.compile("(?m)^([A-Z]+) (/\\S+)\\n(\\{.*|)")
+        .matcher(page)
+        .results()
+        .forEach(
+            request ->
+                client
+                    .send(
+                        request.group(1),
+                        request.group(2),
+                        BodyPublishers.ofString(request.group(3)))
+                    .requireSuccess());
+
+    assertRestoredAndDeleteIndex();
   }
 
   @Test
