@@ -119,6 +119,11 @@ final class LoadReports implements ReplicaStates {
     nodesWithFailingDisk.remove(nodeId);
   }
 
+  @Override
+  public boolean hasRoomToDuplicate(NodeId nodeId, ShardId shardId) {
+    return usageTracker.hasRoomToDuplicate(nodeId, shardId);
+  }
+
   UsageTracker getUsageTracker() {
     return usageTracker;
   }

@@ -77,9 +77,7 @@ final class Rebalancer {
     context.commitIfNeeded(
         "start voter changes",
         current -> VoterPlanner.startVoterChanges(current, context.reports()));
-    context.commitIfNeeded(
-        "change search replicas",
-        current -> SearchReplicaPlanner.planChanges(current, context.reports()));
+    context.commitIfNeeded("change search replicas", this::planSearchReplicas);
     context.commitIfNeeded("remove empty shards", this::planShardRemovals);
     if (isWaitingForNodes()) {
       return;
@@ -144,6 +142,13 @@ final class Rebalancer {
   private List<MapChange> planLayout(ClusterMap map, IndexMetadata index, GenerationSizes sizes) {
     return LayoutPlanner.planLayout(
         map, index, sizes, context.reports().getUsageTracker().findUsage(index.id()));
+  }
+
+  private List<MapChange> planSearchReplicas(ClusterMap map) {
+    return SearchReplicaPlanner.planChanges(
+        map,
+        context.reports(),
+        index -> planMoves(map, index, context.reports().getGenerationSizes(map, index.id())));
   }
 
   private boolean hasPlacementWork(ClusterMap map) {

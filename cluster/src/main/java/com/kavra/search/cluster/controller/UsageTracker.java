@@ -24,7 +24,7 @@ import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +49,7 @@ final class UsageTracker {
 
   private final Map<NodeId, Report> reportsByNode = new HashMap<>();
   private Map<IndexId, IndexUsage> usagesByIndex = Map.of();
+  private Map<NodeId, Capacity> capacitiesByNode = Map.of();
 
   void putReport(
       NodeId nodeId, ResourceReport resources, long columnLimitBytes, long spareDiskBytes) {
@@ -64,8 +65,27 @@ final class UsageTracker {
     return usagesByIndex.get(indexId);
   }
 
+  /** Returns false for a node that is not active, or has not reported its resources. */
+  boolean hasRoomToDuplicate(NodeId nodeId, ShardId shardId) {
+    Report report = reportsByNode.get(nodeId);
+    Capacity capacity = capacitiesByNode.get(nodeId);
+    if (report == null || capacity == null) {
+      return false;
+    }
+    DataSize size =
+        report.resources().replicas().stream()
+            .map(
+                replica ->
+                    replica.shardId().equals(shardId)
+                        ? replica.size().add(replica.size())
+                        : replica.size())
+            .reduce(DataSize.ZERO, DataSize::add);
+    return computeDemand(size, List.of(capacity)).fitsOneGroup();
+  }
+
   void updateUsages(ClusterMap map, long nowNanos) {
-    List<Capacity> capacities = listCapacities(map);
+    capacitiesByNode = computeCapacities(map);
+    Collection<Capacity> capacities = capacitiesByNode.values();
     if (capacities.isEmpty()) {
       return;
     }
@@ -122,7 +142,7 @@ final class UsageTracker {
     usagesByIndex = usages;
   }
 
-  private static ResourceDemand computeDemand(DataSize size, List<Capacity> capacities) {
+  private static ResourceDemand computeDemand(DataSize size, Collection<Capacity> capacities) {
     return new ResourceDemand(
             "column memory",
             (double) size.heapBytes() / computeLowerQuartile(capacities, Capacity::heapBytes))
@@ -138,11 +158,11 @@ final class UsageTracker {
   }
 
   /** Nodes that advertise one host share its memory and its free disk space equally. */
-  private List<Capacity> listCapacities(ClusterMap map) {
+  private Map<NodeId, Capacity> computeCapacities(ClusterMap map) {
     List<NodeInfo> nodes =
         map.getNodes().stream().filter(node -> node.state() == NodeState.ACTIVE).toList();
     Multiset<String> hosts = HashMultiset.create(nodes.stream().map(NodeInfo::host).toList());
-    List<Capacity> capacities = new ArrayList<>();
+    Map<NodeId, Capacity> capacities = new HashMap<>();
     for (NodeInfo node : nodes) {
       Report report = reportsByNode.get(node.id());
       if (report != null) {
@@ -153,7 +173,8 @@ final class UsageTracker {
                 resources.replicas().stream()
                     .mapToLong(replica -> replica.size().diskBytes())
                     .sum();
-        capacities.add(
+        capacities.put(
+            node.id(),
             new Capacity(
                 (double) report.columnLimitBytes(),
                 hostShare * (double) resources.memoryBytes() - (double) resources.maxHeapBytes(),
@@ -166,7 +187,7 @@ final class UsageTracker {
 
   /** Returns at least 1. With the minimum, one full disk would change the layout of every node. */
   private static double computeLowerQuartile(
-      List<Capacity> capacities, ToDoubleFunction<Capacity> getValue) {
+      Collection<Capacity> capacities, ToDoubleFunction<Capacity> getValue) {
     double[] values = capacities.stream().mapToDouble(getValue).sorted().toArray();
     return Math.max(1, values[(values.length - 1) / 4]);
   }

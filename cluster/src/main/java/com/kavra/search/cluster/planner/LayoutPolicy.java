@@ -31,7 +31,7 @@ record LayoutPolicy(
   static final long MIN_GROUP_BYTES = 256L << 20;
 
   /** The share of a resource at which groups are split. */
-  private static final double MAX_FILL = 0.8;
+  static final double MAX_FILL = 0.8;
 
   /** The most that a split or a merge of groups leaves in use. */
   private static final double TARGET_FILL = 0.6;

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.planner;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.GroupId;
 
 /** What the nodes last reported about their replicas. */
@@ -28,6 +29,9 @@ public interface ReplicaStates {
 
   /** Returns whether a replica of the group would take the node near its column limit. */
   boolean lacksMemoryFor(NodeId nodeId, GroupId groupId);
+
+  /** Returns whether the node could receive the data of its replica of the shard a second time. */
+  boolean hasRoomToDuplicate(NodeId nodeId, ShardId shardId);
 
   /** Returns whether the node stays at its column limit, and this replica should leave it. */
   boolean shouldFreeMemory(NodeId nodeId, GroupId groupId);

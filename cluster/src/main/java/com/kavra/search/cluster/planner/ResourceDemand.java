@@ -10,6 +10,10 @@ public record ResourceDemand(String resourceName, double groupCount) {
     return other.groupCount > groupCount ? other : this;
   }
 
+  public boolean fitsOneGroup() {
+    return groupCount <= LayoutPolicy.MAX_FILL;
+  }
+
   /** Returns the fewest groups that the demand fills to at most {@code maxShare}. */
   int computeGroupCount(double maxShare) {
     return (int) Math.ceil(groupCount / maxShare);

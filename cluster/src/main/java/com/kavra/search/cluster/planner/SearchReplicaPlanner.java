@@ -2,10 +2,15 @@ package com.kavra.search.cluster.planner;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.SearchReplicas;
@@ -15,8 +20,13 @@ import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,11 +39,15 @@ public final class SearchReplicaPlanner {
 
   private final ClusterMap map;
   private final ReplicaStates states;
+  private final Function<IndexMetadata, List<PlannedMove>> planMoves;
+  private final Map<IndexId, Set<ShardId>> moveSourcesByIndex = new HashMap<>();
   private final Multiset<NodeId> incomingCopies = HashMultiset.create();
 
-  private SearchReplicaPlanner(ClusterMap map, ReplicaStates states) {
+  private SearchReplicaPlanner(
+      ClusterMap map, ReplicaStates states, Function<IndexMetadata, List<PlannedMove>> planMoves) {
     this.map = map;
     this.states = states;
+    this.planMoves = planMoves;
     for (ShardInfo shard : map.getShards()) {
       if (VoterPlanner.canMakeProgress(map, shard)) {
         incomingCopies.addAll(shard.membership().getHosts());
@@ -42,9 +56,14 @@ public final class SearchReplicaPlanner {
     }
   }
 
-  /** Returns the changes that remove search replicas, start their copies, or let them serve. */
-  public static List<MapChange> planChanges(ClusterMap map, ReplicaStates states) {
-    SearchReplicaPlanner planner = new SearchReplicaPlanner(map, states);
+  /**
+   * Returns the changes that remove search replicas, start their copies, or let them serve.
+   *
+   * @param planMoves returns the moves of an open index that are yet to start
+   */
+  public static List<MapChange> planChanges(
+      ClusterMap map, ReplicaStates states, Function<IndexMetadata, List<PlannedMove>> planMoves) {
+    SearchReplicaPlanner planner = new SearchReplicaPlanner(map, states, planMoves);
     List<MapChange> changes = new ArrayList<>();
     for (ShardInfo shard : map.getShards()) {
       SearchReplicas next = planner.planShard(shard);
@@ -130,7 +149,11 @@ public final class SearchReplicaPlanner {
         && !states.needsReplacement(node.id(), groupId);
   }
 
-  /** Returns the planned hosts, and a usable search replica for each copy that is missing. */
+  /**
+   * Returns the planned hosts, and a usable search replica for each copy that is missing. A shard
+   * has the searches of all its partitions until they have moved, so the source of a move also
+   * keeps every other replica whose node has room for it.
+   */
   private List<NodeId> findNeededHosts(ShardInfo shard, GroupId groupId) {
     List<NodeId> planned = shard.getPlannedHosts();
     List<NodeId> usable =
@@ -144,7 +167,27 @@ public final class SearchReplicaPlanner {
             ? map.getIndex(shard.indexId()).getCopyCount()
             : planned.size();
     int missingCount = Math.max(0, expectedCount - (usable.size() - unplanned.size()));
-    return Stream.concat(planned.stream(), unplanned.stream().limit(missingCount)).toList();
+    return Streams.concat(
+            planned.stream(),
+            unplanned.stream().limit(missingCount),
+            unplanned.stream()
+                .filter(host -> states.hasRoomToDuplicate(host, shard.id()) && isMoveSource(shard)))
+        .toList();
+  }
+
+  private boolean isMoveSource(ShardInfo shard) {
+    return moveSourcesByIndex
+        .computeIfAbsent(shard.indexId(), this::findMoveSources)
+        .contains(shard.id());
+  }
+
+  private Set<ShardId> findMoveSources(IndexId indexId) {
+    IndexMetadata index = map.getIndex(indexId);
+    List<PlannedMove> pendingMoves = index.open() ? planMoves.apply(index) : List.of();
+    return Stream.concat(
+            map.getMoves().stream().map(MoveInfo::source),
+            pendingMoves.stream().map(PlannedMove::source))
+        .collect(Collectors.toSet());
   }
 
   private boolean canStartCopy(ShardInfo shard, NodeId host, int runningCopyCount) {

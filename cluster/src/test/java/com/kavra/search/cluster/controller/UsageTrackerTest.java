@@ -26,6 +26,9 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Eight nodes, each with 1,000 bytes of memory, of which 100 are heap. One holds the only shard.
  */
 final class UsageTrackerTest {
+  private static final IndexId INDEX_ID = new IndexId(1);
+  private static final ShardId SHARD_ID = new ShardId(0);
+
   @ParameterizedTest
   @CsvSource({
     // Hosts, heap, searched files, all files, spare disk of the last node
@@ -44,14 +47,29 @@ final class UsageTrackerTest {
       long lastSpareDiskBytes,
       String expectedResource,
       double expectedGroupCount) {
-    IndexId indexId = new IndexId(1);
-    ShardId shardId = new ShardId(0);
+    UsageTracker tracker =
+        createTracker(
+            hostCount, new DataSize(heapBytes, searchedFileBytes, diskBytes), lastSpareDiskBytes);
+
+    assertThat(tracker.findUsage(INDEX_ID).dataDemand())
+        .isEqualTo(new ResourceDemand(expectedResource, expectedGroupCount));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"19, 350, 1000, true", "21, 0, 0, false", "0, 370, 0, false", "0, 0, 1200, false"})
+  void duplicateOfAReplicaMustFitEveryResource(
+      long heapBytes, long searchedFileBytes, long diskBytes, boolean expectsRoom) {
+    UsageTracker tracker =
+        createTracker(8, new DataSize(heapBytes, searchedFileBytes, diskBytes), 3000);
+
+    assertThat(tracker.hasRoomToDuplicate(new NodeId(1), SHARD_ID)).isEqualTo(expectsRoom);
+  }
+
+  private static UsageTracker createTracker(int hostCount, DataSize size, long lastSpareDiskBytes) {
     List<NodeId> voters = List.of(new NodeId(1));
     List<MapChange> changes = new ArrayList<>();
     UsageTracker tracker = new UsageTracker();
-    var replica =
-        new ResourceReport.ReplicaUsage(
-            shardId, new DataSize(heapBytes, searchedFileBytes, diskBytes), 0, 0, 0);
+    var replica = new ResourceReport.ReplicaUsage(SHARD_ID, size, 0, 0, 0);
     for (int number = 1; number <= 8; number++) {
       NodeId nodeId = new NodeId(number);
       changes.add(
@@ -67,15 +85,13 @@ final class UsageTrackerTest {
     }
     changes.add(
         new MapChange.PutIndex(
-            IndexMetadata.create(indexId, "listings", 0, IndexSettings.DEFAULTS, Mapping.EMPTY)));
+            IndexMetadata.create(INDEX_ID, "listings", 0, IndexSettings.DEFAULTS, Mapping.EMPTY)));
     changes.add(
         new MapChange.PutShard(
             new ShardInfo(
-                shardId, indexId, ShardState.ACTIVE, GroupMembership.create(voters), voters)));
+                SHARD_ID, INDEX_ID, ShardState.ACTIVE, GroupMembership.create(voters), voters)));
 
     tracker.updateUsages(ClusterMap.EMPTY.applyChanges(changes), 0);
-
-    assertThat(tracker.findUsage(indexId).dataDemand())
-        .isEqualTo(new ResourceDemand(expectedResource, expectedGroupCount));
+    return tracker;
   }
 }

@@ -2,7 +2,9 @@ package com.kavra.search.cluster.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.LayoutChoice;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -126,6 +128,25 @@ final class LayoutPolicyTest {
     model.addNodes(23, 3);
 
     assertLayout(2, 13);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, 24", "0.7, 16"})
+  void splitGroupKeepsItsCopiesDuringTheMovesIfTheyFit(double dataDemand, int expectedCopyCount) {
+    createIndex(3, LARGE_INDEX_BYTES);
+    model.dataDemand = dataDemand;
+    model.addNodes(21, 3);
+    assertLayout(1, 24);
+    ShardId sourceId = Iterables.getOnlyElement(model.getMap().getShards()).id();
+    int slotCount = model.getIndex().slotCount();
+
+    model.addNodes(24, 3);
+    do {
+      assertThat(model.runStep()).isTrue();
+      assertThat(model.getMap().getShard(sourceId).getServingReplicas()).hasSize(expectedCopyCount);
+    } while (model.countPartitions(model.getMap().getShard(sourceId)) > 0.4 * slotCount);
+
+    assertLayout(3, 16);
   }
 
   @Test

@@ -89,6 +89,12 @@ final class PlacementModel implements ReplicaStates {
   }
 
   @Override
+  public boolean hasRoomToDuplicate(NodeId nodeId, ShardId shardId) {
+    return map.getNode(nodeId).state() == NodeState.ACTIVE
+        && new ResourceDemand("page cache", 2 * dataDemand).fitsOneGroup();
+  }
+
+  @Override
   public boolean shouldFreeMemory(NodeId nodeId, GroupId groupId) {
     return false;
   }
@@ -211,6 +217,11 @@ final class PlacementModel implements ReplicaStates {
         map.getVersion());
   }
 
+  List<MapChange> planSearchReplicas() {
+    return SearchReplicaPlanner.planChanges(
+        map, this, index -> PartitionBalancer.planMoves(map, index, EQUAL_SIZES));
+  }
+
   IndexUsage createUsage() {
     return new IndexUsage(
         new ResourceDemand("page cache", dataDemand),
@@ -225,7 +236,7 @@ final class PlacementModel implements ReplicaStates {
         LayoutPlanner.planLayout(
             map, getIndex(), _ -> indexBytes / getIndex().slotCount(), createUsage());
     apply(layout);
-    List<MapChange> searchReplicaChanges = SearchReplicaPlanner.planChanges(map, this);
+    List<MapChange> searchReplicaChanges = planSearchReplicas();
     apply(searchReplicaChanges);
     apply(VoterPlanner.startVoterChanges(map, this));
     apply(planMoveStarts(new MoveScheduler.Limits(2, Integer.MAX_VALUE)));
@@ -293,7 +304,7 @@ final class PlacementModel implements ReplicaStates {
     }
   }
 
-  private int countPartitions(ShardInfo shard) {
+  int countPartitions(ShardInfo shard) {
     return map.getRouting(INDEX_ID)
         .getPartitionsByShard()
         .getOrDefault(shard.id(), List.of())

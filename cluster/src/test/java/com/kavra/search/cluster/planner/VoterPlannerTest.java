@@ -91,7 +91,7 @@ final class VoterPlannerTest {
         List.of(
             new MapChange.PutShard(intact.withPlannedHosts(intact.getVoters(), List.of(joiner)))));
 
-    model.apply(SearchReplicaPlanner.planChanges(model.getMap(), model));
+    model.apply(model.planSearchReplicas());
 
     assertThat(model.getMap().getShard(intact.id()).membership().searchReplicas().hosts())
         .containsExactly(joiner);
