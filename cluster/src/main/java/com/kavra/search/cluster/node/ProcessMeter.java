@@ -12,6 +12,9 @@ public interface ProcessMeter {
   /** Returns the CPU time of all search tasks so far. */
   long getSearchCpuNanos();
 
+  /** Returns whether the searches are those of a warm-up, and not of clients. */
+  boolean areSearchesSynthetic();
+
   /** Returns the CPU time of an executor of the node's {@link SerialExecutorFactory} so far. */
   long getCpuNanos(SerialExecutor executor);
 }

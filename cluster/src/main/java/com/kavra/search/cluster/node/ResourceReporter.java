@@ -13,7 +13,8 @@ import java.util.function.ToLongFunction;
 
 /**
  * Builds this node's {@link ResourceReport}. The CPU time of searches is divided between the
- * replicas by their numbers of reads. Confined to the control executor.
+ * replicas by their numbers of reads. A window that overlaps synthetic searches reports no
+ * searches. Confined to the control executor.
  */
 final class ResourceReporter {
   private static final long MIN_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
@@ -33,6 +34,7 @@ final class ResourceReporter {
   private Map<ShardReplica, Sample> samples = Map.of();
   private long windowStartNanos;
   private long searchCpuNanos;
+  private boolean hasSyntheticSearches;
 
   ResourceReporter(ProcessMeter meter, int coreCount, long nowNanos) {
     this.meter = meter;
@@ -41,9 +43,11 @@ final class ResourceReporter {
   }
 
   ResourceReport createReport(List<ShardReplica> replicas, long nowNanos) {
+    hasSyntheticSearches |= meter.areSearchesSynthetic();
     if (nowNanos - windowStartNanos >= MIN_WINDOW_NANOS) {
       sampleReplicas(replicas, (double) (nowNanos - windowStartNanos));
       windowStartNanos = nowNanos;
+      hasSyntheticSearches = meter.areSearchesSynthetic();
     }
     return new ResourceReport(
         coreCount,
@@ -75,7 +79,8 @@ final class ResourceReporter {
     Map<ShardReplica, Sample> newSamples = new HashMap<>();
     readCounts.forEach(
         (replica, readCount) -> {
-          double newReadCount = (double) countNewReads.applyAsLong(replica);
+          double newReadCount =
+              hasSyntheticSearches ? 0 : (double) countNewReads.applyAsLong(replica);
           long writerCpuNanos = meter.getCpuNanos(replica.getWriterExecutor());
           newSamples.put(
               replica,

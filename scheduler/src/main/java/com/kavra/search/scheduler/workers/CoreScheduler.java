@@ -139,6 +139,10 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     return areSearchesSynthetic ? SearchLoad.IDLE : load;
   }
 
+  public boolean areSearchesSynthetic() {
+    return areSearchesSynthetic;
+  }
+
   @Override
   public void setSearchesSynthetic(boolean areSynthetic) {
     areSearchesSynthetic = areSynthetic;

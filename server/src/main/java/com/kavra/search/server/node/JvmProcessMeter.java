@@ -38,6 +38,11 @@ final class JvmProcessMeter implements ProcessMeter {
   }
 
   @Override
+  public boolean areSearchesSynthetic() {
+    return scheduler.areSearchesSynthetic();
+  }
+
+  @Override
   public long getCpuNanos(SerialExecutor executor) {
     return executors.getCpuNanos(executor);
   }

@@ -7,6 +7,11 @@ import java.time.Duration;
 /** CPU clocks that stand still unless a test advances them. */
 public final class SimulatedProcessMeter implements ProcessMeter {
   private long searchCpuNanos;
+  private boolean areSearchesSynthetic;
+
+  public void setSearchesSynthetic(boolean areSynthetic) {
+    areSearchesSynthetic = areSynthetic;
+  }
 
   public void addSearchCpuTime(Duration cpuTime) {
     searchCpuNanos += cpuTime.toNanos();
@@ -25,6 +30,11 @@ public final class SimulatedProcessMeter implements ProcessMeter {
   @Override
   public long getSearchCpuNanos() {
     return searchCpuNanos;
+  }
+
+  @Override
+  public boolean areSearchesSynthetic() {
+    return areSearchesSynthetic;
   }
 
   @Override

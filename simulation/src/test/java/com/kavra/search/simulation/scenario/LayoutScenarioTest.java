@@ -76,6 +76,22 @@ final class LayoutScenarioTest {
   }
 
   @Test
+  void syntheticSearchesAreNoLoad() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
+    cluster.createIndex(8, 1);
+    new Workload(cluster).start(Duration.ofMillis(100));
+    cluster.getNodes().forEach(node -> node.getProcessMeter().setSearchesSynthetic(true));
+    simulateSearchLoad(cluster);
+    cluster.getNodes().forEach(node -> node.getProcessMeter().setSearchesSynthetic(false));
+    cluster.getSimulator().runFor(Duration.ofSeconds(10));
+
+    addThreeNodes(cluster);
+
+    assertLayout(cluster, 2, 3);
+    assertThat(getReason(cluster)).contains("few searches");
+  }
+
+  @Test
   void addedNodesReceivePartitionsBeforeFinalization() {
     SimulatedCluster cluster =
         SimulatedCluster.start(
