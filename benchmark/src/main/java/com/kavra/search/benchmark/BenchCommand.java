@@ -162,10 +162,12 @@ public final class BenchCommand implements Callable<Integer> {
   private void validateFaultOptions() {
     checkArgument(
         targetOptions.urls.isEmpty()
-            && !configuration.isScaling()
-            && trafficOptions.rates.size() == 1,
-        "--fault needs one --rate, and excludes --url and the stand-in configurations");
-    int nodeCount = getNodeCount();
+            && (configuration.isScaling() || trafficOptions.rates.size() == 1),
+        "--fault needs one --rate or a stand-in configuration, and excludes --url");
+    int nodeCount =
+        configuration.isScaling()
+            ? Math.min(getNodeCount(), createScalingPlan().finalNodeCount())
+            : getNodeCount();
     checkArgument(nodeCount >= 3, "--fault needs at least 3 nodes, got %s", nodeCount);
     checkArgument(
         targetOptions.faultNodeIndexes.stream().allMatch(index -> index >= 0 && index < nodeCount),
@@ -268,29 +270,30 @@ public final class BenchCommand implements Callable<Integer> {
 
   private @Nullable ScalingResult runTraffic(
       TrafficRunner runner, Target target, BenchmarkIndex index, LoadSettings settings) {
-    if (!targetOptions.faults.isEmpty()) {
-      FaultScenario scenario =
-          new FaultScenario(
-              target,
-              targetOptions.faultNodeIndexes,
-              trafficOptions.getRunDuration(configuration),
-              settings,
-              index::waitUntilHealthy,
-              this::printLine);
-      targetOptions.faults.forEach(fault -> runner.measureFault(scenario, fault));
-      return null;
+    FaultScenario faultScenario =
+        new FaultScenario(
+            target,
+            targetOptions.faultNodeIndexes,
+            trafficOptions.getRunDuration(configuration),
+            settings,
+            index::waitUntilHealthy,
+            this::printLine);
+    if (configuration.isScaling()) {
+      return runner.measureScenario(
+          new ScalingScenario(
+              createScalingPlan(),
+              target.getClient(),
+              targetOptions.index,
+              target.createResizer(),
+              recordEvent -> faultScenario.injectFaults(targetOptions.faults, recordEvent),
+              this::printLine));
     }
-    if (!configuration.isScaling()) {
+    if (targetOptions.faults.isEmpty()) {
       runner.measureVariants();
-      return null;
+    } else {
+      targetOptions.faults.forEach(fault -> runner.measureFault(faultScenario, fault));
     }
-    return runner.measureScenario(
-        new ScalingScenario(
-            createScalingPlan(),
-            target.getClient(),
-            targetOptions.index,
-            target.createResizer(),
-            this::printLine));
+    return null;
   }
 
   private ScalingPlan createScalingPlan() {

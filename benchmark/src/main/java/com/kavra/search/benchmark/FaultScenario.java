@@ -60,32 +60,43 @@ record FaultScenario(
     return results;
   }
 
+  /** Fails each node once, with {@code faults} in turn. Does nothing if there are none. */
+  void injectFaults(List<NodeFault> faults, Consumer<String> recordEvent) {
+    for (int i = 0; i < nodeIndexes.size() && !faults.isEmpty(); i++) {
+      injectFault(faults.get(i % faults.size()), nodeIndexes.get(i), recordEvent);
+    }
+  }
+
   /** Returns the time of each fault, from the start of the run. */
   private List<Duration> runSteps(NodeFault fault, long startNanos) {
-    ClusterClient client = target.getClient();
     List<Duration> faultOffsets = new ArrayList<>();
     Uninterruptibles.sleepUninterruptibly(settings.leadIn().plus(settings.window()));
     for (int nodeIndex : nodeIndexes) {
-      client.excludeNode(nodeIndex);
-      Uninterruptibles.sleepUninterruptibly(DRAIN_DURATION);
-      faultOffsets.add(reportEvent(startNanos, "%s node-%d".formatted(fault, nodeIndex)));
-      try {
-        fault.failAndRecoverNode(target.getLaunchedCluster(), nodeIndex, outageDuration);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      reportEvent(startNanos, "node-%d is running".formatted(nodeIndex));
-      client.includeAllNodes();
-      healthWaiter.run();
-      reportEvent(startNanos, "the cluster is green");
+      faultOffsets.add(Duration.ofNanos(System.nanoTime() - startNanos).plus(DRAIN_DURATION));
+      injectFault(
+          fault,
+          nodeIndex,
+          description ->
+              progress.accept(
+                  "%.1f s: %s".formatted((System.nanoTime() - startNanos) / 1e9, description)));
     }
     Uninterruptibles.sleepUninterruptibly(settings.window().multipliedBy(2));
     return faultOffsets;
   }
 
-  private Duration reportEvent(long startNanos, String description) {
-    Duration offset = Duration.ofNanos(System.nanoTime() - startNanos);
-    progress.accept("%.1f s: %s".formatted(offset.toMillis() / 1e3, description));
-    return offset;
+  private void injectFault(NodeFault fault, int nodeIndex, Consumer<String> recordEvent) {
+    ClusterClient client = target.getClient();
+    client.excludeNode(nodeIndex);
+    Uninterruptibles.sleepUninterruptibly(DRAIN_DURATION);
+    recordEvent.accept("%s node-%d".formatted(fault, nodeIndex));
+    try {
+      fault.failAndRecoverNode(target.getLaunchedCluster(), nodeIndex, outageDuration);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    recordEvent.accept("node-%d is running".formatted(nodeIndex));
+    client.includeAllNodes();
+    healthWaiter.run();
+    recordEvent.accept("the cluster is green");
   }
 }

@@ -121,7 +121,7 @@ final class TargetOptions {
       split = ",",
       paramLabel = "kill|pause|restart",
       description =
-          "One run at --rate for each fault, in which launched nodes fail and recover in turn. A kill or pause lasts --seconds.")
+          "One run at --rate for each fault, in which launched nodes fail and recover in turn. A kill or pause lasts --seconds. A stand-in fails each node once while it grows, and once while it shrinks.")
   List<NodeFault> faults = new ArrayList<>();
 
   @Option(

@@ -33,10 +33,17 @@ public final class ScalingScenario {
 
   private static final Executor NEW_THREAD = task -> Thread.ofPlatform().daemon().start(task);
 
+  /** Fails nodes, and returns when they have recovered. */
+  @FunctionalInterface
+  public interface FaultInjector {
+    void injectFaults(Consumer<String> recordEvent);
+  }
+
   private final ScalingPlan plan;
   private final ClusterClient client;
   private final String index;
   private final NodeResizer resizer;
+  private final FaultInjector faultInjector;
   private final Consumer<String> progress;
   private final ClusterTimeline timeline;
   private final PlacementMeter placementMeter;
@@ -49,11 +56,13 @@ public final class ScalingScenario {
       ClusterClient client,
       String index,
       NodeResizer resizer,
+      FaultInjector faultInjector,
       Consumer<String> progress) {
     this.plan = plan;
     this.client = client;
     this.index = index;
     this.resizer = resizer;
+    this.faultInjector = faultInjector;
     this.progress = progress;
     this.timeline = new ClusterTimeline(index);
     this.placementMeter = new PlacementMeter(index);
@@ -86,13 +95,23 @@ public final class ScalingScenario {
     waitUntil(_ -> false, plan.steadyDuration());
     resizeCluster(plan.initialNodeCount(), plan.peakNodeCount());
     rollOver((plan.rolloverCount() + 2) / 3);
-    waitForBalance();
+    runWithFaults(this::waitForBalance);
     rollOver((plan.rolloverCount() + 1) / 3);
     waitUntil(_ -> false, plan.steadyDuration());
-    resizeCluster(plan.peakNodeCount(), plan.finalNodeCount());
+    runWithFaults(() -> resizeCluster(plan.peakNodeCount(), plan.finalNodeCount()));
     rollOver(plan.rolloverCount() / 3);
     waitForBalance();
     waitUntil(_ -> false, plan.steadyDuration());
+  }
+
+  private void runWithFaults(Runnable step) {
+    CompletableFuture<Void> faults =
+        CompletableFuture.runAsync(() -> faultInjector.injectFaults(this::recordEvent), NEW_THREAD);
+    try {
+      step.run();
+    } finally {
+      faults.join();
+    }
   }
 
   private void resizeCluster(int currentNodeCount, int targetNodeCount) {
