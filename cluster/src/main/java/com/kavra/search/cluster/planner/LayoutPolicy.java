@@ -27,8 +27,11 @@ import java.util.stream.IntStream;
  */
 record LayoutPolicy(
     GroupLimits limits, LayoutChoice current, boolean isManual, long indexBytes, IndexUsage usage) {
-  /** Below this size for each group, an index is taken to be at the start of its load. */
+  /** Below this size for each group, an index may be at the start of its load. */
   static final long MIN_GROUP_BYTES = 256L << 20;
+
+  /** An index whose searches have taken this many cores is in service, however small it is. */
+  private static final double IN_SERVICE_SEARCH_CORES = 1;
 
   /** The share of a resource at which groups are split. */
   static final double MAX_FILL = 0.8;
@@ -109,7 +112,7 @@ record LayoutPolicy(
           ? limits.createGroups(maxGroupCount, reason)
           : limits.spreadPartitions(reason);
     }
-    return indexBytes / current.groupCount() < MIN_GROUP_BYTES && !hasFurtherCopies()
+    return isAwaitingLoad() && !hasFurtherCopies()
         ? limits.spreadPartitions("nodes joined while the index had little data and few searches")
         : limits.createGroups(
             minGroupCount,
@@ -117,6 +120,11 @@ record LayoutPolicy(
                 .formatted(
                     100 * usage.dataDemand().groupCount() / minGroupCount,
                     usage.dataDemand().resourceName()));
+  }
+
+  private boolean isAwaitingLoad() {
+    return indexBytes / current.groupCount() < MIN_GROUP_BYTES
+        && usage.loads().getPeakLoad().searchCores() < IN_SERVICE_SEARCH_CORES;
   }
 
   private boolean mayRegroupForLoad() {

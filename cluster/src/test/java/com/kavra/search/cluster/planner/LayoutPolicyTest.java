@@ -84,6 +84,8 @@ final class LayoutPolicyTest {
   @CsvSource({
     // Index megabytes, search cores, writer cores, expected groups
     "1, 0, 0, 4",
+    "1, 0.9, 0, 4",
+    "1, 1.1, 0, 1",
     "1, 20, 0.1, 1",
     "1000, 0, 0, 1",
     "1000, 0, 0.9, 4",
