@@ -18,6 +18,7 @@ import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.cluster.move.MoveService;
+import com.kavra.search.cluster.planner.SearchReplicaPlanner;
 import com.kavra.search.cluster.recovery.ExpulsionCheck;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.recovery.RecoveryParticipant;
@@ -107,6 +108,13 @@ public final class ClusterNode {
         new LocalClusterMap(directory.getInitialMap(), environment.executor());
     replication.setFeatureVersion(localMap.getMap().getFeatureVersion());
     localMap.addListener(map -> replication.setFeatureVersion(map.getFeatureVersion()));
+    localMap.addListener(
+        map ->
+            replication
+                .getFileTransfer()
+                .shareRateLimit(
+                    SearchReplicaPlanner.countCopyingNodesOnHost(
+                        map, environment.getLocalNodeId())));
     MetadataReplica metadataReplica = new MetadataReplica(environment, replication, localMap);
     seedCheck = new SeedCheck(environment, localMap, settings.seeds());
     mapSource = new MapExchange(environment, localMap, metadataReplica, seedCheck);

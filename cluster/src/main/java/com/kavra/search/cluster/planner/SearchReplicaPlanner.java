@@ -76,6 +76,19 @@ public final class SearchReplicaPlanner {
     return changes;
   }
 
+  /** Counts the reachable nodes on the host of {@code nodeId} that are copying a search replica. */
+  public static int countCopyingNodesOnHost(ClusterMap map, NodeId nodeId) {
+    return (int)
+        map.getShards().stream()
+            .map(shard -> shard.membership().searchReplicas())
+            .flatMap(
+                replicas ->
+                    replicas.hosts().stream().filter(host -> !replicas.serving().contains(host)))
+            .filter(host -> map.isReachable(host) && map.isSameHost(host, nodeId))
+            .distinct()
+            .count();
+  }
+
   /**
    * Returns {@code shard} without the planned search replicas that do not fit their nodes, as long
    * as the copies that the index asks for remain. Drains and moves would wait for them

@@ -47,6 +47,21 @@ final class SearchReplicaPlacementTest {
   }
 
   @Test
+  void nodesCountAsCopyingUntilTheirSearchReplicasServe() {
+    model.addNodes(3, 3);
+    model.createIndex("{}", 1);
+    model.setIndexBytes(SMALL_INDEX_BYTES);
+    model.addNodes(9, 3);
+    NodeId nodeId = model.getActiveNodes().getLast().id();
+
+    model.runStep();
+    assertThat(SearchReplicaPlanner.countCopyingNodesOnHost(model.getMap(), nodeId)).isEqualTo(9);
+
+    model.converge();
+    assertThat(SearchReplicaPlanner.countCopyingNodesOnHost(model.getMap(), nodeId)).isZero();
+  }
+
+  @Test
   void eightCopiesNeedAnExplicitVoterCountUnlessTheyAreStored() {
     IndexSettings eightCopies =
         IndexSettings.parse(Json.MAPPER.readTree("{\"number_of_replicas\": 7}"));

@@ -9,16 +9,22 @@ final class ByteRateLimiter {
 
   private final double nanosPerByte;
   private long paidUntilNanos;
+  private int rateDivisor = 1;
 
   ByteRateLimiter(long bytesPerSecond, long nowNanos) {
     this.nanosPerByte = 1e9 / bytesPerSecond;
     this.paidUntilNanos = nowNanos;
   }
 
+  synchronized void setRateDivisor(int divisor) {
+    rateDivisor = divisor;
+  }
+
   /** Accounts for {@code byteCount} transferred bytes, and returns how long to pause. */
   synchronized Duration chargeBytes(long byteCount, long nowNanos) {
     long debtNanos =
-        Math.max(paidUntilNanos - nowNanos, -MAX_CREDIT_NANOS) + (long) (byteCount * nanosPerByte);
+        Math.max(paidUntilNanos - nowNanos, -MAX_CREDIT_NANOS)
+            + (long) (byteCount * nanosPerByte * rateDivisor);
     paidUntilNanos = nowNanos + debtNanos;
     return Duration.ofNanos(Math.max(debtNanos, 0));
   }

@@ -77,6 +77,11 @@ public final class FileTransfer {
     transport.register(FileMessages.RELAY_CHUNK, (_, request) -> relayChunk(request));
   }
 
+  /** Divides the rate limit between {@code nodeCount} downloading nodes that share a disk. */
+  public void shareRateLimit(int nodeCount) {
+    rateLimiter.setRateDivisor(Math.max(1, nodeCount));
+  }
+
   /**
    * Lets other nodes copy {@code files}, and releases any set that had this name. A name that is
    * shared again, also after a restart, must stand for the same bytes.

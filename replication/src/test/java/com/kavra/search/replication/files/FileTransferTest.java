@@ -71,6 +71,13 @@ final class FileTransferTest {
   }
 
   @Test
+  void nodesThatShareADiskShareTheRate() {
+    target.shareRateLimit(2);
+
+    assertThat(measureDownload()).isBetween(Duration.ofSeconds(38), Duration.ofSeconds(42));
+  }
+
+  @Test
   void concurrentCopiesReadMostChunksFromTheSourceOnce() throws IOException {
     FileDownload relayed = relay.download(SOURCE, "set", relayMachine.getDataDirectory());
 
