@@ -11,10 +11,13 @@ wherever a coordinator with the previous definition gives no wrong answer: the i
 **Open.** An alias swap or removal, a write block, a limit and an explicit mapping still block. A shard cannot tell a stalled change from a published one that the
 coordinator has missed, and serving the latter is wrong.
 
-| Option for those, none built | Verdict |
+| Option for those | Verdict |
 |---|---|
 | Serve both epochs until a third phase fences the old one | For a time, two nodes resolve one alias to different indices. |
 | Treat an explicit mapping that only appends like a dynamic one | It can add a sub-field to a column, which an update in place under the previous epoch may not index. |
 | A refused coordinator confirms with the metadata group that the change is still pending, and repeats its read under the pending epoch | Correct for reads while that group has a majority, at one more round trip each. Not for writes, which could pass a block that is published meanwhile. |
 
-**Test.** `SchemaStallScenarioTest`. Its `searchSucceedsWhileAnAliasRemovalIsStalled` is expected to fail.
+**Reads, in 0.4.0.** `PendingEpochReads` is the third option, for changes that keep the mapping and the analyzers. The confirmation runs beside the repeated
+sub-requests, and no message changes. It also spares searches the wait at the fence and the swap of a [live reindex](jobs.md).
+
+**Test.** `SchemaStallScenarioTest`. Its `writeSucceedsWhileAnAliasRemovalIsStalled` is expected to fail.

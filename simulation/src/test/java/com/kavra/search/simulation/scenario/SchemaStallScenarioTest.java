@@ -16,6 +16,7 @@ import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -91,7 +92,6 @@ final class SchemaStallScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a shard that has applied the removal cannot know whether it is published")
   void searchSucceedsWhileAnAliasRemovalIsStalled() {
     startChange(Kind.ALIAS);
     simulator.runFor(Duration.ofSeconds(2));
@@ -103,6 +103,42 @@ final class SchemaStallScenarioTest {
         Step.APPLYING_ON_THE_LAST_SHARD);
 
     assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("a write could pass a change that is published before the write applies")
+  void writeSucceedsWhileAnAliasRemovalIsStalled() {
+    var _ = stallAliasRemoval();
+
+    for (int id = 0; id < 8; id++) {
+      scenario.indexDocument(client.node(), "id-" + id);
+    }
+  }
+
+  @Test
+  void noSearchPassesAnAliasRemovalOnceItIsPublished() {
+    Hold stall = stallAliasRemoval();
+    for (SimulatedNode node : cluster.getNodes()) {
+      assertThat(client.awaitStatus(new NodeClient(cluster, node).startSearch("live")))
+          .isEqualTo(200);
+    }
+    client.holdPolls();
+    stall.release();
+    simulator.waitUntil(() -> cluster.getIndex().aliases().isEmpty());
+
+    assertThat(client.node().getMap().getSchemaChanges()).isNotEmpty();
+    assertThat(client.awaitStatus(client.startSearch("live"))).isEqualTo(404);
+  }
+
+  private Hold stallAliasRemoval() {
+    startChange(Kind.ALIAS);
+    simulator.runFor(Duration.ofSeconds(2));
+    return stallChange(
+        () ->
+            controller
+                .getAdmin()
+                .updateAliases(List.of(new AliasAction(AliasAction.Type.REMOVE, INDEX, "live"))),
+        Step.APPLYING_ON_THE_LAST_SHARD);
   }
 
   @ParameterizedTest

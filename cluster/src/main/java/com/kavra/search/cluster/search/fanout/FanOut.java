@@ -16,6 +16,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,8 @@ final class FanOut<Q, R> {
 
   private @Nullable ReadPreparation<Q, R> preparation;
 
+  private @Nullable PendingEpochReads pendingEpochReads;
+
   private boolean hasStarted;
 
   private @Nullable Backoff backoff;
@@ -77,7 +81,8 @@ final class FanOut<Q, R> {
       SubRequest request,
       List<ShardTarget> targets,
       boolean coversPlan,
-      boolean toleratesQueueing) {}
+      boolean toleratesQueueing,
+      long schemaEpoch) {}
 
   FanOut(ReadDispatcher dispatcher, ReadScope scope, ReadPlan plan, ReadOperation<Q, R> operation) {
     this.dispatcher = dispatcher;
@@ -121,7 +126,17 @@ final class FanOut<Q, R> {
     }
     if (pendingSets.isEmpty()) {
       scope.failIfExpired();
-      if (!scope.isClosed()) {
+      if (pendingEpochReads != null) {
+        var _ =
+            pendingEpochReads
+                .getConfirmation()
+                .handleAsync(
+                    (_, failure) ->
+                        failure == null
+                            ? !scope.isClosed() && result.complete(replies)
+                            : result.completeExceptionally(failure),
+                    scope);
+      } else if (!scope.isClosed()) {
         result.complete(replies);
       }
     }
@@ -160,9 +175,33 @@ final class FanOut<Q, R> {
     }
     List<Outgoing> outgoing = new ArrayList<>(pendingSetsByPeer.size());
     for (Map.Entry<PeerState, List<PendingPartitions>> entry : pendingSetsByPeer.entrySet()) {
-      outgoing.add(createRequest(entry.getKey(), entry.getValue()));
+      for (List<PendingPartitions> sets : groupByEpoch(entry.getValue())) {
+        outgoing.add(createRequest(entry.getKey(), sets));
+      }
     }
     return outgoing;
+  }
+
+  private Collection<List<PendingPartitions>> groupByEpoch(List<PendingPartitions> sets) {
+    return pendingEpochReads == null
+        ? List.of(sets)
+        : sets.stream().collect(Collectors.groupingBy(this::getSchemaEpoch)).values();
+  }
+
+  private long getSchemaEpoch(PendingPartitions pendingSet) {
+    boolean isSelected =
+        pendingEpochReads != null && pendingEpochReads.getSelectedSets().contains(pendingSet);
+    return plan.index().schema().epoch() + (isSelected ? 1 : 0);
+  }
+
+  /** Throws if a shard has refused the pending epoch too. */
+  private void selectPendingEpoch(List<PendingPartitions> refusedSets) {
+    if (pendingEpochReads == null) {
+      pendingEpochReads = new PendingEpochReads(scope, dispatcher.getMap(), plan.index());
+    }
+    if (!pendingEpochReads.getSelectedSets().addAll(refusedSets)) {
+      throw new StaleSchemaException(plan.index());
+    }
   }
 
   /** If not, the pending set waits for the outcome or the stall of a request to that host. */
@@ -204,7 +243,8 @@ final class FanOut<Q, R> {
         request,
         targets,
         planUnchanged && targets.size() == plan.routes().size(),
-        toleratesQueueing);
+        toleratesQueueing,
+        getSchemaEpoch(assignedSets.getFirst()));
   }
 
   private void send(Outgoing outgoing) {
@@ -214,7 +254,7 @@ final class FanOut<Q, R> {
             request.getRequestId(),
             scope.getSearchId(),
             plan.index().id(),
-            plan.index().schema().epoch(),
+            outgoing.schemaEpoch(),
             plan.newestGeneration(),
             Math.max(
                 0, TimeUnit.NANOSECONDS.toMillis(scope.getRemainingNanos(request.getStartNanos()))),
@@ -275,7 +315,8 @@ final class FanOut<Q, R> {
     if (requestSets.isEmpty()) {
       return List.of(request);
     } else if (response.status() == ReadResponse.Status.STALE_SCHEMA) {
-      throw new StaleSchemaException(plan.index());
+      selectPendingEpoch(requestSets);
+      return List.of();
     } else if (overloaded) {
       if (!requestSets.stream().allMatch(this::survivesRejection)) {
         throw createOverloadedException();
@@ -289,6 +330,12 @@ final class FanOut<Q, R> {
       PendingPartitions pendingSet = requestSets.get(i);
       PartitionCoverage cover = response.covers().get(i);
       String failure = cover.failure();
+      // Another shard of the same request may have caused the refusal of the published epoch.
+      if (failure != null
+          && pendingEpochReads != null
+          && pendingEpochReads.getSelectedSets().remove(pendingSet)) {
+        continue;
+      }
       if (failure != null) {
         request.getPeer().markReplicaUnavailable(pendingSet.getTarget().shardId(), nowNanos);
         recordReplicaFailure(pendingSet, request, failure);

@@ -1,0 +1,58 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.mapping.IndexSchema;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets one {@link FanOut} read the shards that have applied a change of their index which is not
+ * published, such as a stalled alias swap. A shard cannot know whether a change is published, so
+ * the result counts only once the metadata group has confirmed, during the read, that it is not. No
+ * write had then been acknowledged under the new names. Confined to its {@link ReadScope}.
+ */
+final class PendingEpochReads {
+  private final Set<PendingPartitions> selectedSets = new HashSet<>();
+  private final CompletableFuture<Void> confirmation;
+
+  /**
+   * Throws a {@link StaleSchemaException} unless {@code map} has a pending change that affects no
+   * result.
+   */
+  PendingEpochReads(ReadScope scope, ClusterMap map, IndexMetadata index) {
+    checkPending(map, index);
+    confirmation =
+        scope
+            .confirmLatestMap()
+            .exceptionally(_ -> ClusterMap.EMPTY)
+            .thenAccept(latest -> checkPending(latest, index));
+  }
+
+  /** Returns the sets that are requested with the next epoch. Modifiable. */
+  Set<PendingPartitions> getSelectedSets() {
+    return selectedSets;
+  }
+
+  CompletableFuture<Void> getConfirmation() {
+    return confirmation;
+  }
+
+  private static void checkPending(ClusterMap map, IndexMetadata index) {
+    IndexMetadata published = map.findIndex(index.id());
+    if (published == null
+        || published.schema().epoch() != index.schema().epoch()
+        || !hasEqualResults(index.schema(), map.getNewestDefinition(index.id()).schema())) {
+      throw new StaleSchemaException(index);
+    }
+  }
+
+  private static boolean hasEqualResults(IndexSchema schema, IndexSchema next) {
+    return next.epoch() == schema.epoch() + 1
+        && next.featureVersion() == schema.featureVersion()
+        && next.maxResultWindow() >= schema.maxResultWindow()
+        && next.mapping().equals(schema.mapping())
+        && next.analysis().equals(schema.analysis());
+  }
+}
