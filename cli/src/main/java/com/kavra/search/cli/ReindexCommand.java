@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
+import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** {@code kavra reindex}. The cluster does the work, so the command can be stopped and repeated. */
@@ -86,7 +88,7 @@ final class ReindexCommand implements Callable<Integer> {
   private String startTask(RestClient client) throws IOException {
     String destinationPath = "/" + RestClient.escapePathSegment(destination);
     if (definitionFile != null) {
-      client.put(destinationPath, Files.readString(definitionFile)).requireSuccess();
+      client.put(destinationPath, readDefinition(definitionFile)).requireSuccess();
     }
     RestResponse response =
         client.post(
@@ -103,6 +105,20 @@ final class ReindexCommand implements Callable<Integer> {
               .formatted(response.getErrorReason(), destination));
     }
     return response.requireSuccess().get("task").asString();
+  }
+
+  /** An alias of both indices would refuse writes, and return each copied document twice. */
+  private static String readDefinition(Path file) throws IOException {
+    String definition = Files.readString(file);
+    try {
+      if (Json.MAPPER.readTree(definition).path("aliases").isEmpty()) {
+        return definition;
+      }
+    } catch (JacksonException e) {
+      throw new CommandException(file + " is not JSON: " + e.getOriginalMessage(), e);
+    }
+    throw new CommandException(
+        "remove [aliases] from " + file + ": the new index gets those of the source at the swap");
   }
 
   private static JsonNode awaitTask(RestClient client, String taskId) throws InterruptedException {

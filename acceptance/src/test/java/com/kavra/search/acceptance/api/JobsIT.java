@@ -74,7 +74,7 @@ final class JobsIT {
 
   @Test
   void updateByQueryWithoutAScriptIndexesNewFields() {
-    cluster.getClient(0).put("/late", "{\"mappings\": {\"dynamic\": false}}").requireSuccess();
+    createIndex("late", "{'mappings': {'dynamic': false}}");
     fillIndex("late", 4);
     post("/late/_mapping", "{'properties': {'n': {'type': 'keyword'}}}").requireSuccess();
 
@@ -106,6 +106,41 @@ final class JobsIT {
                 "version_conflicts"))
         .containsExactly(3, 2);
     assertThat(post("/_reindex", "{" + create + "}").status()).isEqualTo(409);
+  }
+
+  @Test
+  void liveReindexKeepsVersionsAndAliasOptions() {
+    createIndex(
+        "first",
+        "{'settings': {'max_result_window': 2}, 'aliases': {'small': {'filter': {'range': {'n': {'lt': 2}}}}}}");
+    fillIndex("first", 5);
+    post("/first/_doc/0?version=70&version_type=external", "{'n': 0}").requireSuccess();
+    createIndex("second", "{'aliases': {'early': {}}}");
+    assertThat(post("/_kavra/first/reindex/second", "").getErrorReason())
+        .contains("must have no alias");
+    cluster.getClient(0).delete("/second/_alias/early").requireSuccess();
+
+    assertThat(runLiveReindex("/_kavra/first/reindex/second?delete_source").get("created").asInt())
+        .isEqualTo(5);
+    assertThat(get("/first").propertyNames()).containsExactly("second");
+    assertThat(countMatches("small", "*")).isEqualTo(2);
+    assertThat(post("/first/_doc/0?version=69&version_type=external", "{'n': 1}").status())
+        .isEqualTo(409);
+  }
+
+  @Test
+  void liveReindexThatCannotCopyADocumentChangesNoAlias() {
+    createIndex("lenient", "{'aliases': {'current': {}}}");
+    fillIndex("lenient", 2);
+    createIndex("strict", "{'mappings': {'dynamic': 'strict'}}");
+
+    assertThat(
+            runLiveReindex("/_kavra/current/reindex/strict")
+                .at("/failures/0/cause/type")
+                .asString())
+        .isEqualTo("strict_dynamic_mapping_exception");
+    assertThat(post("/current/_doc", "{'n': 1}").requireSuccess().get("_index").asString())
+        .isEqualTo("lenient");
   }
 
   @Test
@@ -250,6 +285,17 @@ final class JobsIT {
                     .replace("PORT", String.valueOf(remote.getAddress().getPort()))
                     .replace("PASSWORD", PASSWORD),
                 index));
+  }
+
+  private static JsonNode runLiveReindex(String path) {
+    return get("/_tasks/"
+            + post(path, "").requireSuccess().get("task").asString()
+            + "?wait_for_completion")
+        .get("response");
+  }
+
+  private static void createIndex(String index, String definition) {
+    cluster.getClient(0).put("/" + index, definition.replace('\'', '"')).requireSuccess();
   }
 
   private static void fillIndex(String index, int documentCount) {

@@ -99,6 +99,12 @@ record JobResolver(JobContext context, JobRequest request) {
               replace.checkSource(
                   source.name(), map.resolveIndex(source.id(), source.name()).aliases());
               JobIndex destination = resolveDestination(map, replace.destination(), sources);
+              List<String> aliases = map.getIndex(destination.id()).aliases();
+              if (!aliases.isEmpty()) {
+                throw ErrorType.ILLEGAL_ARGUMENT.createException(
+                    "the destination [%s] must have no alias until the swap, but has %s",
+                    destination.name(), aliases);
+              }
               return context
                   .callWithAccount(account -> scanner.countMatches(destination, account))
                   .thenApply(

@@ -38,6 +38,9 @@ public final class JobService {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobService.class);
   private static final Duration TAKE_OVER_RETRY_DELAY = Duration.ofMillis(200);
 
+  /** Bounds the unregistered jobs, which outlast the connections of their clients. */
+  private static final int MAX_LOCAL_JOB_COUNT = 1024;
+
   /** An id stays exact as a double, for JavaScript clients. */
   private static final long MAX_JOB_ID = 1L << 53;
 
@@ -97,6 +100,10 @@ public final class JobService {
 
   private CompletableFuture<Job> startResolved(
       JobResolver.Resolution resolution, Options options, @Nullable RemoteSource remote) {
+    if (localJobIds.size() >= MAX_LOCAL_JOB_COUNT) {
+      throw ErrorType.BUSY.createException(
+          "the node already runs %d by-query and reindex requests", localJobIds.size());
+    }
     JobRequest request = resolution.plan().request();
     JobProgress progress =
         new JobProgress(

@@ -27,7 +27,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -59,6 +61,9 @@ final class JobWriter {
 
   /** A live reindex writes an id again whenever its source changes. */
   private final boolean needsReceipts;
+
+  /** The ids of the current request that have had an unknown outcome. */
+  private final Set<String> uncertainIds = new HashSet<>();
 
   private boolean areShardsOpen;
 
@@ -127,6 +132,7 @@ final class JobWriter {
             request.add(remaining.remove());
             byteCount += request.getLast().getSizeBytes();
           }
+          uncertainIds.clear();
           return sendWithRetries(request, listener, new RetryPolicy(attempt));
         });
   }
@@ -152,8 +158,11 @@ final class JobWriter {
                 if (outcomes.get(i) instanceof WriteOutcome.Failure(KavraException error)
                     && prepareRetry(error, policy)) {
                   repeated.add(writes.get(i));
+                  if (error.getType() == ErrorType.WRITE_OUTCOME_UNKNOWN) {
+                    uncertainIds.add(writes.get(i).id());
+                  }
                 } else {
-                  listener.accept(writes.get(i), outcomes.get(i));
+                  listener.accept(writes.get(i), resolveOutcome(writes.get(i), outcomes.get(i)));
                 }
               }
               if (repeated.isEmpty()) {
@@ -165,6 +174,19 @@ final class JobWriter {
                   .thenCompose(_ -> sendWithRetries(repeated, listener, policy));
             },
             context.executor());
+  }
+
+  /**
+   * The refusal of a repeated write says nothing of the earlier one. A conflict follows the shard's
+   * check for a receipt.
+   */
+  private WriteOutcome resolveOutcome(Write write, WriteOutcome outcome) {
+    return outcome instanceof WriteOutcome.Failure(KavraException error)
+            && error.getType() != ErrorType.VERSION_CONFLICT
+            && uncertainIds.contains(write.id())
+        ? new WriteOutcome.Failure(
+            new KavraException(ErrorType.WRITE_OUTCOME_UNKNOWN, error.getMessage()))
+        : outcome;
   }
 
   /** Returns whether a write that has failed with {@code error} is sent again. */

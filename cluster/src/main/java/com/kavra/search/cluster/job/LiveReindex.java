@@ -123,6 +123,14 @@ final class LiveReindex {
   private CompletableFuture<Void> scanPage(LiveStage stage) {
     long startNanos = attempt.getNanos();
     boolean isCopying = stage == LiveStage.COPYING;
+    JobIndex index = isCopying ? source : destination;
+    int maxSize =
+        context
+            .mapSource()
+            .getMap()
+            .resolveIndex(index.id(), index.name())
+            .schema()
+            .maxResultWindow();
     return context
         .callWithAccount(
             account ->
@@ -130,9 +138,9 @@ final class LiveReindex {
                     account,
                     () ->
                         attempt.scanner.readPage(
-                            isCopying ? source : destination,
+                            index,
                             attempt.cursor,
-                            attempt.getBatchSize(),
+                            Math.min(maxSize, attempt.getBatchSize()),
                             /* isBatchWork= */ true,
                             account)))
         .thenApply(page -> page.stream().map(FetchedDocument::id).toList())
