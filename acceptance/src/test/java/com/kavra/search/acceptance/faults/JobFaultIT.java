@@ -1,6 +1,7 @@
 package com.kavra.search.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -18,6 +19,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,8 +159,10 @@ final class JobFaultIT {
   private void injectFaults() throws Exception {
     Random random = new Random(1);
     for (int round = 0; round < 3; round++) {
-      Thread.sleep(2500);
       RestClient client = cluster.getClient(0);
+
+      setRate(client, 4000);
+      Thread.sleep(1500);
       String name =
           round == 1
               ? client.get("/_kavra/cluster").requireSuccess().get("controller").asString()
@@ -174,9 +179,32 @@ final class JobFaultIT {
               .findFirst()
               .orElseThrow();
       node.kill();
+      // Keeps the job from ending during a slow restart.
+      setRate(cluster.getClient((node.index() + 1) % NODE_COUNT), 100);
       cluster.getLocalCluster().startNodes(List.of(node));
       cluster.waitUntilGreen();
     }
+    setRate(cluster.getClient(0), -1);
+  }
+
+  private static void setRate(RestClient client, int documentsPerSecond) {
+    Collection<String> taskIds =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () ->
+                    client
+                        .get("/_tasks?group_by=parents")
+                        .parseJson()
+                        .path("tasks")
+                        .propertyNames(),
+                ids -> !ids.isEmpty());
+    client
+        .post(
+            "/_reindex/%s/_rethrottle?requests_per_second=%d"
+                .formatted(Iterables.getOnlyElement(taskIds), documentsPerSecond),
+            "")
+        .requireSuccess();
   }
 
   /**
