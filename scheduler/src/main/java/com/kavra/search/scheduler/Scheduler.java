@@ -1,5 +1,6 @@
 package com.kavra.search.scheduler;
 
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.util.concurrent.Executor;
 
@@ -55,6 +56,11 @@ public interface Scheduler {
   /** Returns how long a simple task would wait for a worker if it were submitted now. */
   default long estimateQueueDelayNanos() {
     return 0;
+  }
+
+  /** Returns the node's accounts. By default, each caller gets accounts of its own. */
+  default HeapAccounts getHeapAccounts() {
+    return HeapAccounts.createForProcess();
   }
 
   /** Returns the memory that the requests on this node share. */

@@ -15,6 +15,7 @@ import com.kavra.search.replication.raft.storage.LogMemory;
 import com.kavra.search.replication.raft.storage.LogStore;
 import com.kavra.search.replication.raft.storage.StorageSettings;
 import com.kavra.search.replication.raft.storage.Vote;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import com.kavra.search.transport.TransportException;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -51,7 +52,7 @@ final class GoldenEncodings {
             LogCheckpoint.EMPTY,
             0,
             new StorageSettings(64, 0, 0, 0),
-            new LogMemory(1 << 20),
+            new LogMemory(HeapAccount.createRoot(2 << 20)),
             diskTasks::add);
     store.setVote(new Vote(300, NODE, /* isAdmitted= */ false, /* hasCaughtUp= */ true));
     store.append(

@@ -14,9 +14,11 @@ import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -27,8 +29,6 @@ public final class DefinitionLimits {
   /** Leaves space in an entry for a batch of a move's changes. */
   private static final int MAX_SCHEMA_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES - (2 << 20);
 
-  private static final int HEAP_SHARE_DIVISOR = 4;
-
   /** The decoded objects, and the encoded copies while a map is stored or sent. */
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
 
@@ -37,7 +37,7 @@ public final class DefinitionLimits {
   /** So that a cluster at the limit can still block writes, add copies or swap an alias. */
   private static final int MAX_EXEMPT_GROWTH_BYTES = 2048;
 
-  private final long maxMemoryBytes;
+  private final LongSupplier limitBytes;
   private static final LoadingCache<IndexMetadata, Long> MEMORY_BYTES_BY_DEFINITION =
       CacheBuilder.newBuilder()
           .weakKeys()
@@ -49,14 +49,18 @@ public final class DefinitionLimits {
           .build(CacheLoader.from(DefinitionLimits::estimateRecordBytes));
 
   public static final DefinitionLimits PROCESS =
-      new DefinitionLimits(Runtime.getRuntime().maxMemory());
+      new DefinitionLimits(() -> HeapAccounts.getCurrent().definitions.getLimitBytes());
 
-  DefinitionLimits(long heapBytes) {
-    maxMemoryBytes = heapBytes / HEAP_SHARE_DIVISOR;
+  DefinitionLimits(LongSupplier limitBytes) {
+    this.limitBytes = limitBytes;
   }
 
-  /** Returns the heap of {@code definitions}. */
-  public static long sumMemoryBytes(Collection<IndexMetadata> definitions) {
+  /** Returns the heap of the indices and templates of {@code map}. */
+  public static long sumMemoryBytes(ClusterMap map) {
+    return sumMemoryBytes(map.getIndices()) + sumTemplateBytes(map);
+  }
+
+  private static long sumMemoryBytes(Collection<IndexMetadata> definitions) {
     return definitions.stream()
         .mapToLong(
             index ->
@@ -132,9 +136,10 @@ public final class DefinitionLimits {
   }
 
   private void checkTotalMemory(long memoryBytes) {
+    long maxMemoryBytes = limitBytes.getAsLong();
     if (memoryBytes > maxMemoryBytes) {
       throw ErrorType.VALIDATION.createException(
-          "the definitions of all indices would take %d bytes of memory, but the limit is %d, a quarter of the controller's heap; delete an index or increase the heap of every node",
+          "the definitions of all indices would take %d bytes of memory, but the limit is %d, a quarter of the controller's heap or what its data leaves; delete an index or increase the heap of every node",
           memoryBytes, maxMemoryBytes);
     }
   }

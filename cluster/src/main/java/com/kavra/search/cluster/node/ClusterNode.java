@@ -41,6 +41,7 @@ import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.transport.FencedTransport;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -95,6 +96,7 @@ public final class ClusterNode {
             resources.executors().createExecutor("control"),
             resources.fileExecutor(),
             createRandom.get());
+    HeapAccounts heap = resources.scheduler().getHeapAccounts();
     replication =
         new ReplicationService(
             transport,
@@ -102,7 +104,8 @@ public final class ClusterNode {
             timerExecutor,
             resources.fileExecutor(),
             resources.scheduler()::estimateQueueDelayNanos,
-            settings.replication());
+            settings.replication(),
+            heap.appliedEntries);
 
     LocalClusterMap localMap =
         new LocalClusterMap(directory.getInitialMap(), environment.executor());
@@ -127,7 +130,8 @@ public final class ClusterNode {
             replication,
             resources.engineFactory(),
             resources.fileExecutor(),
-            settings.shard());
+            settings.shard(),
+            heap.writeQueues);
     shardService.addOpenListener(
         replica -> MetadataMemoryLimiter.startChecks(replica, shardClient));
     LearnerUpdater.start(shardService, mapSource, environment.executor());
@@ -149,6 +153,7 @@ public final class ClusterNode {
             shardService::findReplica);
     writeCoordinator =
         new WriteCoordinator(
+            heap,
             shardClient,
             mapSource,
             admin,

@@ -17,6 +17,7 @@ import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import com.kavra.search.transport.Transport;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,12 +53,13 @@ public final class ShardService {
       ReplicationService replicationService,
       EngineFactory engineFactory,
       Executor fileExecutor,
-      ShardSettings settings) {
+      ShardSettings settings,
+      HeapAccount queueAccount) {
     this.replicationService = replicationService;
     this.engineFactory = engineFactory;
     this.fileExecutor = fileExecutor;
     this.settings = settings;
-    queueMemory = new WriteQueueMemory(settings.maxNodeQueuedBytes());
+    queueMemory = new WriteQueueMemory(settings.maxNodeQueuedBytes(), queueAccount);
     registerHandlers(transport);
   }
 

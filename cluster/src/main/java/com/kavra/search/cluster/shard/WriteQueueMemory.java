@@ -5,9 +5,8 @@ import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.WriteBatch;
 import com.kavra.search.model.ShardId;
-import com.kavra.search.scheduler.memory.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the write batches that the leaders of a node have not answered. Their coordinators stop
@@ -16,22 +15,21 @@ import java.util.concurrent.atomic.AtomicLong;
  * batch.
  */
 final class WriteQueueMemory {
-  /** This part of the limit is available even if other holders fill the {@link SharedHeap}. */
-  private static final int MIN_LIMIT_DIVISOR = 4;
 
   /** A smaller queue always fits, so that large batches of other shards stop no single write. */
   private static final long MIN_LIMITED_BYTES = 16 << 10;
 
   private final long limitBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final HeapAccount account;
   private final AtomicLongMap<ShardId> usedBytesByShard = AtomicLongMap.create();
 
-  WriteQueueMemory(long limitBytes) {
+  WriteQueueMemory(long limitBytes, HeapAccount account) {
+    this.account = account;
     this.limitBytes = limitBytes;
   }
 
   long getUsedBytes() {
-    return usedBytes.get();
+    return account.getUsedBytes();
   }
 
   /** Submits {@code batch} to {@code replica} and counts it until its reply, or refuses it. */
@@ -51,15 +49,17 @@ final class WriteQueueMemory {
   }
 
   private void addUsedBytes(ShardId shardId, long byteCount) {
-    usedBytes.addAndGet(byteCount);
+    account.addBytes(byteCount);
     if (usedBytesByShard.addAndGet(shardId, byteCount) == 0) {
       usedBytesByShard.removeIfZero(shardId);
     }
   }
 
   private boolean hasFreeBytes(long byteCount) {
-    long totalBytes = usedBytes.get() + byteCount;
-    return totalBytes < limitBytes / MIN_LIMIT_DIVISOR
-        || (totalBytes < limitBytes && byteCount < SharedHeap.PROCESS.getUnusedBytes());
+    long totalBytes = account.getUsedBytes() + byteCount;
+    // A batch can still be refused, so it does not displace requests.
+    return totalBytes < limitBytes
+        && (totalBytes < account.getGuaranteedBytes()
+            || totalBytes < account.computeLimitBytes(HeapAccount.Priority.REQUEST, 0));
   }
 }

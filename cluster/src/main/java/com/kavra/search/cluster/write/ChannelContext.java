@@ -3,6 +3,7 @@ package com.kavra.search.cluster.write;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import java.time.Duration;
 
 /** What the router and its channels share. */
@@ -10,4 +11,5 @@ record ChannelContext(
     ShardClient shardClient,
     ClusterMapSource mapSource,
     SerialExecutor executor,
-    Duration sessionIdleTimeout) {}
+    Duration sessionIdleTimeout,
+    HeapAccount expectedSources) {}

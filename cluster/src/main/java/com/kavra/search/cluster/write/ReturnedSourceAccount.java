@@ -2,7 +2,7 @@ package com.kavra.search.cluster.write;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
-import java.util.concurrent.atomic.AtomicLong;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,20 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class ReturnedSourceAccount {
   private static final long MAX_REQUEST_BYTES = 16 << 20;
 
-  private final AtomicLong nodeBytes;
-  private final long maxNodeBytes;
+  private final HeapAccount nodeAccount;
   private long requestBytes;
   private boolean isClosed;
 
-  ReturnedSourceAccount(AtomicLong nodeBytes, long maxNodeBytes) {
-    this.nodeBytes = nodeBytes;
-    this.maxNodeBytes = maxNodeBytes;
+  ReturnedSourceAccount(HeapAccount nodeAccount) {
+    this.nodeAccount = nodeAccount;
   }
 
   synchronized void addBytes(int byteCount) {
     if (!isClosed) {
       requestBytes += byteCount;
-      nodeBytes.addAndGet(byteCount);
+      nodeAccount.addBytes(byteCount);
     }
   }
 
@@ -34,14 +32,14 @@ final class ReturnedSourceAccount {
     if (requestBytes >= MAX_REQUEST_BYTES) {
       return createRefusal("the other items of this request", MAX_REQUEST_BYTES);
     }
-    return nodeBytes.get() >= maxNodeBytes
-        ? createRefusal("the unanswered requests of this node", maxNodeBytes)
+    return nodeAccount.isAtLimit()
+        ? createRefusal("the unanswered requests of this node", nodeAccount.getLimitBytes())
         : null;
   }
 
   synchronized void releaseBytes() {
     isClosed = true;
-    nodeBytes.addAndGet(-requestBytes);
+    nodeAccount.addBytes(-requestBytes);
   }
 
   private static KavraException createRefusal(String scope, long limitBytes) {

@@ -44,6 +44,11 @@ final class ShardChannel {
   /** A paused leader never answers, so after this long the replicas are asked for a new one. */
   private static final long STALL_THRESHOLD_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A log entry's budget ends at about this size of returned sources. */
+  private static final int EXPECTED_SOURCE_BYTES = 2 << 20;
+
+  private static final Duration SOURCE_MEMORY_POLL_INTERVAL = Duration.ofMillis(2);
+
   private static final long NO_SESSION = -1;
 
   /**
@@ -78,6 +83,7 @@ final class ShardChannel {
   private long openingStartNanos;
   private boolean isFlushScheduled;
   private boolean isTickScheduled;
+  private boolean isSourceMemoryPollScheduled;
 
   /** Receives the groups that need routing or validation next. */
   interface Listener {
@@ -138,8 +144,8 @@ final class ShardChannel {
   }
 
   /**
-   * The sources in a reply take megabytes, and are counted only on arrival. So one batch at a time
-   * may return any, and the other groups that do stay queued.
+   * The sources in a reply take megabytes. So one batch at a time may return any, while the node
+   * has memory for its reply, and the other groups that do stay queued.
    */
   private void sendQueuedGroups(LeaderRoute route) {
     refuseGroupsOverSourceLimit();
@@ -152,10 +158,24 @@ final class ShardChannel {
       }
     }
     queue.addAll(postponedGroups);
+    if (!postponedGroups.isEmpty() && !hasSourceBatch() && !isSourceMemoryPollScheduled) {
+      isSourceMemoryPollScheduled = true;
+      executor.schedule(
+          SOURCE_MEMORY_POLL_INTERVAL,
+          () -> {
+            isSourceMemoryPollScheduled = false;
+            flushQueue();
+          });
+    }
   }
 
   private boolean awaitsSourceBatch(WriteGroup group) {
-    return group.bulk().returnsSource() && outstanding.containsKey(sourceBatchSequenceNumber);
+    return group.bulk().returnsSource()
+        && (hasSourceBatch() || context.expectedSources().isAtLimit());
+  }
+
+  private boolean hasSourceBatch() {
+    return outstanding.containsKey(sourceBatchSequenceNumber);
   }
 
   private void refuseGroupsOverSourceLimit() {
@@ -205,6 +225,8 @@ final class ShardChannel {
     batch.lastAttemptNanos = executor.getMonotonicNanos();
     // The callback must not keep the requests of an expired batch on the heap.
     long sequenceNumber = batch.batch.sequenceNumber();
+    long expectedBytes = sequenceNumber == sourceBatchSequenceNumber ? EXPECTED_SOURCE_BYTES : 0;
+    context.expectedSources().addBytes(expectedBytes);
     var _ =
         context
             .shardClient()
@@ -212,7 +234,10 @@ final class ShardChannel {
             .thenAccept(
                 reply ->
                     executor.execute(
-                        () -> handleReply(sequenceNumber, route, attemptNumber, reply)));
+                        () -> {
+                          context.expectedSources().addBytes(-expectedBytes);
+                          handleReply(sequenceNumber, route, attemptNumber, reply);
+                        }));
   }
 
   private void handleReply(

@@ -15,12 +15,13 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccount;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.memory.HeapReservation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -52,9 +53,6 @@ public final class WriteCoordinator {
   /** A larger request counts as this size, so that the mapping decides whether it is slow. */
   private static final long MAX_COSTED_REQUEST_BYTES = 16 << 10;
 
-  /** The node's limit of returned sources, relative to {@link WriteSettings#maxPendingBytes}. */
-  private static final int RETURNED_SOURCE_LIMIT_FACTOR = 2;
-
   /** The state that is confined to one executor. */
   private record Pipeline(PendingBulk.Context bulkContext, BulkRequestQueue queue) {}
 
@@ -73,13 +71,13 @@ public final class WriteCoordinator {
   private final AdmissionQueue batchQueue;
 
   private final LongAdder rejectedWriteCount = new LongAdder();
-  private final AtomicLong returnedSourceBytes = new AtomicLong();
-  private final long maxReturnedSourceBytes;
+  private final HeapAccount returnedSources;
 
   /**
    * @param random used only during this call
    */
   public WriteCoordinator(
+      HeapAccounts heap,
       ShardClient shardClient,
       ClusterMapSource mapSource,
       ClusterAdmin admin,
@@ -92,7 +90,7 @@ public final class WriteCoordinator {
       Supplier<SearchLoad> searchLoad) {
     this.mapSource = mapSource;
     this.executor = executor;
-    maxReturnedSourceBytes = RETURNED_SOURCE_LIMIT_FACTOR * settings.maxPendingBytes();
+    returnedSources = heap.returnedSources;
 
     long nowNanos = executor.getMonotonicNanos();
     ordinaryQueue =
@@ -109,7 +107,8 @@ public final class WriteCoordinator {
         owner -> {
           WriteRouter router =
               new WriteRouter(
-                  new ChannelContext(shardClient, mapSource, owner, sessionIdleTimeout),
+                  new ChannelContext(
+                      shardClient, mapSource, owner, sessionIdleTimeout, heap.expectedSources),
                   new SchemaResolver(
                       validator, mapSource, admin, new StoredDataReader(searches, owner), owner));
           PendingBulk.Context bulkContext =
@@ -184,9 +183,7 @@ public final class WriteCoordinator {
             ? slowPipeline.get()
             : ordinaryPipeline;
     ReturnedSourceAccount sourceAccount =
-        returnsSource
-            ? new ReturnedSourceAccount(returnedSourceBytes, maxReturnedSourceBytes)
-            : null;
+        returnsSource ? new ReturnedSourceAccount(returnedSources) : null;
     PendingBulk bulk =
         new PendingBulk(
             writes, startNanos + timeout.toNanos(), timeout, pipeline.bulkContext(), sourceAccount);

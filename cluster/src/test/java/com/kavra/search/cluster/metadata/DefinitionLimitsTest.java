@@ -20,7 +20,7 @@ final class DefinitionLimitsTest {
   private static final long HEAP_BYTES = 64 << 20;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final DefinitionLimits limits = new DefinitionLimits(HEAP_BYTES);
+  private final DefinitionLimits limits = new DefinitionLimits(() -> HEAP_BYTES / 4);
 
   @Test
   void indexPastTheShareOfTheHeapIsRefused() {
@@ -56,7 +56,7 @@ final class DefinitionLimitsTest {
   void schemaThatFitsNoLogEntryIsRefusedWhateverTheHeap() {
     assertThatThrownBy(
             () ->
-                new DefinitionLimits(Long.MAX_VALUE)
+                new DefinitionLimits(() -> Long.MAX_VALUE)
                     .checkGrowth(ClusterMap.EMPTY, addIndex(ClusterMap.EMPTY, 15_000_000)))
         .hasMessageContaining("at most 14680064 bytes");
   }

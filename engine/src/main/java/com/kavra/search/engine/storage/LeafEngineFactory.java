@@ -12,8 +12,8 @@ import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.engine.storage.state.SourceLoader;
 import com.kavra.search.engine.storage.state.TokenPipeline;
-import com.kavra.search.engine.storage.write.DocumentMemory;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,7 +48,6 @@ public final class LeafEngineFactory implements EngineFactory {
    * @param closeExecutor frees unused leaves. No limit counts their heap, so it must run no long
    *     task.
    * @param mergePacers creates an action that a merge runs between its steps, and that may sleep
-   * @param heapBytes the heap size from which the memory limits follow
    */
   public LeafEngineFactory(
       Executor helperExecutor,
@@ -57,14 +56,14 @@ public final class LeafEngineFactory implements EngineFactory {
       Executor closeExecutor,
       Supplier<Runnable> mergePacers,
       EngineSettings settings,
-      long heapBytes) {
+      HeapAccounts heap) {
     this.helperExecutor = helperExecutor;
     this.indexingExecutor = indexingExecutor;
     this.backgroundExecutor = backgroundExecutor;
     this.closeExecutor = closeExecutor;
     this.mergePacers = mergePacers;
     this.settings = settings;
-    this.memory = new EngineMemory(settings, heapBytes);
+    this.memory = new EngineMemory(settings, heap);
   }
 
   /** Creates a factory whose merges never sleep. */
@@ -80,12 +79,7 @@ public final class LeafEngineFactory implements EngineFactory {
         backgroundExecutor,
         () -> () -> {},
         settings,
-        Runtime.getRuntime().maxMemory());
-  }
-
-  /** Returns the heap of all engines, without their {@code HeapReservation}s. */
-  public long getMemoryBytes() {
-    return memory.getTotalBytes() + DocumentMemory.getParsingBytes();
+        HeapAccounts.createForProcess());
   }
 
   @Override
@@ -96,11 +90,6 @@ public final class LeafEngineFactory implements EngineFactory {
   @Override
   public long getLimitedColumnBytes() {
     return memory.getLimitedColumnBytes();
-  }
-
-  /** See {@link EngineMemory#setDefinitionBytes}. */
-  public void setDefinitionBytes(long byteCount) {
-    memory.setDefinitionBytes(byteCount);
   }
 
   @Override

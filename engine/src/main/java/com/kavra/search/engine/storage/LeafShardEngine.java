@@ -44,7 +44,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.scheduler.memory.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -546,7 +546,7 @@ final class LeafShardEngine implements ShardEngine {
    * tick.
    */
   private void finishEntry() {
-    SharedHeap.PROCESS.trimCache();
+    HeapAccounts.getCurrent().trimCache();
     context.tokenPipeline().finishTasks();
     leaves.recordFinishedTokens();
     if (leaves.freezeIfFull()) {

@@ -22,7 +22,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.IndexSchema;
-import com.kavra.search.scheduler.memory.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,19 +177,17 @@ final class EngineMemoryTest {
   }
 
   @Test
-  void fullHeapLowersTheMinimumsBesideAFullPool() throws IOException {
+  void fullHeapLowersTheMinimumsBesideAFullPool() {
+    HeapAccounts heap = HeapAccounts.createForHeap(HEAP_BYTES);
     EngineMemory memory =
-        new EngineMemory(EngineSettings.createDefault().withBufferLimitBytes(32 << 20), HEAP_BYTES);
+        new EngineMemory(EngineSettings.createDefault().withBufferLimitBytes(32 << 20), heap);
     memory.openAccount().setColumnBytes(24 << 20, 0);
     assertThat(memory.getBufferLimitBytes()).isEqualTo(8 << 20);
 
-    try (var _ =
-        SharedHeap.PROCESS.registerHolders(
-            new SharedHeap.Holders(Runtime.getRuntime()::maxMemory, () -> 0, () -> 0, _ -> {}))) {
-      assertThat(memory.getBufferLimitBytes()).isEqualTo(1 << 20);
-      assertThat(memory.getMergeBudget().getAvailable(new MergeBudget.FreeDisk(0, 0)).heapBytes())
-          .isEqualTo(768 << 10);
-    }
+    heap.definitions.setUsedBytes(HEAP_BYTES);
+    assertThat(memory.getBufferLimitBytes()).isEqualTo(1 << 20);
+    assertThat(memory.getMergeBudget().getAvailable(new MergeBudget.FreeDisk(0, 0)).heapBytes())
+        .isEqualTo(768 << 10);
   }
 
   @Test
@@ -453,7 +451,7 @@ final class EngineMemoryTest {
         Runnable::run,
         () -> () -> {},
         settings,
-        heapBytes);
+        HeapAccounts.createForHeap(heapBytes));
   }
 
   private ShardEngine openEngine(Path checkpoint) throws IOException {

@@ -8,6 +8,7 @@ import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -49,7 +50,7 @@ final class FieldTotalsMemoryTest {
                 Runnable::run,
                 () -> () -> {},
                 EngineHarness.createSettings(32_768),
-                HEAP_BYTES)
+                HeapAccounts.createForHeap(HEAP_BYTES))
             .open(directory.resolve("engine"), null, SCHEMA, tasks::add, () -> {});
   }
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.memory.HeapReservation;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
-import com.kavra.search.scheduler.memory.SharedHeap;
 import com.kavra.search.testing.SmallHeapProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,10 +39,11 @@ final class HeapReservationTest {
   static final class AccountedMemory {
     public static void main(String[] arguments) {
       AtomicLong cacheBytes = new AtomicLong(170 << 20);
-      SharedHeap.PROCESS.registerHolders(
-          new SharedHeap.Holders(
-              () -> 500 << 20, () -> 190 << 20, cacheBytes::get, cacheBytes::set));
-      assertThat(HeapReservation.getBytesForLogEntry()).isEqualTo(174 << 20);
+      HeapAccounts heap = HeapAccounts.getCurrent();
+      heap.columns.addBytes(500 << 20);
+      MemoryBudget.createForHeap(heap).openAccount().reserveUnconditionally(190 << 20);
+      heap.registerCache(cacheBytes::get, cacheBytes::set);
+      assertThat(heap.getBytesForLogEntry()).isEqualTo(174 << 20);
       try (var _ = HeapReservation.reserveBytes(100 << 20)) {
         assertThat(cacheBytes).hasValue(42 << 20);
         assertThatThrownBy(() -> HeapReservation.reserveBytes(100 << 20))
@@ -51,7 +52,7 @@ final class HeapReservationTest {
       // The requests never end, and a log entry cannot be refused.
       HeapReservation.reserveAndAwaitBytes(200 << 20).close();
       assertThat(cacheBytes).hasValue(0);
-      assertThat(HeapReservation.getReservedBytes()).isZero();
+      assertThat(HeapAccounts.getCurrent().getReservedBytes()).isZero();
     }
   }
 
@@ -60,7 +61,7 @@ final class HeapReservationTest {
 
     /** Ends with an {@code OutOfMemoryError} if no reservation is refused. */
     public static void main(String[] arguments) {
-      MemoryBudget budget = MemoryBudget.createForHeap(256 << 20, SharedHeap.PROCESS);
+      MemoryBudget budget = MemoryBudget.createForHeap(HeapAccounts.getCurrent());
       allocateMebibytes(200);
       while (budget.getRefusalCount() == 0) {
         allocateMebibytes(1);
@@ -85,7 +86,7 @@ final class HeapReservationTest {
     private static final List<byte[]> UNCOUNTED_ARRAYS = new ArrayList<>();
 
     public static void main(String[] arguments) {
-      assertThat(SharedHeap.PROCESS.getUnusedBytes() == 160 << 20)
+      assertThat(HeapAccounts.getCurrent().getBytesForLogEntry() == 160 << 20)
           .isEqualTo(arguments[0].equals("ZGC"));
       try (var _ = HeapReservation.reserveForRequest(64 << 20)) {
         assertThatThrownBy(() -> HeapReservation.reserveForRequest(8 << 20))
@@ -96,7 +97,7 @@ final class HeapReservationTest {
       Stream.generate(() -> new byte[16 << 10]).limit(8 << 10).forEach(UNCOUNTED_ARRAYS::add);
       assertThatThrownBy(() -> HeapReservation.reserveBytes(128 << 20))
           .hasMessageContaining("past the limit of its heap");
-      assertThat(HeapReservation.getReservedBytes()).isZero();
+      assertThat(HeapAccounts.getCurrent().getReservedBytes()).isZero();
 
       UNCOUNTED_ARRAYS.clear();
       System.gc();

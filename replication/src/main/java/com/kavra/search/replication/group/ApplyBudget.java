@@ -2,7 +2,7 @@ package com.kavra.search.replication.group;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.replication.GroupId;
-import com.kavra.search.scheduler.memory.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +25,7 @@ final class ApplyBudget {
 
   private record Request(long runBytes, Runnable grantAction) {}
 
+  private final HeapAccount account;
   private final long limitBytes;
   private final long maxOrdinaryRunBytes;
 
@@ -34,14 +35,15 @@ final class ApplyBudget {
   @GuardedBy("this")
   private final SequencedMap<GroupId, Request> waitingRequests = new LinkedHashMap<>();
 
-  /** Changed only under the lock of this object. */
-  private volatile long reservedBytes;
+  @GuardedBy("this")
+  private long reservedBytes;
 
   @GuardedBy("this")
   private boolean hasLargeRun;
 
-  ApplyBudget(long limitBytes) {
-    this.limitBytes = limitBytes;
+  ApplyBudget(HeapAccount account) {
+    this.account = account;
+    limitBytes = account.getMaxBytes() / HEAP_BYTES_PER_ENTRY_BYTE;
     maxOrdinaryRunBytes = limitBytes / 2;
   }
 
@@ -63,17 +65,12 @@ final class ApplyBudget {
     return true;
   }
 
-  /** Returns the heap of the entries that are being applied. A large document reserves its own. */
-  long estimateHeapBytes() {
-    return HEAP_BYTES_PER_ENTRY_BYTE * Math.min(reservedBytes, limitBytes);
-  }
-
   /** Ends the group's reservation, if it has one. */
   void release(GroupId groupId) {
     List<Runnable> grantActions = new ArrayList<>();
     synchronized (this) {
       long runBytes = Objects.requireNonNullElse(reservedBytesByGroup.remove(groupId), 0L);
-      reservedBytes -= Math.min(runBytes, maxOrdinaryRunBytes);
+      addReservedBytes(-Math.min(runBytes, maxOrdinaryRunBytes));
       hasLargeRun &= runBytes <= maxOrdinaryRunBytes;
       var iterator = waitingRequests.entrySet().iterator();
       while (reservedBytes < limitBytes && iterator.hasNext()) {
@@ -98,16 +95,21 @@ final class ApplyBudget {
 
   private synchronized void addReservation(GroupId groupId, long runBytes) {
     reservedBytesByGroup.put(groupId, runBytes);
-    reservedBytes += Math.min(runBytes, maxOrdinaryRunBytes);
+    addReservedBytes(Math.min(runBytes, maxOrdinaryRunBytes));
     hasLargeRun |= runBytes > maxOrdinaryRunBytes;
+  }
+
+  /** A large document reserves its own heap, so the account counts at most the limit. */
+  @GuardedBy("this")
+  private void addReservedBytes(long byteCount) {
+    reservedBytes += byteCount;
+    account.setUsedBytes(HEAP_BYTES_PER_ENTRY_BYTE * Math.min(reservedBytes, limitBytes));
   }
 
   @GuardedBy("this")
   private boolean hasRoomFor(long runBytes) {
-    long maxHeapBytes =
-        SharedHeap.PROCESS.computeLimitBytes(
-            HEAP_BYTES_PER_ENTRY_BYTE * limitBytes, estimateHeapBytes());
-    return HEAP_BYTES_PER_ENTRY_BYTE * reservedBytes < maxHeapBytes
+
+    return HEAP_BYTES_PER_ENTRY_BYTE * reservedBytes < account.getLimitBytes()
         && (runBytes <= maxOrdinaryRunBytes || !hasLargeRun);
   }
 }

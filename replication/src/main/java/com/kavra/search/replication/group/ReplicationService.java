@@ -19,6 +19,7 @@ import com.kavra.search.replication.files.FileTransfer;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import com.kavra.search.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,7 +50,7 @@ public final class ReplicationService {
   private final ReplicationSettings settings;
   private final BarrierRoundScheduler roundScheduler;
   private final DurableIndexes durableIndexes = new DurableIndexes();
-  private final ApplyBudget applyBudget = new ApplyBudget(Runtime.getRuntime().maxMemory() / 128);
+  private final ApplyBudget applyBudget;
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
 
@@ -71,7 +72,9 @@ public final class ReplicationService {
       SerialExecutor timerExecutor,
       Executor fileExecutor,
       LongSupplier readQueueDelayNanos,
-      ReplicationSettings settings) {
+      ReplicationSettings settings,
+      HeapAccount applyAccount) {
+    this.applyBudget = new ApplyBudget(applyAccount);
     this.transport = transport;
     this.logFactory = logFactory;
     this.fileExecutor = fileExecutor;
@@ -106,11 +109,6 @@ public final class ReplicationService {
 
   public FileTransfer getFileTransfer() {
     return fileTransfer;
-  }
-
-  /** Returns the heap of the log entries that are cached or being applied. */
-  public long getMemoryBytes() {
-    return logFactory.getMemoryBytes() + applyBudget.estimateHeapBytes();
   }
 
   /**

@@ -63,9 +63,4 @@ public interface LogFactory {
   default long getDiskReserveBytes() {
     return 0;
   }
-
-  /** Returns the heap of the entries that the open logs cache. */
-  default long getMemoryBytes() {
-    return 0;
-  }
 }

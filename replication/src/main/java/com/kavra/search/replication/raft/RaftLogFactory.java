@@ -18,6 +18,7 @@ import com.kavra.search.replication.log.ReplicatedLog;
 import com.kavra.search.replication.raft.storage.LogMemory;
 import com.kavra.search.replication.raft.storage.LogStore;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.OneWayMessageType;
@@ -67,7 +68,7 @@ public final class RaftLogFactory implements LogFactory {
   private final Executor diskExecutor;
   private final RaftSettings settings;
   private final SplittableRandom random;
-  private final LogMemory memory = new LogMemory(Runtime.getRuntime().maxMemory() / 16);
+  private final LogMemory memory;
   private final Map<GroupId, RaftLog> logs = new ConcurrentHashMap<>();
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
 
@@ -84,7 +85,9 @@ public final class RaftLogFactory implements LogFactory {
       SerialExecutor timerExecutor,
       Executor diskExecutor,
       long randomSeed,
-      RaftSettings settings) {
+      RaftSettings settings,
+      HeapAccount logAccount) {
+    this.memory = new LogMemory(logAccount);
     this.transport = transport;
     this.timerExecutor = timerExecutor;
     this.diskExecutor = diskExecutor;
@@ -138,11 +141,6 @@ public final class RaftLogFactory implements LogFactory {
   @Override
   public void setFeatureVersion(FeatureVersion version) {
     featureVersion = version;
-  }
-
-  @Override
-  public long getMemoryBytes() {
-    return memory.getUsedBytes();
   }
 
   @Override

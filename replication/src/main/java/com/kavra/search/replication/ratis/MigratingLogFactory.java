@@ -79,11 +79,6 @@ public record MigratingLogFactory(
     return delegate.getDiskReserveBytes();
   }
 
-  @Override
-  public long getMemoryBytes() {
-    return delegate.getMemoryBytes();
-  }
-
   /**
    * Makes an earlier release with {@code replication.log=ratis} refuse {@code dataDirectory}, whose
    * converted logs it would take for empty. Must precede the first conversion.

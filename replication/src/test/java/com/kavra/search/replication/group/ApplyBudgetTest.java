@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
-import com.kavra.search.scheduler.memory.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 final class ApplyBudgetTest {
   private static final int MEBIBYTE = 1 << 20;
 
-  private final ApplyBudget budget = new ApplyBudget(MEBIBYTE);
+  private final HeapAccounts heap = HeapAccounts.createForHeap(128L * MEBIBYTE);
+  private final ApplyBudget budget = new ApplyBudget(heap.appliedEntries);
   private final List<String> grantedGroups = new ArrayList<>();
 
   @Test
@@ -69,7 +70,7 @@ final class ApplyBudgetTest {
     budget.release(new GroupId("first"));
     budget.release(new GroupId("second"));
 
-    assertThat(budget.estimateHeapBytes()).isZero();
+    assertThat(heap.appliedEntries.getUsedBytes()).isZero();
   }
 
   @Test
@@ -108,9 +109,9 @@ final class ApplyBudgetTest {
     assertThat(follower.stateMachine.getPublishedValues()).containsExactly(0L);
   }
 
-  private static Closeable fillHeap() {
-    return SharedHeap.PROCESS.registerHolders(
-        new SharedHeap.Holders(Runtime.getRuntime()::maxMemory, () -> 0, () -> 0, _ -> {}));
+  private Closeable fillHeap() {
+    heap.columns.setUsedBytes(heap.getHeapBytes());
+    return () -> heap.columns.setUsedBytes(0);
   }
 
   private boolean tryReserve(String groupName, long runBytes) {

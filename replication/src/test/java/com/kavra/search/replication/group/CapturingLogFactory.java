@@ -62,9 +62,4 @@ record CapturingLogFactory(LogFactory delegate, Consumer<ReplicatedLog> logConsu
   public long getDiskReserveBytes() {
     return delegate.getDiskReserveBytes();
   }
-
-  @Override
-  public long getMemoryBytes() {
-    return delegate.getMemoryBytes();
-  }
 }

@@ -11,6 +11,7 @@ import com.kavra.search.replication.simulated.SimulatedMachine;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +71,8 @@ final class SimulatedGroup {
               process.createSerialExecutor(),
               process.getFileExecutor(),
               () -> readQueueDelay.toNanos(),
-              settings);
+              settings,
+              HeapAccounts.createForProcess().appliedEntries);
       opening = service.openGroup(config, stateMachine, process.createSerialExecutor());
     }
 

@@ -17,6 +17,7 @@ import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.group.ListStateMachine;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.replication.log.LogEnvironment.Host;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -361,7 +362,8 @@ abstract class LogContract {
         host.timerExecutor(),
         host.fileExecutor(),
         () -> 0,
-        SETTINGS);
+        SETTINGS,
+        HeapAccounts.createForProcess().appliedEntries);
   }
 
   private void stopAllMembers() {

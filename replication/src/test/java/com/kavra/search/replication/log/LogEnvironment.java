@@ -9,6 +9,7 @@ import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.ThreadSerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.transport.NettyTransport;
 import com.kavra.search.transport.Transport;
 import java.io.IOException;
@@ -156,7 +157,13 @@ public interface LogEnvironment extends AutoCloseable {
 
     private LogFactory createRaftLogs(Transport transport) {
       long seed = transport.getLocalNodeId().value();
-      return new RaftLogFactory(transport, timerExecutor, fileExecutor, seed, createRaftSettings());
+      return new RaftLogFactory(
+          transport,
+          timerExecutor,
+          fileExecutor,
+          seed,
+          createRaftSettings(),
+          HeapAccounts.createForProcess().log);
     }
   }
 

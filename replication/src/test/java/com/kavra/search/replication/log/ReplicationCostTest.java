@@ -11,6 +11,7 @@ import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
 import com.kavra.search.replication.group.ListStateMachine;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.replication.log.LogEnvironment.Host;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -110,7 +111,8 @@ final class ReplicationCostTest {
                   host.timerExecutor(),
                   host.fileExecutor(),
                   settings.readBarrierInterval()::toNanos,
-                  settings)
+                  settings,
+                  HeapAccounts.createForProcess().appliedEntries)
               .openGroup(
                   new GroupConfig(new GroupId("cost"), groupDirectory, voters, null),
                   new ListStateMachine(host.directory().resolve("state"), host.fileExecutor()),

@@ -19,6 +19,7 @@ import com.kavra.search.replication.raft.storage.LogMetadata;
 import com.kavra.search.replication.raft.storage.LogStore;
 import com.kavra.search.replication.raft.storage.StorageSettings;
 import com.kavra.search.replication.raft.storage.Vote;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import com.kavra.search.testing.FaultyDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -176,7 +177,13 @@ final class RatisDirectoryTest {
     List<Runnable> diskTasks = new ArrayList<>();
     LogStore store =
         LogStore.open(
-            directory, List.of(), checkpoint, 0, SETTINGS, new LogMemory(1 << 20), diskTasks::add);
+            directory,
+            List.of(),
+            checkpoint,
+            0,
+            SETTINGS,
+            new LogMemory(HeapAccount.createRoot(2 << 20)),
+            diskTasks::add);
     store.close();
     diskTasks.forEach(Runnable::run);
     LogMetadata metadata = store.getMetadata();

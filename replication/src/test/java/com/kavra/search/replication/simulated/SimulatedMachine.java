@@ -7,6 +7,7 @@ import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.raft.RaftLogFactory;
 import com.kavra.search.replication.raft.RaftSettings;
 import com.kavra.search.replication.raft.storage.StorageSettings;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.testing.FaultyDisk;
 import com.kavra.search.transport.FencedTransport;
 import java.io.IOException;
@@ -116,7 +117,8 @@ public final class SimulatedMachine {
             process.createSerialExecutor(),
             process.getFileExecutor(),
             simulator.getRandom().nextLong(),
-            RAFT_SETTINGS);
+            RAFT_SETTINGS,
+            HeapAccounts.createForProcess().log);
     return new Boot(process, transport, logFactory);
   }
 }

@@ -1,11 +1,13 @@
 package com.kavra.search.scheduler.memory;
 
+import com.google.common.math.LongMath;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.model.ErrorType;
-import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
 
 /**
- * Heap that a large write is about to allocate, within the {@link SharedHeap}. On a small heap it
+ * Heap that a large write is about to allocate, within the {@link HeapAccounts}. On a small heap it
  * is checked against the measured use of the heap, so it also covers what no budget counts.
  * Thread-safe. Each instance is closed once.
  */
@@ -24,11 +26,10 @@ public final class HeapReservation implements AutoCloseable {
   /** The collections that reservations start take at most a twentieth of the time. */
   private static final int COLLECTION_INTERVAL_FACTOR = 19;
 
-  private static final SharedHeap HEAP = SharedHeap.PROCESS;
-  private static final HeapReservation NONE = new HeapReservation(0, /* isRequest= */ false);
+  /** Shorter than the stall after which a leader hands over. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
-  private static final AtomicLong REQUEST_BYTES = new AtomicLong();
-  private static final long MAX_REQUEST_BYTES = Runtime.getRuntime().maxMemory() / 6;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   @GuardedBy("HeapReservation.class")
   private static long nextCollectionNanos = System.nanoTime();
@@ -36,13 +37,21 @@ public final class HeapReservation implements AutoCloseable {
   @GuardedBy("HeapReservation.class")
   private static long lastLiveBytes;
 
+  private final HeapAccounts heap = HeapAccounts.getCurrent();
+  private final HeapAccount account;
   private final long byteCount;
-  private final boolean isRequest;
 
-  private HeapReservation(long byteCount, boolean isRequest) {
-    this.isRequest = isRequest;
-    this.byteCount = byteCount;
-    HEAP.addReservedBytes(byteCount);
+  private HeapReservation(long requestedBytes, boolean isRequest) {
+    account = isRequest ? heap.largeRequests : heap.largeAllocations;
+    byteCount = requestedBytes < MIN_RESERVED_BYTES ? 0 : requestedBytes;
+    // Only the earlier reservations count, so that one of any size is possible.
+    if (byteCount > 0
+        && !account.tryAddBytes(
+            byteCount, LongMath.saturatedAdd(account.getMaxBytes() - 1, byteCount))) {
+      throw ErrorType.BUSY.createException(
+          "the large writes in flight on the node have reached their memory limit of %d bytes; retry later",
+          account.getMaxBytes());
+    }
   }
 
   /**
@@ -50,9 +59,7 @@ public final class HeapReservation implements AutoCloseable {
    * collection.
    */
   public static HeapReservation reserveBytes(long byteCount) {
-    return byteCount < MIN_RESERVED_BYTES
-        ? NONE
-        : new HeapReservation(byteCount, /* isRequest= */ false).checkFreeHeap();
+    return new HeapReservation(byteCount, /* isRequest= */ false).checkFreeHeap();
   }
 
   /**
@@ -60,61 +67,52 @@ public final class HeapReservation implements AutoCloseable {
    * leaves room for the log entries that a follower cannot refuse.
    */
   public static HeapReservation reserveForRequest(long byteCount) {
-    if (byteCount < MIN_RESERVED_BYTES) {
-      return NONE;
-    }
-    if (REQUEST_BYTES.getAndAdd(byteCount) >= MAX_REQUEST_BYTES) {
-      REQUEST_BYTES.addAndGet(-byteCount);
-      throw ErrorType.BUSY.createException(
-          "the large writes in flight on the node have reached their memory limit of %d bytes; retry later",
-          MAX_REQUEST_BYTES);
-    }
     return new HeapReservation(byteCount, /* isRequest= */ true).checkFreeHeap();
   }
 
   /** Reserves {@code byteCount} for work that cannot be refused, so that other work is. */
   public static HeapReservation reserveUnconditionally(long byteCount) {
-    if (byteCount < MIN_RESERVED_BYTES) {
-      return NONE;
-    }
+
     HeapReservation reservation = new HeapReservation(byteCount, /* isRequest= */ false);
-    HEAP.trimCache();
+    if (reservation.byteCount > 0) {
+      reservation.heap.trimCache();
+    }
     return reservation;
   }
 
   /**
    * Like {@link #reserveUnconditionally}, and then blocks for up to 1 s while requests hold that
-   * heap.
+   * heap. It has a timeout, because those requests may wait for the caller.
    */
   public static HeapReservation reserveAndAwaitBytes(long byteCount) {
     HeapReservation reservation = reserveUnconditionally(byteCount);
-    if (reservation != NONE) {
-      HEAP.awaitUnusedBytes(byteCount);
+    long deadlineNanos = System.nanoTime() + MAX_WAIT.toNanos();
+    while (reservation.isHeldByRequests() && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
     return reservation;
   }
 
-  public static long getReservedBytes() {
-    return HEAP.getReservedBytes();
-  }
-
-  /** Returns what data, requests and their reservations leave for a log entry. May be negative. */
-  public static long getBytesForLogEntry() {
-    return HEAP.getUnusedBytes() - REQUEST_BYTES.get();
-  }
-
   @Override
   public void close() {
-    if (this != NONE) {
-      HEAP.addReservedBytes(-byteCount);
-      REQUEST_BYTES.addAndGet(isRequest ? -byteCount : 0);
+    if (byteCount > 0) {
+      account.addBytes(-byteCount);
     }
+  }
+
+  private boolean isHeldByRequests() {
+    return byteCount > 0
+        && heap.getBytesForLogEntry() + heap.largeRequests.getUsedBytes() < byteCount
+        && heap.requests.getUsedBytes() > heap.requests.getGuaranteedBytes();
   }
 
   /** Returns this reservation, or closes it and throws a 429. */
   private HeapReservation checkFreeHeap() {
-    if (HEAP.getReservedBytes() <= HEAP.getUnusedBytes()) {
-      HEAP.trimCache();
+    if (byteCount == 0) {
+      return this;
+    }
+    if (heap.getFreeBytes() >= 0) {
+      heap.trimCache();
       if (fitsMeasuredHeap()) {
         return this;
       }
@@ -122,14 +120,14 @@ public final class HeapReservation implements AutoCloseable {
     close();
     throw ErrorType.BUSY.createException(
         "the write needs %d bytes of memory, which would take the node past the limit of its heap, %d bytes; retry later, or send smaller requests",
-        byteCount, HEAP.getCapacityBytes());
+        byteCount, heap.getCapacityBytes());
   }
 
   private boolean fitsMeasuredHeap() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     // Earlier requests have allocated their copies, so the measurement includes those.
     long unallocatedBytes =
-        HEAP.getReservedBytes() - REQUEST_BYTES.get() + (isRequest ? byteCount : 0);
+        heap.largeAllocations.getUsedBytes() + (account == heap.largeRequests ? byteCount : 0);
     long maxLiveBytes = (long) (MAX_USED_FRACTION * (double) heapBytes) - unallocatedBytes;
     return heapBytes > MAX_COLLECTED_HEAP_BYTES
         || readUsedBytes() <= maxLiveBytes

@@ -3,7 +3,6 @@ package com.kavra.search.scheduler.memory;
 import com.google.common.base.Suppliers;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -21,17 +20,17 @@ public final class MemoryBudget {
   /** Lets a search build about as much field data as the cache can hold, a third of the heap. */
   private static final double SHARED_WORK_MULTIPLE = 1.5;
 
+  private final HeapAccount account;
   private final long limitBytes;
   private final BooleanSupplier isHeapFull;
 
   /** Null if the other holders of the heap do not limit this budget. */
-  private final @Nullable SharedHeap heap;
+  private final @Nullable HeapAccounts heap;
 
   /** Whether this is the budget of shared work, all of which one account may hold. */
   private final boolean isForSharedWork;
 
   private final Supplier<MemoryBudget> sharedWorkBudget;
-  private final AtomicLong usedBytes = new AtomicLong();
   private final LongAdder refusalCount = new LongAdder();
 
   public MemoryBudget(long limitBytes) {
@@ -39,28 +38,34 @@ public final class MemoryBudget {
   }
 
   MemoryBudget(long limitBytes, BooleanSupplier isHeapFull) {
-    this(limitBytes, isHeapFull, null, /* isForSharedWork= */ false);
+    this(HeapAccount.createRoot(limitBytes), isHeapFull, null, /* isForSharedWork= */ false);
   }
 
   private MemoryBudget(
-      long limitBytes,
+      HeapAccount account,
       BooleanSupplier isHeapFull,
-      @Nullable SharedHeap heap,
+      @Nullable HeapAccounts heap,
       boolean isForSharedWork) {
     this.heap = heap;
     this.isHeapFull = isHeapFull;
-    this.limitBytes = limitBytes;
+    this.account = account;
+    this.limitBytes = account.getMaxBytes();
     this.isForSharedWork = isForSharedWork;
     long sharedWorkBytes = (long) (SHARED_WORK_MULTIPLE * (double) limitBytes);
     sharedWorkBudget =
         Suppliers.memoize(
-            () -> new MemoryBudget(sharedWorkBytes, isHeapFull, heap, /* isForSharedWork= */ true));
+            () ->
+                new MemoryBudget(
+                    heap == null ? HeapAccount.createRoot(sharedWorkBytes) : heap.fieldDataBuilds,
+                    isHeapFull,
+                    heap,
+                    /* isForSharedWork= */ true));
   }
 
-  /** Returns the budget of a node whose heap has at most {@code heapBytes}. */
-  public static MemoryBudget createForHeap(long heapBytes, SharedHeap heap) {
+  /** Returns the budget of the node that has the accounts {@code heap}. */
+  public static MemoryBudget createForHeap(HeapAccounts heap) {
     return new MemoryBudget(
-        heapBytes / 4, new HeapPressure()::isHeapFull, heap, /* isForSharedWork= */ false);
+        heap.ordinaryRequests, new HeapPressure()::isHeapFull, heap, /* isForSharedWork= */ false);
   }
 
   /** Returns a budget that refuses nothing. */
@@ -110,12 +115,7 @@ public final class MemoryBudget {
   }
 
   public long getUsedBytes() {
-    return usedBytes.get();
-  }
-
-  /** Returns {@link #getUsedBytes} with that of the budget of shared work. */
-  public long getTotalUsedBytes() {
-    return getUsedBytes() + sharedWorkBudget.get().getUsedBytes();
+    return account.getUsedBytes();
   }
 
   /** Returns the number of reservations that have failed. */
@@ -146,28 +146,26 @@ public final class MemoryBudget {
     if (requestBytes > MAX_MEDIUM_REQUEST_BYTES) {
       checkHeap();
     }
-    // The check reads many counters, so a request makes it once for each 64 KiB of its growth.
-    if (requestBytes > MAX_SMALL_REQUEST_BYTES
-        && requestBytes % MAX_SMALL_REQUEST_BYTES <= byteCount
-        && heap != null
-        && !heap.tryAdmitRequestBytes(byteCount)) {
+    long fillLimitBytes = getFillLimitBytes(requestBytes);
+    if (!account.tryAddBytes(byteCount, fillLimitBytes)) {
       refusalCount.increment();
       throw ErrorType.BUSY.createException(
-          "the data, large writes and requests on the node have reached the memory limit of its heap, and the request needs %d bytes; retry later",
-          requestBytes);
+          "the requests in flight on the node have reached their memory limit of %d bytes; retry later",
+          fillLimitBytes);
     }
-    long fillLimitBytes = getFillLimitBytes(requestBytes);
-    long previousBytes;
-    do {
-      previousBytes = usedBytes.get();
-      if (previousBytes + byteCount > fillLimitBytes) {
+    // The check reads every account, so a request makes it once for each 64 KiB of its growth.
+    if (heap != null
+        && requestBytes > MAX_SMALL_REQUEST_BYTES
+        && requestBytes % MAX_SMALL_REQUEST_BYTES <= byteCount) {
+      if (heap.requests.computeFreeBytes(HeapAccount.Priority.REQUEST) < 0) {
+        account.addBytes(-byteCount);
         refusalCount.increment();
         throw ErrorType.BUSY.createException(
-            "the requests in flight on the node have reached their memory limit of %d bytes;"
-                + " retry later",
-            fillLimitBytes);
+            "the data, large writes and requests on the node have reached the memory limit of its heap, and the request needs %d bytes; retry later",
+            requestBytes);
       }
-    } while (!usedBytes.compareAndSet(previousBytes, previousBytes + byteCount));
+      heap.trimCache();
+    }
   }
 
   /** Throws a 429 if the heap is full. Only requests that have allocated much call it. */
@@ -182,7 +180,7 @@ public final class MemoryBudget {
 
   /** Adds {@code byteCount}, which may be negative, whatever the limit. */
   void addUsedBytes(long byteCount) {
-    usedBytes.addAndGet(byteCount);
+    account.addBytes(byteCount);
   }
 
   private long getFillLimitBytes(long requestBytes) {

@@ -7,8 +7,8 @@ import com.kavra.search.scheduler.SchedulerConfig;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SearchTask;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.memory.MemoryBudget;
-import com.kavra.search.scheduler.memory.SharedHeap;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -48,8 +48,8 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private final SearchLoadSampler loadSampler =
       new SearchLoadSampler(simpleMetrics.queueDelay(), System.nanoTime());
   private final OverrunMonitor overrunMonitor;
-  private final MemoryBudget memoryBudget =
-      MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory(), SharedHeap.PROCESS);
+  private final HeapAccounts heapAccounts = HeapAccounts.createForProcess();
+  private final MemoryBudget memoryBudget = MemoryBudget.createForHeap(heapAccounts);
   private final ExpensiveQueue expensiveQueue;
   private final SearchWorkers searchWorkers;
   private final @Nullable WorkerPool lowPriorityWorkers;
@@ -156,6 +156,11 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   @Override
   public long estimateQueueDelayNanos() {
     return searchWorkers.estimateQueueDelayNanos();
+  }
+
+  @Override
+  public HeapAccounts getHeapAccounts() {
+    return heapAccounts;
   }
 
   @Override

@@ -2,9 +2,11 @@ package com.kavra.search.server.metrics;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.NodeRelease;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.scheduler.DurationHistogram;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import com.kavra.search.server.metrics.NodeStatistics.Cache;
 import com.kavra.search.server.metrics.NodeStatistics.Histogram;
 import com.kavra.search.server.metrics.NodeStatistics.Replica;
@@ -104,6 +106,12 @@ final class PrometheusRenderer {
     new Family<>(
             "kavra_certificate_", labelValues("file", resources.security().certificateExpiries()))
         .addGauge("expiry_timestamp_seconds", "End of validity", Instant::getEpochSecond);
+    new Family<>(
+            "kavra_memory_",
+            labelValues(
+                "account", Maps.uniqueIndex(resources.heap().listAccounts(), HeapAccount::getPath)))
+        .addGauge("used_bytes", "Heap of an account and its children", HeapAccount::getUsedBytes)
+        .addGauge("limit_bytes", "What the other accounts leave it", HeapAccount::getLimitBytes);
   }
 
   private void addSearchClasses(Map<String, SearchClassUsage> classes) {

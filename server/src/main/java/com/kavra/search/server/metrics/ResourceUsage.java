@@ -1,5 +1,6 @@
 package com.kavra.search.server.metrics;
 
-/** What a node can run out of, besides memory and disk. Only {@code /metrics} reports it. */
-record ResourceUsage(
+import com.kavra.search.scheduler.memory.HeapAccounts;
+/** What a node can run out of, besides disk. Only {@code /metrics} reports it. */
+record ResourceUsage(HeapAccounts heap, 
     long httpConnectionCount, long openFileCount, long maxFileCount, SecurityStatus security) {}

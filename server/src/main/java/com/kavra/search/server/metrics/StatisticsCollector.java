@@ -48,7 +48,7 @@ public record StatisticsCollector(
 
   ResourceUsage collectResourceUsage() {
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    return new ResourceUsage(
+    return new ResourceUsage(scheduler.getHeapAccounts(), 
         responseCounts.getOpenConnectionCount(),
         system.getOpenFileDescriptorCount(),
         system.getMaxFileDescriptorCount(),

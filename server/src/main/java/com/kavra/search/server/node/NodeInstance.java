@@ -16,6 +16,8 @@ import com.kavra.search.replication.raft.RaftLogFactory;
 import com.kavra.search.replication.raft.RaftSettings;
 import com.kavra.search.replication.ratis.MigratingLogFactory;
 import com.kavra.search.scheduler.JvmThreads;
+import com.kavra.search.scheduler.memory.HeapAccount;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.workers.CoreScheduler;
 import com.kavra.search.server.admin.ClusterEndpoints;
 import com.kavra.search.server.admin.ComparisonEndpoints;
@@ -117,6 +119,9 @@ final class NodeInstance implements Closeable {
     FencedTransport transport = new FencedTransport(sockets);
 
     SearchCache cache = SearchCache.createDefault();
+    HeapAccounts heap = scheduler.getHeapAccounts();
+    heap.registerCache(cache::getUsedBytes, cache::limitCapacity);
+    closer.register(heap.installAsCurrent());
     LeafEngineFactory engines =
         new LeafEngineFactory(
             writeHelperExecutor,
@@ -125,7 +130,7 @@ final class NodeInstance implements Closeable {
             fileExecutor,
             scheduler::createBackgroundPacer,
             config.engine().withMergeJitter(random),
-            Runtime.getRuntime().maxMemory());
+            heap);
     NodeResources resources =
         new NodeResources(
             transport,
@@ -133,7 +138,7 @@ final class NodeInstance implements Closeable {
             sockets.getTimerExecutor(),
             fileExecutor,
             scheduler,
-            createLogFactory(transport, executors, fileExecutor, random),
+            createLogFactory(transport, executors, fileExecutor, random, heap.log),
             engines,
             new LeafSearcher(cache),
             new JvmProcessMeter(scheduler, executors),
@@ -146,9 +151,7 @@ final class NodeInstance implements Closeable {
         .getEnvironment()
         .executor()
         .execute(() -> updateCompatibility.accept(clusterNode.getMapSource().getMap()));
-    closer.register(
-        new HeapUsageSampler(clusterNode, engines, executors.createExecutor("heap"))
-            .registerHolders(scheduler.getMemoryBudget(), cache));
+    new HeapUsageSampler(clusterNode, heap, executors.createExecutor("heap")).startSampling();
 
     closer.register(
         CpuLossMeter.start(
@@ -222,7 +225,8 @@ final class NodeInstance implements Closeable {
       Transport transport,
       SerialExecutorFactory executors,
       Executor fileExecutor,
-      RandomGenerator random) {
+      RandomGenerator random,
+      HeapAccount logAccount) {
     RaftSettings settings = RaftSettings.DEFAULT;
     return new MigratingLogFactory(
         new RaftLogFactory(
@@ -230,7 +234,8 @@ final class NodeInstance implements Closeable {
             executors.createExecutor("raft-timer"),
             fileExecutor,
             random.nextLong(),
-            settings),
+            settings,
+            logAccount),
         settings.storage(),
         fileExecutor);
   }

@@ -28,6 +28,7 @@ import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
@@ -297,6 +298,7 @@ final class BulkOrderScenarioTest {
                 transport.setAddress(node.getId(), SimulatedNetwork.getAddress(node.getName())));
     SerialExecutor executor = process.createSerialExecutor();
     return new WriteCoordinator(
+        HeapAccounts.createForProcess(),
         new ShardClient(transport, mapSource, executor),
         mapSource,
         NodeClient.connectToController(cluster).getAdmin(),

@@ -19,6 +19,7 @@ import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.scheduler.SearchLoad;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.transport.Transport;
@@ -87,6 +88,7 @@ final class CoordinatorExceptionScenarioTest {
         injectException(
             ClusterMapSource.class, controller.node().getClusterNode().getMapSource(), executor);
     return new WriteCoordinator(
+        HeapAccounts.createForProcess(),
         new ShardClient(injectException(Transport.class, transport, executor), mapSource, executor),
         mapSource,
         injectException(ClusterAdmin.class, controller.getAdmin(), executor),

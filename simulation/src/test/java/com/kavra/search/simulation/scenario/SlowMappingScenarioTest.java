@@ -18,6 +18,7 @@ import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.transport.Transport;
@@ -85,6 +86,7 @@ final class SlowMappingScenarioTest {
               return method.invoke(executor, arguments);
             });
     return new WriteCoordinator(
+        HeapAccounts.createForProcess(),
         new ShardClient(transport, mapSource, executor),
         mapSource,
         client.getAdmin(),

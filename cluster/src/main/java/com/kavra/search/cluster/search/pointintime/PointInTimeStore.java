@@ -14,6 +14,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.search.PointInTimeId;
 import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.replication.raft.RaftSettings;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,10 +40,8 @@ final class PointInTimeStore implements ViewSource {
   /** Replaced files may take one part in this many of the free disk beyond the reserve. */
   private static final int FREE_DISK_DIVISOR = 4;
 
-  /** Definitions may take one part in this many of the memory of one request. */
-  private static final int DEFINITION_DIVISOR = 4;
-
   private final SearchEnvironment environment;
+  private final HeapAccount definitionAccount;
 
   /** Oldest first. */
   @GuardedBy("this")
@@ -51,9 +50,6 @@ final class PointInTimeStore implements ViewSource {
   /** The error messages of the parts that have ended most recently. */
   @GuardedBy("this")
   private final LinkedHashMap<PointInTimeId, String> errorMessages = new LinkedHashMap<>();
-
-  @GuardedBy("this")
-  private long definitionBytes;
 
   @GuardedBy("this")
   private boolean isSweepScheduled;
@@ -92,6 +88,7 @@ final class PointInTimeStore implements ViewSource {
 
   PointInTimeStore(SearchEnvironment environment) {
     this.environment = environment;
+    definitionAccount = environment.scheduler().getHeapAccounts().pointsInTime;
   }
 
   static ShardTarget toTarget(ShardView view) {
@@ -124,7 +121,7 @@ final class PointInTimeStore implements ViewSource {
     }
     if (part.definition.length == 0) {
       part.definition = request.definition();
-      definitionBytes += part.definition.length;
+      definitionAccount.addBytes(part.definition.length);
     }
     scheduleSweep();
   }
@@ -166,7 +163,7 @@ final class PointInTimeStore implements ViewSource {
       return;
     }
     part.views.values().forEach(view -> view.snapshot().release());
-    definitionBytes -= part.definition.length;
+    definitionAccount.addBytes(-part.definition.length);
     errorMessages.put(id, errorMessage);
     if (errorMessages.size() > MAX_ERROR_COUNT) {
       errorMessages.pollFirstEntry();
@@ -180,10 +177,11 @@ final class PointInTimeStore implements ViewSource {
           "a node already holds the limit of %d points in time; delete some, or use a shorter [keep_alive]",
           MAX_PART_COUNT);
     }
-    long limitBytes = getMaxRequestBytes() / DEFINITION_DIVISOR;
+    long limitBytes = definitionAccount.getLimitBytes();
+    long definitionBytes = definitionAccount.getUsedBytes();
     int byteCount = request.definition().length;
     if (definitionBytes + byteCount > limitBytes) {
-      throw (byteCount > limitBytes ? ErrorType.TOO_LARGE : ErrorType.BUSY)
+      throw (byteCount > definitionAccount.getMaxBytes() ? ErrorType.TOO_LARGE : ErrorType.BUSY)
           .createException(
               "the mappings and settings of a node's points in time would take %d bytes, and the limit is %d bytes; delete some, or select fewer indices",
               definitionBytes + byteCount, limitBytes);

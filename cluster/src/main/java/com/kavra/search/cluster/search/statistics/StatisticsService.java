@@ -41,13 +41,14 @@ import java.util.stream.IntStream;
 public final class StatisticsService {
   private final StatisticsReads reads;
   private final PointInTimeCounts pointInTimeCounts;
-  private final VersionStore store = new VersionStore(Runtime.getRuntime().maxMemory() / 16);
+  private final VersionStore store;
   private final VersionExchange exchange;
   private final AtomicReference<ClusterMap> lastMap = new AtomicReference<>(ClusterMap.EMPTY);
   private final LongAdder exactRoundCount = new LongAdder();
 
   public StatisticsService(
       SearchEnvironment environment, ReadDispatcher dispatcher, ReadServer server) {
+    store = new VersionStore(environment.scheduler().getHeapAccounts().termStatistics);
     reads =
         new StatisticsReads(
             dispatcher,

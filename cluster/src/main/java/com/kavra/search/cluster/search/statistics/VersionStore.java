@@ -8,6 +8,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * in memory only. Thread-safe.
  */
 final class VersionStore {
-  private final long capacityBytes;
+  private final HeapAccount account;
   private final Map<IndexId, Entry> entries = new ConcurrentHashMap<>();
   private final LongAdder installedCount = new LongAdder();
 
@@ -41,8 +42,8 @@ final class VersionStore {
     volatile long documentCount;
   }
 
-  VersionStore(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  VersionStore(HeapAccount account) {
+    this.account = account;
   }
 
   /**
@@ -50,6 +51,7 @@ final class VersionStore {
    * share.
    */
   long computeAvailableBytes(IndexId indexId) {
+    long capacityBytes = account.getLimitBytes();
     long freeBytes = capacityBytes;
     for (Entry entry : entries.values()) {
       StatisticsVersion version = entry.version;

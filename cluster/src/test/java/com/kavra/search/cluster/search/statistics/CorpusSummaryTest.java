@@ -7,6 +7,7 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -107,7 +108,7 @@ class CorpusSummaryTest {
     }
     CorpusSummary summary = new CorpusSummary(2000, Map.of(), terms.build());
     long capacityBytes = 3 * summary.counts().getMemoryBytes();
-    VersionStore store = new VersionStore(capacityBytes);
+    VersionStore store = new VersionStore(HeapAccount.createRoot(capacityBytes));
     long usedBytes = 0;
 
     for (int number = 1; number <= 40; number++) {

@@ -9,7 +9,7 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
-import com.kavra.search.scheduler.memory.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -139,7 +139,7 @@ public final class CheckpointReader {
         columnBytes += ColumnsFile.measureColumns(directory, entry.files().baseName());
       }
       EngineMemory.Account reservation = reservationFunction.apply(columnBytes);
-      SharedHeap.PROCESS.trimCache();
+      HeapAccounts.getCurrent().trimCache();
       LoadedContent content =
           new LoadedContent(
               new ArrayList<>(),

@@ -10,7 +10,7 @@ import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.scheduler.memory.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -290,7 +290,7 @@ public final class MergeScheduler {
   private @Nullable Exception tryBuildSegment(MergeTask task, Cost reservedCost) {
     try {
       try {
-        SharedHeap.PROCESS.trimCache();
+        HeapAccounts.getCurrent().trimCache();
         task.buildSegment(() -> createPacer(task.isFlush()));
       } finally {
         disk.measure();

@@ -7,36 +7,29 @@ import com.kavra.search.engine.leaf.FileWriteMonitor;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.scheduler.memory.HeapReservation;
-import com.kavra.search.scheduler.memory.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapAccount;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heap that the engines of a node hold, and its limits. Write buffers, segments and merges
- * share one pool, so the limits of the buffer and of merges fall as segments grow. None of these
- * numbers decides the outcome of a write, except through a flag that a leader puts into a log
- * entry. See journal/memory-limits.md. Thread-safe.
+ * What the engines of a node do as their {@link HeapAccounts} fill. None of these numbers decides
+ * the outcome of a write, except through a flag that a leader puts into a log entry. Thread-safe.
  */
 public final class EngineMemory {
   /** What a node needs to start and to answer small searches. */
   private static final long BASE_HEAP_BYTES = 64 << 20;
-
-  /** What it needs while it writes, with cached log entries and the scratch arrays of flushes. */
-  private static final long WRITING_BASE_HEAP_BYTES = 96 << 20;
 
   /** Leaves room for the writes that were in flight when a node reached the column limit. */
   private static final double MAX_IMPORT_COLUMN_RATIO = 1.2;
 
   /** Deletes of unknown ids continue past the column limit, and each adds a tombstone. */
   private static final double MAX_TOMBSTONE_COLUMN_RATIO = 1.25;
-
-  /** Updates in place are never refused, and one may take a column from 4 to 8 bytes a document. */
-  private static final double MAX_WIDENED_COLUMN_RATIO = 1.3;
 
   private static final double COLUMN_OVERRUN_RATIO = 1.5;
 
@@ -50,31 +43,27 @@ public final class EngineMemory {
   private static final long HEAP_BYTES_PER_PREPARED_BYTE = 4;
 
   private final EngineSettings settings;
+  private final HeapAccounts heap;
   private final long heapBytes;
   private final long usableBytes;
-  private final long columnLimitBytes;
+
+  /** Constant, so that other accounts never stop a replica from opening or applying. */
+  private final long maxColumnLimitBytes;
 
   /**
-   * What the pool and large writes may take together. The rest is for searches and the collector.
+   * What the engines and large writes may take together. The rest is for searches and the
+   * collector.
    */
   private final long writableBytes;
 
-  private final long poolBytes;
   private final MergeBudget mergeBudget;
-  private final AtomicLong backlogBytes = new AtomicLong();
-  private final AtomicLong growingBytes = new AtomicLong();
   private final AtomicInteger growingChunkCount = new AtomicInteger();
-  private final AtomicLong segmentBytes = new AtomicLong();
   private final AtomicLong bufferedColumnBytes = new AtomicLong();
-  private final AtomicLong removedLeafBytes = new AtomicLong();
   private final AtomicLong columnIndexBytes = new AtomicLong();
   private final AtomicLong wideningBytes = new AtomicLong();
   private final AtomicLong undoBytes = new AtomicLong();
-  private final AtomicLong preparedBytes = new AtomicLong();
-  private final AtomicLong metadataBytes = new AtomicLong();
   private final AtomicInteger metadataOwnerCount = new AtomicInteger();
   private final AtomicInteger failingEngineCount = new AtomicInteger();
-  private volatile long definitionBytes;
 
   /** The columns of the directories that could not be opened. Their owners retry within seconds. */
   private final Cache<Path, Long> refusedBytesByDirectory =
@@ -84,21 +73,20 @@ public final class EngineMemory {
   @GuardedBy("this")
   private final IdentityHashMap<Mapping, Integer> userCountsByMapping = new IdentityHashMap<>();
 
-  public EngineMemory(EngineSettings settings, long heapBytes) {
+  public EngineMemory(EngineSettings settings, HeapAccounts heap) {
     this.settings = settings;
-    this.heapBytes = heapBytes;
+    this.heap = heap;
+    heapBytes = heap.getHeapBytes();
     usableBytes = Math.max(heapBytes / 2, heapBytes - BASE_HEAP_BYTES);
     writableBytes = computeWritableBytes(heapBytes);
-    // A third of the heap stays for requests, the search cache and one large document.
-    long defaultPoolBytes = Math.max(heapBytes / 4, heapBytes / 3 * 2 - WRITING_BASE_HEAP_BYTES);
-    poolBytes = defaultPoolBytes + Math.max(0, settings.bufferLimitBytes() - heapBytes / 3);
-    columnLimitBytes = defaultPoolBytes / 4 * 3;
-    mergeBudget = new MergeBudget(this::getMergeLimitBytes);
+    maxColumnLimitBytes = heap.getMaxColumnLimitBytes();
+    heap.setMaxBacklogBytes(settings.bufferLimitBytes());
+    mergeBudget = new MergeBudget(heap.merges, () -> computeLimitBesideLargeWrites(heap.merges));
   }
 
   /** Returns the {@link #getFreeHeapBytes} of a node without data. */
   public static long computeWritableBytes(long heapBytes) {
-    return Math.max(heapBytes / 5 * 2, heapBytes / 6 * 5 - WRITING_BASE_HEAP_BYTES);
+    return Math.max(heapBytes / 5 * 2, heapBytes / 6 * 5 - HeapAccounts.WRITING_BASE_BYTES);
   }
 
   /** Returns an account that holds nothing. */
@@ -115,7 +103,7 @@ public final class EngineMemory {
    * long undo logs.
    */
   public long getBacklogBytes() {
-    return backlogBytes.get();
+    return heap.backlog.getUsedBytes();
   }
 
   /**
@@ -123,8 +111,8 @@ public final class EngineMemory {
    * write.
    */
   public long getUnflushedBytes() {
-    return Math.max(0, backlogBytes.get() - undoBytes.get())
-        + growingBytes.get()
+    return Math.max(0, heap.backlog.getUsedBytes() - undoBytes.get())
+        + heap.growingChunks.getUsedBytes()
         + getColumnBytes()
         - bufferedColumnBytes.get();
   }
@@ -134,46 +122,33 @@ public final class EngineMemory {
    * ones.
    */
   public long getMetadataShareBytes() {
-    long limitBytes =
-        Math.clamp(poolBytes - segmentBytes.get() - heapBytes / 8, heapBytes / 16, heapBytes / 4);
-    return metadataBytes.get() <= limitBytes
+    long limitBytes = heap.sessions.getLimitBytes();
+    return heap.sessions.getUsedBytes() <= limitBytes
         ? Long.MAX_VALUE
         : limitBytes / Math.max(1, metadataOwnerCount.get());
   }
 
   /** Returns the current limit of {@link #getBacklogBytes}. */
   public long getBufferLimitBytes() {
-    return computeBufferLimitBytes(poolBytes);
-  }
-
-  private long computeBufferLimitBytes(long currentPoolBytes) {
-    long freeBytes = currentPoolBytes - getUsedBytes() + backlogBytes.get();
-    return clampLimitBytes(
-        freeBytes,
-        backlogBytes.get(),
-        settings.bufferLimitBytes() / 4,
-        settings.bufferLimitBytes());
+    return heap.backlog.getLimitBytes();
   }
 
   /** Returns the heap that the engines and the other holders leave for a log entry. */
   public long getFreeHeapBytes() {
     return Math.max(
         heapBytes / 16,
-        Math.min(writableBytes - getUsedBytes(), HeapReservation.getBytesForLogEntry()));
-  }
-
-  /** Returns the heap of the pool and of the documents that are analysed ahead. */
-  public long getTotalBytes() {
-    return getUsedBytes() + HEAP_BYTES_PER_PREPARED_BYTE * preparedBytes.get();
+        Math.min(writableBytes - heap.engines.getUsedBytes(), heap.getBytesForLogEntry()));
   }
 
   public boolean isBufferFull() {
-    return getBacklogBytes() >= getBufferLimitBytes();
+    return heap.backlog.isAtLimit();
   }
 
   /** Returns whether the backlog is a chunk past its limit, or in the way of large writes. */
   public boolean isFlushRequired() {
-    return getBacklogBytes() - settings.chunkBytes() > computeBufferLimitBytes(computePoolBytes());
+    long excessBytes = getBacklogBytes() - settings.chunkBytes();
+    return excessBytes > heap.backlog.getGuaranteedBytes()
+        && excessBytes > computeLimitBesideLargeWrites(heap.backlog);
   }
 
   /** Returns whether the backlog is two chunks past its limit. */
@@ -194,45 +169,43 @@ public final class EngineMemory {
 
   /** Counts leaves that no engine has any more, but a snapshot or a background task still does. */
   void addRemovedLeafBytes(long byteCount) {
-    removedLeafBytes.addAndGet(byteCount);
+    heap.removedLeaves.addBytes(byteCount);
   }
 
   /** Counts the indexing bytes of documents that are analysed ahead of their writers. */
   public void addPreparedBytes(long byteCount) {
-    preparedBytes.addAndGet(byteCount);
+    heap.preparedDocuments.addBytes(HEAP_BYTES_PER_PREPARED_BYTE * byteCount);
   }
 
   public boolean hasRoomForPreparedDocuments() {
-    return preparedBytes.get() < heapBytes / 128;
+    return heap.preparedDocuments.getUsedBytes() < heap.preparedDocuments.getMaxBytes();
   }
 
   /** Returns the size at which a growing chunk is frozen, because of the node's other ones. */
   long getGrowingShareBytes() {
-    long limitBytes =
-        clampLimitBytes(
-            computePoolBytes() - getUsedBytes() + growingBytes.get(),
-            growingBytes.get(),
-            heapBytes / 24,
-            heapBytes / 8);
-    return growingBytes.get() <= limitBytes
+    if (heap.growingChunks.getUsedBytes() <= heap.growingChunks.getGuaranteedBytes()) {
+      return Long.MAX_VALUE;
+    }
+    long limitBytes = computeLimitBesideLargeWrites(heap.growingChunks);
+    return heap.growingChunks.getUsedBytes() <= limitBytes
         ? Long.MAX_VALUE
         : limitBytes / Math.max(1, growingChunkCount.get());
   }
 
   /** Returns the heap of all columns and segments at which leaders refuse to add documents. */
   public long getColumnLimitBytes() {
-    return columnLimitBytes;
+    return heap.getColumnLimitBytes();
   }
 
   /** Returns whether columns and segments have reached {@code ratio} times their limit. */
   public boolean hasReachedColumnLimit(double ratio) {
-    return (double) getLimitedColumnBytes() >= ratio * (double) columnLimitBytes;
+    return (double) getLimitedColumnBytes() >= ratio * (double) getColumnLimitBytes();
   }
 
   /** Returns the heap that counts against the column limit. */
   public long getLimitedColumnBytes() {
-    double widenedBytes = (double) (getColumnBytes() + wideningBytes.get());
-    return Math.max(getColumnBytes(), (long) (widenedBytes / MAX_WIDENED_COLUMN_RATIO));
+    long widenedBytes = getColumnBytes() + wideningBytes.get();
+    return Math.max(getColumnBytes(), widenedBytes * 100 / HeapAccounts.MAX_WIDENED_COLUMN_PERCENT);
   }
 
   public boolean isTombstoneLimitReached() {
@@ -241,12 +214,12 @@ public final class EngineMemory {
 
   /** Returns whether the columns are further past their limit than refusals let them grow. */
   public boolean isColumnLimitOverrun() {
-    return !hasRoomForColumns(0, COLUMN_OVERRUN_RATIO * (double) columnLimitBytes);
+    return !hasRoomForColumns(0, COLUMN_OVERRUN_RATIO * (double) maxColumnLimitBytes);
   }
 
   /** Returns whether the indexes that searches have built fit beside the columns. */
   boolean hasRoomForColumnIndexes() {
-    return getColumnBytes() + columnIndexBytes.get() <= columnLimitBytes;
+    return getColumnBytes() + columnIndexBytes.get() <= getColumnLimitBytes();
   }
 
   /**
@@ -255,15 +228,10 @@ public final class EngineMemory {
   public long getMaxRewriteBytes() {
     return (long) (MAX_STORED_SHARE * (double) usableBytes)
         - getColumnBytes()
-        - backlogBytes.get()
-        - removedLeafBytes.get()
-        - growingBytes.get()
-        - definitionBytes;
-  }
-
-  /** Sets the heap of the cluster's index definitions, which no rewrite may count on. */
-  public void setDefinitionBytes(long byteCount) {
-    definitionBytes = byteCount;
+        - heap.backlog.getUsedBytes()
+        - heap.removedLeaves.getUsedBytes()
+        - heap.growingChunks.getUsedBytes()
+        - heap.definitions.getUsedBytes();
   }
 
   /**
@@ -271,7 +239,7 @@ public final class EngineMemory {
    * 413.
    */
   public synchronized Account reserveImportedColumns(long byteCount) {
-    if (!hasRoomForColumns(byteCount, MAX_IMPORT_COLUMN_RATIO * (double) columnLimitBytes)) {
+    if (!hasRoomForColumns(byteCount, MAX_IMPORT_COLUMN_RATIO * (double) getColumnLimitBytes())) {
       throw createHeapError(getColumnBytes() + byteCount);
     }
     return reserveColumns(byteCount);
@@ -300,7 +268,7 @@ public final class EngineMemory {
   public synchronized Account reserveCopiedColumns(
       Path directory, long byteCount, long replacedBytes) {
     double maxBytes =
-        (COLUMN_OVERRUN_RATIO * (double) columnLimitBytes
+        (COLUMN_OVERRUN_RATIO * (double) maxColumnLimitBytes
                 + MAX_REPLAYED_SHARE * (double) usableBytes)
             / 2;
     if (byteCount > replacedBytes && !hasRoomForColumns(byteCount - replacedBytes, maxBytes)) {
@@ -324,7 +292,7 @@ public final class EngineMemory {
     int oldCount = userCountsByMapping.getOrDefault(mapping, 0);
     int newCount = oldCount + addedCount;
     userCountsByMapping.compute(mapping, (_, _) -> newCount == 0 ? null : newCount);
-    segmentBytes.addAndGet(
+    heap.columns.addBytes(
         (Integer.signum(newCount) - Integer.signum(oldCount))
             * BYTES_PER_MAPPED_FIELD
             * mapping.getFields().size());
@@ -346,45 +314,22 @@ public final class EngineMemory {
         toMebibytes(columnBytes),
         toMebibytes(getColumnLimitBytes()),
         toMebibytes(heapBytes),
-        toMebibytes(2 * columnBytes + WRITING_BASE_HEAP_BYTES / 2 * 3));
+        toMebibytes(2 * columnBytes + HeapAccounts.WRITING_BASE_BYTES / 2 * 3));
   }
 
   private static long toMebibytes(long byteCount) {
     return Math.ceilDiv(byteCount, 1 << 20);
   }
 
-  /** Large writes that exceed the heap beside the pool shrink it, so that writers flush. */
-  private long computePoolBytes() {
-    long spareBytes = Math.max(heapBytes / 16, writableBytes - poolBytes);
-    return poolBytes - Math.max(0, HeapReservation.getReservedBytes() - spareBytes);
-  }
-
-  /** A minimum exceeds the pool, so it holds only while the {@link SharedHeap} has room. */
-  private static long clampLimitBytes(long freeBytes, long ownBytes, long minBytes, long maxBytes) {
-    return freeBytes >= minBytes
-        ? Math.min(freeBytes, maxBytes)
-        : Math.max(freeBytes, SharedHeap.PROCESS.computeLimitBytes(minBytes, ownBytes));
-  }
-
-  private long getUsedBytes() {
-    return segmentBytes.get()
-        + growingBytes.get()
-        + backlogBytes.get()
-        + removedLeafBytes.get()
-        + metadataBytes.get()
-        + mergeBudget.getReservedHeapBytes();
+  /** Large writes that exceed the heap beside the engines take from them, so that writers flush. */
+  private long computeLimitBesideLargeWrites(HeapAccount account) {
+    long spareBytes = Math.max(heapBytes / 16, writableBytes - heap.engines.getMaxBytes());
+    return account.computeLimitBytes(
+        HeapAccount.Priority.WRITE, Math.max(0, heap.getReservedBytes() - spareBytes));
   }
 
   private long getColumnBytes() {
-    return segmentBytes.get() + bufferedColumnBytes.get() - columnIndexBytes.get();
-  }
-
-  private long getMergeLimitBytes() {
-    return clampLimitBytes(
-        computePoolBytes() - getUsedBytes() + mergeBudget.getReservedHeapBytes(),
-        mergeBudget.getReservedHeapBytes(),
-        heapBytes / 16,
-        heapBytes / 3);
+    return heap.columns.getUsedBytes() + bufferedColumnBytes.get() - columnIndexBytes.get();
   }
 
   /** One owner's part of the node's totals. Not thread-safe. */
@@ -397,18 +342,19 @@ public final class EngineMemory {
     private long ownSegmentBytes;
     private long ownBufferedColumnBytes;
     private long ownMetadataBytes;
+    private long ownPledgedBytes;
     private boolean isFlushFailing;
     private @Nullable Mapping ownMapping;
 
     private Account() {}
 
     public void setBacklogBytes(long byteCount) {
-      ownBacklogBytes = replacePart(backlogBytes, ownBacklogBytes, byteCount);
+      ownBacklogBytes = replacePart(heap.backlog::addBytes, ownBacklogBytes, byteCount);
     }
 
     /** Sets the overwritten values that open snapshots keep, which are this account's backlog. */
     public void setUndoBytes(long byteCount) {
-      ownUndoBytes = replacePart(undoBytes, ownUndoBytes, byteCount);
+      ownUndoBytes = replacePart(undoBytes::addAndGet, ownUndoBytes, byteCount);
       setBacklogBytes(byteCount);
     }
 
@@ -417,14 +363,15 @@ public final class EngineMemory {
       if (Long.signum(byteCount) != Long.signum(ownGrowingBytes)) {
         growingChunkCount.addAndGet(byteCount > 0 ? 1 : -1);
       }
-      ownGrowingBytes = replacePart(growingBytes, ownGrowingBytes, byteCount);
+      ownGrowingBytes = replacePart(heap.growingChunks::addBytes, ownGrowingBytes, byteCount);
     }
 
     /** Sets the heap of segments with their columns, and that of the columns of buffer chunks. */
     public void setColumnBytes(long segmentByteCount, long bufferedByteCount) {
-      ownSegmentBytes = replacePart(segmentBytes, ownSegmentBytes, segmentByteCount);
+      ownSegmentBytes = replacePart(heap.columns::addBytes, ownSegmentBytes, segmentByteCount);
       ownBufferedColumnBytes =
-          replacePart(bufferedColumnBytes, ownBufferedColumnBytes, bufferedByteCount);
+          replacePart(bufferedColumnBytes::addAndGet, ownBufferedColumnBytes, bufferedByteCount);
+      updatePledge();
     }
 
     /** Counts {@code mapping} with the node's segments, unless another account does. */
@@ -443,18 +390,21 @@ public final class EngineMemory {
 
     /** Sets the part of the columns' heap that their indexes take, which can be dropped. */
     public void setColumnIndexBytes(long byteCount) {
-      ownColumnIndexBytes = replacePart(columnIndexBytes, ownColumnIndexBytes, byteCount);
+      ownColumnIndexBytes =
+          replacePart(columnIndexBytes::addAndGet, ownColumnIndexBytes, byteCount);
+      updatePledge();
     }
 
     /** Sets the heap that updates in place could add to the columns. */
     public void setWideningBytes(long byteCount) {
-      ownWideningBytes = replacePart(wideningBytes, ownWideningBytes, byteCount);
+      ownWideningBytes = replacePart(wideningBytes::addAndGet, ownWideningBytes, byteCount);
+      updatePledge();
     }
 
     /** Sets the heap of a shard's sessions and moves. */
     public void setMetadataBytes(long byteCount) {
       metadataOwnerCount.addAndGet(Long.signum(byteCount) - Long.signum(ownMetadataBytes));
-      ownMetadataBytes = replacePart(metadataBytes, ownMetadataBytes, byteCount);
+      ownMetadataBytes = replacePart(heap.sessions::addBytes, ownMetadataBytes, byteCount);
     }
 
     public void setFlushFailing(boolean isFailing) {
@@ -476,9 +426,17 @@ public final class EngineMemory {
       setMapping(null);
     }
 
-    private static long replacePart(AtomicLong total, long oldBytes, long newBytes) {
+    private void updatePledge() {
+      ownPledgedBytes =
+          replacePart(
+              heap.columns::addPledgedBytes,
+              ownPledgedBytes,
+              ownBufferedColumnBytes + ownWideningBytes - ownColumnIndexBytes);
+    }
+
+    private static long replacePart(LongConsumer total, long oldBytes, long newBytes) {
       if (newBytes != oldBytes) {
-        total.addAndGet(newBytes - oldBytes);
+        total.accept(newBytes - oldBytes);
       }
       return newBytes;
     }

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -37,6 +38,7 @@ public final class MergeBudget {
   /** This share is always available, so that large merges block no small one. */
   private static final int SMALL_MERGE_DIVISOR = 16;
 
+  private final HeapAccount account;
   private final LongSupplier heapLimitSupplier;
   private final AtomicLong reclaimingBytes = new AtomicLong();
   private final AtomicLong diskSpaceRequestCount = new AtomicLong();
@@ -47,7 +49,8 @@ public final class MergeBudget {
   @GuardedBy("this")
   private int mergeCount;
 
-  MergeBudget(LongSupplier heapLimitSupplier) {
+  MergeBudget(HeapAccount account, LongSupplier heapLimitSupplier) {
+    this.account = account;
     this.heapLimitSupplier = heapLimitSupplier;
   }
 
@@ -77,10 +80,6 @@ public final class MergeBudget {
 
   public long getDiskSpaceRequestCount() {
     return diskSpaceRequestCount.get();
-  }
-
-  long getReservedHeapBytes() {
-    return reserved.heapBytes;
   }
 
   /** Returns whether only small merges run, beside which a rewrite may exceed the heap limit. */
@@ -115,13 +114,17 @@ public final class MergeBudget {
   public synchronized boolean tryReserve(Cost cost, boolean isRewrite, FreeDisk disk) {
     Cost limitedCost = isRewrite && permitsLargeRewrite() ? new Cost(cost.diskBytes, 0) : cost;
     boolean isAvailable = limitedCost.fits(getAvailable(disk));
-    reserved = isAvailable ? reserved.add(cost) : reserved;
-    mergeCount += isAvailable ? 1 : 0;
+    if (isAvailable) {
+      reserved = reserved.add(cost);
+      mergeCount++;
+      account.addBytes(cost.heapBytes);
+    }
     return isAvailable;
   }
 
   public synchronized void release(Cost cost) {
     mergeCount--;
+    account.addBytes(-cost.heapBytes);
     reserved = reserved.add(new Cost(-cost.diskBytes, -cost.heapBytes));
   }
 }

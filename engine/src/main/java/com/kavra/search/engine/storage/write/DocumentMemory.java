@@ -3,10 +3,10 @@ package com.kavra.search.engine.storage.write;
 import com.google.common.primitives.Ints;
 import com.kavra.search.model.document.ParsedSize;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.scheduler.memory.HeapAccount;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.memory.HeapReservation;
-import com.kavra.search.scheduler.memory.SharedHeap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +20,9 @@ public final class DocumentMemory {
   /** Guards the share of the heap that one document may take. Its holder waits for no permit. */
   private static final ReentrantLock LARGE_DOCUMENT_LOCK = new ReentrantLock(/* fair= */ true);
 
-  private static final int SHARED_BYTES = Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 8);
+  private static final int SHARED_BYTES =
+      Ints.saturatedCast(HeapAccounts.getCurrent().parsing.getMaxBytes());
   private static final Semaphore BYTE_PERMITS = new Semaphore(SHARED_BYTES, /* fair= */ true);
-  private static final AtomicLong PARSING_BYTES = new AtomicLong();
 
   /** A smaller document needs no permit. Its estimate assumes a value for every two bytes. */
   private static final int MIN_RESERVED_BYTES = 512 << 10;
@@ -55,14 +55,15 @@ public final class DocumentMemory {
       return step.get();
     }
     // On a full heap, a byte takes several permits.
-    long limitBytes = SharedHeap.PROCESS.computeLimitBytes(SHARED_BYTES, PARSING_BYTES.get());
+    HeapAccount account = HeapAccounts.getCurrent().parsing;
+    long limitBytes = Math.min(SHARED_BYTES, account.getLimitBytes());
     int permitCount = (int) (Math.min(heapBytes, limitBytes) * SHARED_BYTES / limitBytes);
     BYTE_PERMITS.acquireUninterruptibly(permitCount);
-    PARSING_BYTES.addAndGet(heapBytes);
+    account.addBytes(heapBytes);
     try {
       return step.get();
     } finally {
-      PARSING_BYTES.addAndGet(-heapBytes);
+      account.addBytes(-heapBytes);
       BYTE_PERMITS.release(permitCount);
     }
   }
@@ -94,11 +95,6 @@ public final class DocumentMemory {
     if (LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
       LARGE_DOCUMENT_LOCK.unlock();
     }
-  }
-
-  /** Returns the heap of the ordinary documents that are being parsed. */
-  public static long getParsingBytes() {
-    return PARSING_BYTES.get();
   }
 
   boolean isLarge(long jsonBytes) {

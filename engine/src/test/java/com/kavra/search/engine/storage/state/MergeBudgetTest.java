@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,7 +21,7 @@ final class MergeBudgetTest {
   })
   void mergesLeaveHeadroomAndTheSpaceThatWritesNeed(
       long usableMebibytes, long spareMebibytes, long reservedMebibytes, long expectedMebibytes) {
-    MergeBudget budget = new MergeBudget(() -> 0);
+    MergeBudget budget = new MergeBudget(HeapAccount.createRoot(Long.MAX_VALUE), () -> 0);
     FreeDisk disk = new FreeDisk(usableMebibytes << 20, spareMebibytes << 20);
 
     assertThat(

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
-import com.kavra.search.scheduler.memory.SharedHeap;
+import com.kavra.search.scheduler.memory.HeapAccount;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.testing.SmallHeapProcess;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -45,7 +45,7 @@ final class LogMemoryTest {
 
   @Test
   void cachesShareTheLimitOfTheNodeAndKeepEntriesThatAreNotDurable() {
-    LogMemory memory = new LogMemory(100_000);
+    LogMemory memory = new LogMemory(HeapAccount.createRoot(200_000));
     List<EntryCache> caches = Stream.generate(() -> createCache(memory, 50)).limit(10).toList();
     assertThat(memory.getUnsyncedShareBytes()).isEqualTo(20_000);
 
@@ -63,19 +63,17 @@ final class LogMemoryTest {
   }
 
   @Test
-  void fullHeapLeavesLogsAnEighthOfTheirLimits() throws IOException {
-    LogMemory memory = new LogMemory(80_000);
-    try (var _ =
-        SharedHeap.PROCESS.registerHolders(
-            new SharedHeap.Holders(Runtime.getRuntime()::maxMemory, () -> 0, () -> 0, _ -> {}))) {
-      assertThat(memory.getCacheShareBytes()).isEqualTo(10_000);
-      assertThat(memory.getUnsyncedShareBytes()).isEqualTo(20_000);
-    }
+  void fullHeapLeavesLogsAnEighthOfTheirLimits() {
+    HeapAccounts heap = HeapAccounts.createForHeap(16 * 80_000);
+    LogMemory memory = new LogMemory(heap.log);
+    heap.columns.addBytes(heap.getHeapBytes());
+    assertThat(memory.getCacheShareBytes()).isEqualTo(10_000);
+    assertThat(memory.getUnsyncedShareBytes()).isEqualTo(20_000);
   }
 
   @Test
   void readWaitsWhileALargeOneHoldsTheLimit() throws InterruptedException {
-    LogMemory memory = new LogMemory(100_000);
+    LogMemory memory = new LogMemory(HeapAccount.createRoot(200_000));
     Thread reader = new Thread(() -> memory.runWithReadPermit(1, () -> {}));
     memory.runWithReadPermit(
         1 << 20,

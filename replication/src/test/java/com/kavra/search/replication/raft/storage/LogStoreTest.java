@@ -12,6 +12,7 @@ import com.kavra.search.replication.UnsupportedFormatException;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -40,7 +41,7 @@ final class LogStoreTest implements LogStore.Listener {
           .getPath("/log");
   private final Queue<Runnable> diskTasks = new ArrayDeque<>();
   private final List<Throwable> failures = new ArrayList<>();
-  private final LogMemory memory = new LogMemory(1 << 20);
+  private final LogMemory memory = new LogMemory(HeapAccount.createRoot(2 << 20));
   private LogStore store;
 
   @Override

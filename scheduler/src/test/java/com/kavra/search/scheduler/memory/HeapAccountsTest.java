@@ -4,32 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.collect.Collections2;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A nominal heap of 1,024 MiB, of which its holders share 864. */
-final class SharedHeapTest {
+final class HeapAccountsTest {
   private static final long MEBIBYTE = 1 << 20;
 
-  private final SharedHeap heap = new SharedHeap(1024 * MEBIBYTE, /* usesZgc= */ false);
-  private final MemoryBudget budget = MemoryBudget.createForHeap(1024 * MEBIBYTE, heap);
-  private long dataBytes = 680 * MEBIBYTE;
+  private final HeapAccounts heap = HeapAccounts.createForHeap(1024 * MEBIBYTE);
+  private final MemoryBudget budget = MemoryBudget.createForHeap(heap);
   private long cacheBytes = 170 * MEBIBYTE;
   private long cacheLimitBytes;
 
   @BeforeEach
   void registerHolders() {
-    heap.registerHolders(
-        new SharedHeap.Holders(
-            () -> dataBytes,
-            budget::getTotalUsedBytes,
-            () -> cacheBytes,
-            maxBytes -> {
-              cacheLimitBytes = maxBytes;
-              cacheBytes = Math.min(cacheBytes, maxBytes);
-            }));
+    heap.columns.setUsedBytes(680 * MEBIBYTE);
+    heap.registerCache(
+        () -> cacheBytes,
+        maxBytes -> {
+          cacheLimitBytes = maxBytes;
+          cacheBytes = Math.min(cacheBytes, maxBytes);
+        });
   }
 
   @Test
@@ -45,13 +46,13 @@ final class SharedHeapTest {
       assertThatThrownBy(() -> budget.openSharedWorkAccount().reserve(60 * MEBIBYTE))
           .hasMessageContaining("memory limit of its heap");
     }
-    heap.resizeCache();
+    heap.sampleUsage();
     assertThat(cacheLimitBytes).isEqualTo(152 * MEBIBYTE);
   }
 
   @Test
   void searchWhoseOwnFieldDataExceedsTheBudgetGets413() {
-    dataBytes = 0;
+    heap.columns.setUsedBytes(0);
     MemoryAccount search = budget.openAccount();
     search.retainSharedResult(370 * MEBIBYTE);
     budget.openSharedWorkAccount(search).reserve(10 * MEBIBYTE);
@@ -64,12 +65,12 @@ final class SharedHeapTest {
 
   @Test
   void fieldDataGets413OnceTheDataHasLeftNoRoomForAMinute() {
-    dataBytes = 0;
-    heap.sampleDataBytes();
-    dataBytes = 680 * MEBIBYTE;
+    heap.columns.setUsedBytes(0);
+    heap.sampleUsage();
+    heap.columns.setUsedBytes(680 * MEBIBYTE);
     for (int second = 0; second < 60; second++) {
       assertThat(catchBuildError(budget.openAccount(), 200).getType()).isEqualTo(ErrorType.BUSY);
-      heap.sampleDataBytes();
+      heap.sampleUsage();
     }
 
     assertThat(catchBuildError(budget.openAccount(), 200))
@@ -79,12 +80,11 @@ final class SharedHeapTest {
 
   @Test
   void holderThatCanWaitGetsWhatOtherDataAndTheMinimumOfRequestsLeave() {
-    assertThat(heap.computeLimitBytes(80 * MEBIBYTE, 0)).isEqualTo(80 * MEBIBYTE);
-    assertThat(heap.computeLimitBytes(160 * MEBIBYTE, 10 * MEBIBYTE)).isEqualTo(130 * MEBIBYTE);
-
-    dataBytes = 900 * MEBIBYTE;
-
-    assertThat(heap.computeLimitBytes(160 * MEBIBYTE, 10 * MEBIBYTE)).isEqualTo(20 * MEBIBYTE);
+    heap.log.addBytes(10 * MEBIBYTE);
+    assertThat(heap.appliedEntries.getLimitBytes()).isEqualTo(80 * MEBIBYTE);
+    assertThat(heap.log.getLimitBytes()).isEqualTo(120 * MEBIBYTE);
+    heap.columns.setUsedBytes(900 * MEBIBYTE);
+    assertThat(heap.log.getLimitBytes()).isEqualTo(16 * MEBIBYTE);
   }
 
   @Test
@@ -102,7 +102,7 @@ final class SharedHeapTest {
 
   @Test
   void dataEmptiesTheCacheButLeavesRequestsASixteenthOfTheHeap() {
-    dataBytes = 900 * MEBIBYTE;
+    heap.columns.setUsedBytes(900 * MEBIBYTE);
     heap.trimCache();
     assertThat(cacheBytes).isZero();
 
@@ -110,6 +110,54 @@ final class SharedHeapTest {
     assertThatThrownBy(() -> budget.openAccount().reserve(MEBIBYTE))
         .hasMessageContaining("memory limit of its heap");
     budget.openAccount().reserve(64 << 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {256, 1024, 6144, 40_960})
+  void storedDataLeavesEveryGuaranteeInAnyOrderOfFilling(int heapMebibytes) {
+    for (List<Integer> order : Collections2.permutations(List.of(0, 1, 2, 3, 4))) {
+      HeapAccounts accounts = HeapAccounts.createForHeap(heapMebibytes * MEBIBYTE);
+      List<HeapAccount> stored =
+          List.of(
+              accounts.columns,
+              accounts.sessions,
+              accounts.definitions,
+              accounts.termStatistics,
+              accounts.pointsInTime);
+      assertThat(accounts.getColumnLimitBytes()).isEqualTo(accounts.getMaxColumnLimitBytes());
+
+      order.stream()
+          .map(stored::get)
+          .forEach(account -> account.setUsedBytes(account.getLimitBytes()));
+      for (HeapAccount account : accounts.listAccounts()) {
+        account.addBytes(Math.max(0, account.getGuaranteedBytes() - account.getUsedBytes()));
+      }
+
+      // Two accounts are guaranteed 1 byte, within the guarantee of their parent.
+      assertThat(accounts.getFreeBytes() + 2).as("order %s", order).isNotNegative();
+    }
+  }
+
+  @Test
+  void pledgedGrowthLimitsOnlyStoredData() {
+    heap.columns.setUsedBytes(400 * MEBIBYTE);
+    long definitionLimitBytes = heap.definitions.getLimitBytes();
+
+    heap.columns.addPledgedBytes(100 * MEBIBYTE);
+
+    assertThat(heap.definitions.getLimitBytes()).isEqualTo(definitionLimitBytes - 100 * MEBIBYTE);
+    assertThat(heap.requests.getLimitBytes()).isEqualTo(464 * MEBIBYTE);
+  }
+
+  @Test
+  void requestsNeverLowerTheLimitsOfCommittedEntries() {
+    long limitBytes = heap.log.getLimitBytes();
+
+    budget.openAccount().reserveUnconditionally(500 * MEBIBYTE);
+
+    assertThat(heap.log.getLimitBytes())
+        .isEqualTo(limitBytes)
+        .isGreaterThan(heap.log.getGuaranteedBytes());
   }
 
   private KavraException catchBuildError(MemoryAccount search, int buildMebibytes) {
