@@ -62,6 +62,29 @@ public final class ColumnDelta {
     }
   }
 
+  /** The arrays that a delta takes from 4 to 8 bytes an entry. */
+  public record Widening(boolean hasWideRevision, BitSet ordinals) {
+    public static final Widening NONE = new Widening(false, new BitSet());
+  }
+
+  /** Reads the output of {@link #writeDocuments} without applying it. */
+  public static Widening readWidening(DataInput input) throws IOException {
+    boolean hasWideRevision = false;
+    BitSet ordinals = new BitSet();
+    while (input.readVInt() != END_OF_DOCUMENTS) {
+      int _ = input.readVInt();
+      hasWideRevision |= VersionedArray.isWide(input.readZLong());
+      hasWideRevision |= VersionedArray.isWide(input.readZLong());
+      while (input.readVInt() != MutableColumn.UNCHANGED) {
+        int ordinal = input.readVInt();
+        if (VersionedArray.isWide(input.readZLong())) {
+          ordinals.set(ordinal);
+        }
+      }
+    }
+    return new Widening(hasWideRevision, ordinals);
+  }
+
   private static void writeUpdatedValues(
       DataOutput output, LeafColumns columns, int document, long version) throws IOException {
     for (int ordinal = 0; ordinal < columns.getOrdinalLimit(); ordinal++) {

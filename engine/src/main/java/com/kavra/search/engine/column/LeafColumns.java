@@ -331,15 +331,16 @@ public final class LeafColumns {
   }
 
   /** Returns about the heap that {@link #readFrom} would take, without allocating it. */
-  public static long measureStored(DataInput input) throws IOException {
+  public static long measureStored(DataInput input, ColumnDelta.Widening widening)
+      throws IOException {
     int _ = input.readVInt();
     // The live documents, the tombstones and the revisions.
     long totalBytes =
-        VersionedArrayCodec.measureStored(input)
-            + VersionedArrayCodec.measureStored(input)
-            + VersionedArrayCodec.measureStored(input);
-    while (input.readZInt() != END_OF_COLUMNS) {
-      totalBytes += MutableColumn.measureStored(input);
+        VersionedArrayCodec.measureStored(input, false)
+            + VersionedArrayCodec.measureStored(input, false)
+            + VersionedArrayCodec.measureStored(input, widening.hasWideRevision());
+    for (int ordinal = input.readZInt(); ordinal != END_OF_COLUMNS; ordinal = input.readZInt()) {
+      totalBytes += MutableColumn.measureStored(input, widening.ordinals().get(ordinal));
     }
     return totalBytes;
   }

@@ -348,14 +348,14 @@ public final class MutableColumn {
   /**
    * Skips the output of {@link #writeTo}, and returns about the heap that reading it would take.
    */
-  static long measureStored(DataInput input) throws IOException {
+  static long measureStored(DataInput input, boolean isWidenedLater) throws IOException {
     long sparseCount =
         input.readByte() == 0 ? 0 : SparseDocuments.readFrom(input).documents().length;
     int _ = input.readVInt();
     return OVERHEAD_BYTES
         + sparseCount * Integer.BYTES
-        + VersionedArrayCodec.measureStored(input)
-        + VersionedArrayCodec.measureStored(input)
+        + VersionedArrayCodec.measureStored(input, isWidenedLater)
+        + VersionedArrayCodec.measureStored(input, false)
         + OverflowValues.measureStored(input);
   }
 

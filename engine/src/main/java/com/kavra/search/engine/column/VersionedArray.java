@@ -149,7 +149,7 @@ public final class VersionedArray {
   private Storage reserve(int index, long value) {
     Storage current = storage;
     int capacity = current.getCapacity();
-    boolean isWide = current.isWide || widen(narrow(value)) != value;
+    boolean isWide = current.isWide || isWide(value);
     if (index < capacity && isWide == current.isWide) {
       return current;
     }
@@ -183,6 +183,10 @@ public final class VersionedArray {
     } else {
       target.narrow[index] = narrow(value);
     }
+  }
+
+  static boolean isWide(long value) {
+    return widen(narrow(value)) != value;
   }
 
   private static int narrow(long value) {

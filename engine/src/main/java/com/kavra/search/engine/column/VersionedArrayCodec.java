@@ -59,9 +59,9 @@ final class VersionedArrayCodec {
   }
 
   /** Skips the output of {@link #write}, and returns about the heap that reading it would take. */
-  static long measureStored(DataInput input) throws IOException {
+  static long measureStored(DataInput input, boolean isWidenedLater) throws IOException {
     int count = input.readVInt();
-    boolean isWide = false;
+    boolean isWide = isWidenedLater;
     byte[] packed = new byte[GROUP_SIZE * Long.BYTES];
     for (int start = 0; start < count; start += GROUP_SIZE) {
       int presentCount = Long.bitCount(input.readLong());

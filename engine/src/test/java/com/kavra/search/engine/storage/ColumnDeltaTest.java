@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.storage.state.ColumnsFile;
 import com.kavra.search.model.FeatureVersion;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,23 @@ final class ColumnDeltaTest {
     harness.reopen(checkpoint);
     assertThat(harness.getSource("3")).contains("77");
     assertThat(harness.getSource("4")).contains("19.90");
+  }
+
+  @Test
+  void measuredHeapIncludesAColumnThatOnlyTheDeltaWidens() throws IOException {
+    long narrowBytes = measureColumns(harness.writeCheckpoint());
+    harness.update("3", "{\"stock\":%d}".formatted(Integer.MIN_VALUE));
+
+    Path checkpoint = harness.writeCheckpoint();
+
+    assertThat(checkpoint.resolve(BASE_FILE_NAME)).exists();
+    assertThat(measureColumns(checkpoint)).isEqualTo(narrowBytes + DOCUMENT_COUNT * Integer.BYTES);
+  }
+
+  private static long measureColumns(Path checkpoint) throws IOException {
+    try (FSDirectory directory = FSDirectory.open(checkpoint)) {
+      return ColumnsFile.measureColumns(directory, "0");
+    }
   }
 
   @Test

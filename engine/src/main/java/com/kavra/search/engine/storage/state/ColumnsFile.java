@@ -45,11 +45,16 @@ public final class ColumnsFile {
     return DELTA_FORMAT.readVersioned(
         directory,
         getFileName(leafName),
-        (input, version) ->
-            version == FULL_FORMAT.version()
-                ? LeafColumns.measureStored(input)
-                : FULL_FORMAT.read(
-                    directory, getBaseFileName(leafName), LeafColumns::measureStored));
+        (input, version) -> {
+          if (version == FULL_FORMAT.version()) {
+            return LeafColumns.measureStored(input, ColumnDelta.Widening.NONE);
+          }
+          ColumnDelta.Widening widening = ColumnDelta.readWidening(input);
+          return FULL_FORMAT.read(
+              directory,
+              getBaseFileName(leafName),
+              base -> LeafColumns.measureStored(base, widening));
+        });
   }
 
   /**
