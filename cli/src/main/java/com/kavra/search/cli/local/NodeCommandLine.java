@@ -1,5 +1,6 @@
 package com.kavra.search.cli.local;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
@@ -9,12 +10,14 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the JVM and its options for a node, from the share of the machine that it has. */
 final class NodeCommandLine {
   private static final int MIN_DEDICATED_CORES = 2;
   private static final long MIN_HEAP_MEGABYTES = 512;
 
+  private static final long MAX_SMALL_HEAP_MEGABYTES = 10 << 10;
   private static final String SHARED_OPTIONS_FILE_NAME = "shared-node.options";
 
   private NodeCommandLine() {}
@@ -36,9 +39,13 @@ final class NodeCommandLine {
     if (!cores.isEmpty()) {
       command.addAll(List.of("taskset", "-c", Joiner.on(',').join(cores)));
     }
+    long heapMegabytes = computeHeapMegabytes(settings.heap(), nodeCount);
     List<String> jvmOptions = new ArrayList<>();
     if (hasDedicatedCores(settings, nodeCount)) {
       jvmOptions.add(installation.getOptionFileArgument("dedicated-node.options"));
+      if (heapMegabytes > MAX_SMALL_HEAP_MEGABYTES) {
+        jvmOptions.add(installation.getOptionFileArgument("large-heap.options"));
+      }
       jvmOptions.add("-XX:ActiveProcessorCount=" + countCoresPerNode(settings, nodeCount));
       if (settings.heap() != null) {
         jvmOptions.addAll(List.of("-Xms" + settings.heap(), "-XX:+AlwaysPreTouch"));
@@ -47,7 +54,7 @@ final class NodeCommandLine {
       jvmOptions.add(installation.getOptionFileArgument(SHARED_OPTIONS_FILE_NAME));
       jvmOptions.addAll(aotCache.getJvmOptions());
     }
-    jvmOptions.add("-Xmx" + (settings.heap() != null ? settings.heap() : computeHeap(nodeCount)));
+    jvmOptions.add("-Xmx" + (settings.heap() != null ? settings.heap() : heapMegabytes + "m"));
     command.addAll(createJavaCommand(installation, jvmOptions, "node"));
     return command;
   }
@@ -101,10 +108,14 @@ final class NodeCommandLine {
     return command;
   }
 
-  /** Divides a third of the machine's memory among the nodes. */
-  private static String computeHeap(int nodeCount) {
+  /** Without {@code heap}, divides a third of the machine's memory among the nodes. */
+  private static long computeHeapMegabytes(@Nullable String heap, int nodeCount) {
+    if (heap != null) {
+      long number = Long.parseLong(heap.substring(0, heap.length() - 1));
+      return Ascii.toLowerCase(heap).endsWith("g") ? number << 10 : number;
+    }
     long memoryMegabytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    return Math.max(MIN_HEAP_MEGABYTES, memoryMegabytes / 3 / nodeCount) + "m";
+    return Math.max(MIN_HEAP_MEGABYTES, memoryMegabytes / 3 / nodeCount);
   }
 }
