@@ -57,9 +57,8 @@ final class WriteQueueMemory {
 
   private boolean hasFreeBytes(long byteCount) {
     long totalBytes = account.getUsedBytes() + byteCount;
-    // A batch can still be refused, so it does not displace requests.
+
     return totalBytes < limitBytes
-        && (totalBytes < account.getGuaranteedBytes()
-            || totalBytes < account.computeLimitBytes(HeapAccount.Priority.REQUEST, 0));
+        && (totalBytes < account.getGuaranteedBytes() || totalBytes < account.getLimitBytes());
   }
 }

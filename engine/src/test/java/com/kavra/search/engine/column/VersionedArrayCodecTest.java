@@ -17,6 +17,7 @@ final class VersionedArrayCodecTest {
     ByteBuffersDataOutput output = new ByteBuffersDataOutput();
     VersionedArrayCodec.write(output, array, 64, VersionedArray.LATEST);
 
-    assertThat(VersionedArrayCodec.measureStored(output.toDataInput())).isEqualTo(expectedBytes);
+    assertThat(VersionedArrayCodec.measureStored(output.toDataInput(), false))
+        .isEqualTo(expectedBytes);
   }
 }

@@ -14,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  * computed on demand, so holders do not contend with each other.
  */
 public final class HeapAccount {
-  /** An account leaves those of a later priority only their guarantees, and they must yield. */
-  public enum Priority {
-    /** Cannot be freed, so it never borrows the unused guarantee of another account. */
+  /**
+   * An account may take neither what the accounts of its own or an earlier kind use, nor the
+   * guarantees of those of its own or a later kind.
+   */
+  public enum Kind {
+    /** Cannot be freed. */
     STORED,
-    /** Waits or flushes. Includes committed entries, which cannot be refused. */
-    WRITE,
-    /** Is refused. */
-    REQUEST,
+    /** Ends soon. At its limit, new work waits or is refused. */
+    TRANSIENT,
     /** Is evicted. */
     CACHE
   }
@@ -41,7 +42,7 @@ public final class HeapAccount {
   private final String path;
   private final @Nullable HeapAccount parent;
   private final HeapAccount root;
-  private final Priority priority;
+  private final Kind kind;
   private final AtomicLong ownBytes = new AtomicLong();
   private final AtomicLong pledgedBytes = new AtomicLong();
   private volatile Share share;
@@ -49,21 +50,21 @@ public final class HeapAccount {
   /** Complete before the tree is published. */
   private HeapAccount[] children = {};
 
-  private HeapAccount(String path, @Nullable HeapAccount parent, Priority priority, Share share) {
+  private HeapAccount(String path, @Nullable HeapAccount parent, Kind kind, Share share) {
     this.path = path;
     this.parent = parent;
     this.root = parent == null ? this : parent.root;
-    this.priority = priority;
+    this.kind = kind;
     this.share = share;
   }
 
   /** Returns an account with the constant limit {@code limitBytes}. */
   public static HeapAccount createRoot(long limitBytes) {
-    return new HeapAccount("heap", null, Priority.STORED, new Share(0, limitBytes));
+    return new HeapAccount("heap", null, Kind.STORED, new Share(0, limitBytes));
   }
 
-  HeapAccount addChild(String name, Priority childPriority, Share childShare) {
-    HeapAccount child = new HeapAccount(path + "/" + name, this, childPriority, childShare);
+  HeapAccount addChild(String name, Kind childKind, Share childShare) {
+    HeapAccount child = new HeapAccount(path + "/" + name, this, childKind, childShare);
     children = Arrays.copyOf(children, children.length + 1);
     children[children.length - 1] = child;
     return child;
@@ -106,7 +107,7 @@ public final class HeapAccount {
 
   /**
    * Counts future growth that cannot be refused, or, if negative, used bytes that will be dropped
-   * on demand. Only the limits of {@link Priority#STORED} accounts depend on it.
+   * on demand. Only the limits of {@link Kind#STORED} accounts depend on it.
    */
   public void addPledgedBytes(long byteCount) {
     pledgedBytes.addAndGet(byteCount);
@@ -114,7 +115,11 @@ public final class HeapAccount {
 
   /** Includes the descendants. */
   public long getUsedBytes() {
-    return sumClaimedBytes(Priority.CACHE);
+    long usedBytes = ownBytes.get();
+    for (HeapAccount child : children) {
+      usedBytes += child.getUsedBytes();
+    }
+    return usedBytes;
   }
 
   public long getGuaranteedBytes() {
@@ -128,20 +133,23 @@ public final class HeapAccount {
 
   /** Returns the current limit, which may be below {@link #getUsedBytes}. */
   public long getLimitBytes() {
-    return computeLimitBytes(priority, 0);
+    return computeLimitBytes(kind, 0);
   }
 
   /** Reads no other account while this one is within its guarantee. */
   public boolean isAtLimit() {
     long usedBytes = getUsedBytes();
-    return usedBytes >= share.guaranteedBytes && usedBytes >= getLimitBytes();
+    return usedBytes > share.guaranteedBytes && usedBytes >= getLimitBytes();
   }
 
   /**
-   * Returns the limit that this account would have with the priority {@code viewer}, and with
-   * {@code withheldBytes} less in its parent.
+   * Returns the limit that this account would have with {@code withheldBytes} less in its parent.
    */
-  public long computeLimitBytes(Priority viewer, long withheldBytes) {
+  public long computeLimitBytes(long withheldBytes) {
+    return computeLimitBytes(kind, withheldBytes);
+  }
+
+  private long computeLimitBytes(Kind viewer, long withheldBytes) {
     Share bounds = share;
     if (parent == null) {
       return bounds.maxBytes;
@@ -156,21 +164,31 @@ public final class HeapAccount {
     return Math.clamp(limitBytes, bounds.guaranteedBytes, bounds.maxBytes);
   }
 
-  /** Returns what a descendant with the priority {@code viewer} may add. May be negative. */
-  long computeFreeBytes(Priority viewer) {
-    return computeLimitBytes(viewer, 0) - sumClaimedBytes(viewer);
+  /** Returns what a descendant with the kind {@code viewer} may add. May be negative. */
+  long computeFreeBytes(Kind viewer) {
+    return computeLimitBytes(viewer, 0) - sumContentBytes(viewer);
   }
 
-  /** Returns the bytes of this subtree that an account of priority {@code viewer} cannot take. */
-  private long sumClaimedBytes(Priority viewer) {
-    // The counters of requests change most often, so writers must not read them.
-    boolean yields = priority.compareTo(viewer) > 0;
-    long claimedBytes = yields ? 0 : ownBytes.get();
+  /** Returns the bytes of this subtree that an account of kind {@code viewer} cannot take. */
+  private long sumClaimedBytes(Kind viewer) {
+    long contentBytes = sumContentBytes(viewer);
+    return kind.compareTo(viewer) < 0
+        ? contentBytes
+        : Math.max(contentBytes, share.guaranteedBytes);
+  }
+
+  /** Returns {@link #sumClaimedBytes} without this account's own guarantee. */
+  private long sumContentBytes(Kind viewer) {
+
+    long claimedBytes =
+        switch (kind) {
+          case STORED -> ownBytes.get() + (viewer == Kind.STORED ? pledgedBytes.get() : 0);
+          case TRANSIENT -> viewer == Kind.STORED ? 0 : ownBytes.get();
+          case CACHE -> 0;
+        };
     for (HeapAccount child : children) {
       claimedBytes += child.sumClaimedBytes(viewer);
     }
-    return yields || viewer == Priority.STORED
-        ? Math.max(claimedBytes + (yields ? 0 : pledgedBytes.get()), share.guaranteedBytes)
-        : claimedBytes;
+    return claimedBytes;
   }
 }

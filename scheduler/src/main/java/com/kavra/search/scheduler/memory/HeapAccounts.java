@@ -1,9 +1,8 @@
 package com.kavra.search.scheduler.memory;
 
-import static com.kavra.search.scheduler.memory.HeapAccount.Priority.CACHE;
-import static com.kavra.search.scheduler.memory.HeapAccount.Priority.REQUEST;
-import static com.kavra.search.scheduler.memory.HeapAccount.Priority.STORED;
-import static com.kavra.search.scheduler.memory.HeapAccount.Priority.WRITE;
+import static com.kavra.search.scheduler.memory.HeapAccount.Kind.CACHE;
+import static com.kavra.search.scheduler.memory.HeapAccount.Kind.STORED;
+import static com.kavra.search.scheduler.memory.HeapAccount.Kind.TRANSIENT;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.graph.Traverser;
@@ -65,8 +64,8 @@ public final class HeapAccounts {
   private final HeapAccount root;
 
   private final long heapBytes;
-  private final Queue<Long> recentDataBytes = EvictingQueue.create(DATA_SAMPLE_COUNT);
-  private volatile long minRecentDataBytes;
+  private final Queue<Long> recentRequestLimits = EvictingQueue.create(DATA_SAMPLE_COUNT);
+  private volatile long recentMaxRequestBytes;
   private volatile Cache cache = new Cache(() -> 0, _ -> {});
 
   /** ZGC has no compressed references, and needs room for what is allocated during a collection. */
@@ -82,11 +81,11 @@ public final class HeapAccounts {
         engines.addChild("columns", STORED, new Share(heap / 16, maxColumnBytes, maxColumnBytes));
     long maxSessionBytes = Math.clamp(getDefaultEngineBytes() - heap / 8, heap / 16, heap / 4);
     sessions = engines.addChild("sessions", STORED, new Share(heap / 16, maxSessionBytes));
-    backlog = engines.addChild("backlog", WRITE, UNBOUNDED);
+    backlog = engines.addChild("backlog", TRANSIENT, UNBOUNDED);
     growingChunks =
-        engines.addChild("growing_chunks", WRITE, createWriteShare(heap / 24, heap / 8));
-    merges = engines.addChild("merges", WRITE, createWriteShare(heap / 16, heap / 3));
-    removedLeaves = engines.addChild("removed_leaves", WRITE, UNBOUNDED);
+        engines.addChild("growing_chunks", TRANSIENT, createWriteShare(heap / 24, heap / 8));
+    merges = engines.addChild("merges", TRANSIENT, createWriteShare(heap / 16, heap / 3));
+    removedLeaves = engines.addChild("removed_leaves", TRANSIENT, UNBOUNDED);
     setMaxBacklogBytes(heap / 3);
 
     long metadataBytes = Math.min(heap / 16, 24 << 20);
@@ -94,21 +93,22 @@ public final class HeapAccounts {
     termStatistics = root.addChild("term_statistics", STORED, new Share(metadataBytes, heap / 16));
     pointsInTime = root.addChild("points_in_time", STORED, new Share(metadataBytes / 8, heap / 32));
 
-    writeQueues = root.addChild("write_queues", WRITE, new Share(heap / 32, heap / 8));
-    log = root.addChild("log", WRITE, new Share(heap / 64, heap / 8));
+    writeQueues = root.addChild("write_queues", TRANSIENT, new Share(heap / 32, heap / 8));
+    log = root.addChild("log", TRANSIENT, new Share(heap / 64, heap / 8));
     appliedEntries =
-        root.addChild("applied_entries", WRITE, new Share(heap / 1024 * 10, heap / 128 * 10));
-    parsing = root.addChild("parsing", WRITE, new Share(heap / 64, heap / 8));
-    preparedDocuments = root.addChild("prepared_documents", WRITE, new Share(0, heap / 32));
+        root.addChild("applied_entries", TRANSIENT, new Share(heap / 1024 * 10, heap / 128 * 10));
+    parsing = root.addChild("parsing", TRANSIENT, new Share(heap / 64, heap / 8));
+    preparedDocuments = root.addChild("prepared_documents", TRANSIENT, new Share(0, heap / 32));
 
-    requests = root.addChild("requests", REQUEST, new Share(heap / 16, Long.MAX_VALUE));
-    ordinaryRequests = requests.addChild("ordinary", REQUEST, new Share(0, heap / 4));
-    fieldDataBuilds = requests.addChild("field_data_builds", REQUEST, new Share(0, heap / 8 * 3));
+    requests = root.addChild("requests", TRANSIENT, new Share(heap / 16, Long.MAX_VALUE));
+    ordinaryRequests = requests.addChild("ordinary", TRANSIENT, new Share(0, heap / 4));
+    fieldDataBuilds = requests.addChild("field_data_builds", TRANSIENT, new Share(0, heap / 8 * 3));
     returnedSources =
-        requests.addChild("returned_sources", REQUEST, new Share(1, Math.min(heap / 16, 64 << 20)));
-    expectedSources = requests.addChild("expected_sources", REQUEST, new Share(1, heap / 16));
-    largeRequests = root.addChild("large_write_requests", REQUEST, new Share(0, heap / 6));
-    largeAllocations = root.addChild("large_allocations", REQUEST, UNBOUNDED);
+        requests.addChild(
+            "returned_sources", TRANSIENT, new Share(0, Math.min(heap / 16, 64 << 20)));
+    expectedSources = requests.addChild("expected_sources", TRANSIENT, new Share(0, heap / 16));
+    largeRequests = root.addChild("large_write_requests", TRANSIENT, new Share(0, heap / 6));
+    largeAllocations = root.addChild("large_allocations", TRANSIENT, UNBOUNDED);
 
     searchCache = root.addChild("search_cache", CACHE, UNBOUNDED);
   }
@@ -178,10 +178,10 @@ public final class HeapAccounts {
     cache = new Cache(usedBytes, limiter);
   }
 
-  /** Records the size of the data, and lets the cache grow again. Call about once a second. */
+  /** Records the limit of requests, and lets the cache grow again. Call about once a second. */
   public synchronized void sampleUsage() {
-    recentDataBytes.add(getDataBytes());
-    minRecentDataBytes = Collections.min(recentDataBytes);
+    recentRequestLimits.add(requests.getLimitBytes());
+    recentMaxRequestBytes = Collections.max(recentRequestLimits);
     resizeCache();
   }
 
@@ -211,7 +211,7 @@ public final class HeapAccounts {
 
   /** Returns what is unused or cached. May be negative. */
   long getFreeBytes() {
-    return root.computeFreeBytes(REQUEST);
+    return root.computeFreeBytes(CACHE);
   }
 
   long getCapacityBytes() {
@@ -220,16 +220,7 @@ public final class HeapAccounts {
 
   /** Returns the most that the data has left for requests in the last minute. */
   long getRecentMaxRequestBytes() {
-    return Math.max(
-        requests.getGuaranteedBytes(),
-        getCapacityBytes() - Math.min(minRecentDataBytes, getDataBytes()));
-  }
-
-  private long getDataBytes() {
-    return getCapacityBytes()
-        - getBytesForLogEntry()
-        - largeRequests.getUsedBytes()
-        - requests.getUsedBytes();
+    return Math.max(recentMaxRequestBytes, requests.getLimitBytes());
   }
 
   /** A third of the heap stays for requests, the search cache and one large document. */

@@ -157,7 +157,7 @@ public final class MemoryBudget {
     if (heap != null
         && requestBytes > MAX_SMALL_REQUEST_BYTES
         && requestBytes % MAX_SMALL_REQUEST_BYTES <= byteCount) {
-      if (heap.requests.computeFreeBytes(HeapAccount.Priority.REQUEST) < 0) {
+      if (heap.requests.computeFreeBytes(HeapAccount.Kind.TRANSIENT) < 0) {
         account.addBytes(-byteCount);
         refusalCount.increment();
         throw ErrorType.BUSY.createException(

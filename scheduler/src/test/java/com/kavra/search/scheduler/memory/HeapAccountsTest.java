@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +27,7 @@ final class HeapAccountsTest {
 
   @BeforeEach
   void registerHolders() {
-    heap.columns.setUsedBytes(680 * MEBIBYTE);
+    setDataBytes(680 * MEBIBYTE);
     heap.registerCache(
         () -> cacheBytes,
         maxBytes -> {
@@ -67,7 +70,7 @@ final class HeapAccountsTest {
   void fieldDataGets413OnceTheDataHasLeftNoRoomForAMinute() {
     heap.columns.setUsedBytes(0);
     heap.sampleUsage();
-    heap.columns.setUsedBytes(680 * MEBIBYTE);
+    setDataBytes(680 * MEBIBYTE);
     for (int second = 0; second < 60; second++) {
       assertThat(catchBuildError(budget.openAccount(), 200).getType()).isEqualTo(ErrorType.BUSY);
       heap.sampleUsage();
@@ -81,6 +84,7 @@ final class HeapAccountsTest {
   @Test
   void holderThatCanWaitGetsWhatOtherDataAndTheMinimumOfRequestsLeave() {
     heap.log.addBytes(10 * MEBIBYTE);
+    heap.parsing.addBytes(16 * MEBIBYTE);
     assertThat(heap.appliedEntries.getLimitBytes()).isEqualTo(80 * MEBIBYTE);
     assertThat(heap.log.getLimitBytes()).isEqualTo(120 * MEBIBYTE);
     heap.columns.setUsedBytes(900 * MEBIBYTE);
@@ -114,9 +118,10 @@ final class HeapAccountsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {256, 1024, 6144, 40_960})
-  void storedDataLeavesEveryGuaranteeInAnyOrderOfFilling(int heapMebibytes) {
-    for (List<Integer> order : Collections2.permutations(List.of(0, 1, 2, 3, 4))) {
+  void fullAccountsFitTheHeapInAnyOrderOfFilling(int heapMebibytes) {
+    for (int seed = 0; seed < 200; seed++) {
       HeapAccounts accounts = HeapAccounts.createForHeap(heapMebibytes * MEBIBYTE);
+      assertThat(accounts.getColumnLimitBytes()).isEqualTo(accounts.getMaxColumnLimitBytes());
       List<HeapAccount> stored =
           List.of(
               accounts.columns,
@@ -124,40 +129,53 @@ final class HeapAccountsTest {
               accounts.definitions,
               accounts.termStatistics,
               accounts.pointsInTime);
-      assertThat(accounts.getColumnLimitBytes()).isEqualTo(accounts.getMaxColumnLimitBytes());
+      List<HeapAccount> leaves = Lists.newArrayList(accounts.listAccounts());
+      leaves.removeIf(account -> !account.getChildren().isEmpty());
+      Collections.shuffle(leaves, new Random(seed));
+      // Stored data displaces the others only as their work ends.
+      leaves.sort(Comparator.comparing(account -> !stored.contains(account)));
 
-      order.stream()
-          .map(stored::get)
-          .forEach(account -> account.setUsedBytes(account.getLimitBytes()));
-      for (HeapAccount account : accounts.listAccounts()) {
-        account.addBytes(Math.max(0, account.getGuaranteedBytes() - account.getUsedBytes()));
-      }
+      leaves.forEach(account -> account.setUsedBytes(account.getLimitBytes()));
 
-      // Two accounts are guaranteed 1 byte, within the guarantee of their parent.
-      assertThat(accounts.getFreeBytes() + 2).as("order %s", order).isNotNegative();
+      assertThat(accounts.getFreeBytes()).as("seed %d", seed).isZero();
     }
   }
 
   @Test
   void pledgedGrowthLimitsOnlyStoredData() {
-    heap.columns.setUsedBytes(400 * MEBIBYTE);
+    setDataBytes(500 * MEBIBYTE);
     long definitionLimitBytes = heap.definitions.getLimitBytes();
 
     heap.columns.addPledgedBytes(100 * MEBIBYTE);
 
     assertThat(heap.definitions.getLimitBytes()).isEqualTo(definitionLimitBytes - 100 * MEBIBYTE);
-    assertThat(heap.requests.getLimitBytes()).isEqualTo(464 * MEBIBYTE);
+    assertThat(heap.requests.getLimitBytes()).isEqualTo(364 * MEBIBYTE);
   }
 
   @Test
-  void requestsNeverLowerTheLimitsOfCommittedEntries() {
-    long limitBytes = heap.log.getLimitBytes();
+  void requestsAndLogEntriesDoNotBorrowTheSameBytes() {
+    budget.openAccount().reserve(100 * MEBIBYTE);
+    assertThat(heap.log.getLimitBytes()).isEqualTo((16 + 84) * MEBIBYTE);
 
     budget.openAccount().reserveUnconditionally(500 * MEBIBYTE);
+    assertThat(heap.log.getLimitBytes()).isEqualTo(16 * MEBIBYTE);
+  }
 
-    assertThat(heap.log.getLimitBytes())
-        .isEqualTo(limitBytes)
-        .isGreaterThan(heap.log.getGuaranteedBytes());
+  /** Fills the guarantees of writes, and gives the rest of {@code byteCount} to the columns. */
+  private void setDataBytes(long byteCount) {
+    heap.columns.setUsedBytes(byteCount);
+    for (HeapAccount account :
+        List.of(
+            heap.backlog,
+            heap.growingChunks,
+            heap.merges,
+            heap.writeQueues,
+            heap.log,
+            heap.appliedEntries,
+            heap.parsing)) {
+      account.setUsedBytes(account.getGuaranteedBytes());
+      heap.columns.addBytes(-account.getGuaranteedBytes());
+    }
   }
 
   private KavraException catchBuildError(MemoryAccount search, int buildMebibytes) {

@@ -53,6 +53,11 @@ public final class RestRequest {
     return head.caller().getIndexScope(head.endpoint().route().role());
   }
 
+  /** Returns the name of the API key, or null on a node without keys. */
+  public @Nullable String findKeyName() {
+    return head.caller().equals(Caller.ANONYMOUS_ADMIN) ? null : head.caller().name();
+  }
+
   public String getMethod() {
     return head.method();
   }

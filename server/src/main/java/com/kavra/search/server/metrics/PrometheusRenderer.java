@@ -112,6 +112,10 @@ final class PrometheusRenderer {
                 "account", Maps.uniqueIndex(resources.heap().listAccounts(), HeapAccount::getPath)))
         .addGauge("used_bytes", "Heap of an account and its children", HeapAccount::getUsedBytes)
         .addGauge("limit_bytes", "What the other accounts leave it", HeapAccount::getLimitBytes);
+    new Family<>("kavra_point_in_time_", Map.of(Labels.EMPTY, resources.pointsInTime()))
+        .addGauge("parts", "Points in time with a part here", usage -> usage.partCount())
+        .addGauge("heap_bytes", "Replaced data on the heap", usage -> usage.retainedHeapBytes())
+        .addGauge("disk_bytes", "Replaced files", usage -> usage.retainedDiskBytes());
   }
 
   private void addSearchClasses(Map<String, SearchClassUsage> classes) {

@@ -48,7 +48,9 @@ public record StatisticsCollector(
 
   ResourceUsage collectResourceUsage() {
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    return new ResourceUsage(scheduler.getHeapAccounts(), 
+    return new ResourceUsage(
+        scheduler.getHeapAccounts(),
+        searches.getPointsInTime().getUsage(),
         responseCounts.getOpenConnectionCount(),
         system.getOpenFileDescriptorCount(),
         system.getMaxFileDescriptorCount(),

@@ -163,7 +163,7 @@ final class PointInTimeScenarioTest {
     return node.getClusterNode()
         .getSearchService()
         .getPointsInTime()
-        .createPointInTime(() -> SimulatedCluster.INDEX_NAME, Duration.ofHours(1).toMillis());
+        .createPointInTime(() -> SimulatedCluster.INDEX_NAME, Duration.ofHours(1).toMillis(), null);
   }
 
   /** Returns the id and version of every document. */

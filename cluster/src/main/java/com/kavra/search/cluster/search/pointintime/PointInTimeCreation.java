@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates a point in time in two rounds. An ordinary read pins snapshots that have every
@@ -37,6 +38,7 @@ import java.util.function.Consumer;
 record PointInTimeCreation(
     IndexTarget target,
     long keepAliveMillis,
+    @Nullable String keyName,
     SearchEnvironment environment,
     Consumer<PointInTimeId> discarder)
     implements ReadDispatcher.Read<PointInTimeSummary> {
@@ -131,7 +133,8 @@ record PointInTimeCreation(
               reply.body().executionId(),
               summary,
               snapshotOrdinal,
-              confirmations.isEmpty() ? definition : new byte[0]);
+              confirmations.isEmpty() ? definition : new byte[0],
+              keyName);
       confirmations.add(
           scope.sendFollowUp(reply.request(), PointInTimeMessages.RETAIN, request, () -> {}));
       snapshotOrdinal += reply.body().targets().size();

@@ -66,6 +66,7 @@ final class PointInTimeMessages {
   /**
    * Addresses the read that {@code pinRequestId} started.
    *
+   * @param keyName the API key of the creator, or null without keys
    * @param definition empty, except in one request to the home node
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -74,7 +75,8 @@ final class PointInTimeMessages {
       long executionId,
       PointInTimeSummary summary,
       int firstSnapshotOrdinal,
-      byte[] definition) {}
+      byte[] definition,
+      @Nullable String keyName) {}
 
   record Summaries(List<PointInTimeSummary> summaries) {}
 

@@ -84,18 +84,23 @@ public final class PointInTimeService {
     transport.register(PointInTimeMessages.CLOSE, (_, request) -> closeParts(request));
   }
 
+  public PointInTimeUsage getUsage() {
+    return store.getUsage();
+  }
+
   public ViewSource getViewSource() {
     return store;
   }
 
   /** Creates a point in time that has every write that was acknowledged before this call. */
   public CompletableFuture<PointInTimeSummary> createPointInTime(
-      IndexTarget target, long keepAliveMillis) {
+      IndexTarget target, long keepAliveMillis, @Nullable String keyName) {
     return dispatcher.runRead(
         ReadMessages.DEFAULT_TIMEOUT,
         new PointInTimeCreation(
             target,
             keepAliveMillis,
+            keyName,
             environment,
             id -> broadcastClose(new Close(List.of(id), null))));
   }

@@ -54,17 +54,22 @@ final class PointInTimeStore implements ViewSource {
   @GuardedBy("this")
   private boolean isSweepScheduled;
 
+  @GuardedBy("this")
+  private RetentionMeter lastMeter = new RetentionMeter(0, 0);
+
   private final AtomicBoolean isMeasuringDisk = new AtomicBoolean();
   private volatile long diskLimitBytes = Long.MAX_VALUE;
 
   private static final class LocalPart {
     final Map<ShardTarget, ShardView> views = new LinkedHashMap<>();
     final long creationNanos;
+    final @Nullable String keyName;
     PointInTimeSummary summary;
     long accessNanos;
     byte[] definition = {};
 
-    LocalPart(PointInTimeSummary summary, long nowNanos) {
+    LocalPart(PointInTimeSummary summary, @Nullable String keyName, long nowNanos) {
+      this.keyName = keyName;
       this.summary = summary;
       creationNanos = nowNanos;
       accessNanos = nowNanos;
@@ -103,8 +108,10 @@ final class PointInTimeStore implements ViewSource {
       throw createMissingException(id);
     }
     checkCapacity(request);
+    checkShareOfKey(request);
     LocalPart part =
-        parts.computeIfAbsent(id, _ -> new LocalPart(request.summary(), getNowNanos()));
+        parts.computeIfAbsent(
+            id, _ -> new LocalPart(request.summary(), request.keyName(), getNowNanos()));
     int snapshotOrdinal = request.firstSnapshotOrdinal();
     for (ShardView view : views) {
       int ordinal = snapshotOrdinal++;
@@ -149,6 +156,10 @@ final class PointInTimeStore implements ViewSource {
     return definition;
   }
 
+  synchronized PointInTimeUsage getUsage() {
+    return lastMeter.createUsage(parts.size());
+  }
+
   synchronized List<PointInTimeSummary> listSummaries() {
     closeEndedParts();
     return parts.values().stream().map(part -> part.summary).toList();
@@ -185,6 +196,30 @@ final class PointInTimeStore implements ViewSource {
           .createException(
               "the mappings and settings of a node's points in time would take %d bytes, and the limit is %d bytes; delete some, or select fewer indices",
               definitionBytes + byteCount, limitBytes);
+    }
+  }
+
+  /** A key may hold only as much as stays free, so that it leaves room for the other keys. */
+  @GuardedBy("this")
+  private void checkShareOfKey(PointInTimeMessages.Retain request) {
+    String keyName = request.keyName();
+    if (keyName == null) {
+      return;
+    }
+    List<LocalPart> keyParts =
+        parts.values().stream()
+            .filter(
+                part ->
+                    keyName.equals(part.keyName)
+                        && !part.summary.id().equals(request.summary().id()))
+            .toList();
+    long keyBytes = keyParts.stream().mapToLong(part -> part.definition.length).sum();
+    if (keyParts.size() >= MAX_PART_COUNT - parts.size()
+        || keyBytes
+            > Math.max(0, definitionAccount.getLimitBytes() - definitionAccount.getUsedBytes())) {
+      throw ErrorType.BUSY.createException(
+          "the %d points in time of API key [%s] hold as much of a node's limit as is left for other keys; delete some, or use a shorter [keep_alive]",
+          keyParts.size(), keyName);
     }
   }
 
@@ -236,6 +271,7 @@ final class PointInTimeStore implements ViewSource {
     isSweepScheduled = false;
     closeEndedParts();
     if (parts.isEmpty()) {
+      lastMeter = new RetentionMeter(0, 0);
       diskLimitBytes = Long.MAX_VALUE;
       return;
     }
@@ -244,11 +280,11 @@ final class PointInTimeStore implements ViewSource {
     EngineSnapshot anySnapshot =
         parts.firstEntry().getValue().views.values().iterator().next().snapshot().engine();
     measureDisk(anySnapshot);
-    RetentionMeter meter =
+    lastMeter =
         new RetentionMeter(
             Math.min(anySnapshot.getRetentionLimitBytes(), getMaxRequestBytes()), diskLimitBytes);
     for (LocalPart part : List.copyOf(parts.values()).reversed()) {
-      closeForReason(part.summary.id(), meter.tryAddViews(List.copyOf(part.views.values())));
+      closeForReason(part.summary.id(), lastMeter.tryAddViews(List.copyOf(part.views.values())));
     }
   }
 

@@ -60,6 +60,10 @@ final class RetentionMeter {
     return null;
   }
 
+  PointInTimeUsage createUsage(int partCount) {
+    return new PointInTimeUsage(partCount, memoryBytes, diskBytes);
+  }
+
   private static String describeExcess(String resource, long byteCount, long limitBytes) {
     return "the data that writes and merges have replaced since its creation took %d bytes of a node's %s, where the limit is %d bytes"
         .formatted(byteCount, resource, limitBytes);

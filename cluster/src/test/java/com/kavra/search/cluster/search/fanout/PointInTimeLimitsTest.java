@@ -144,6 +144,18 @@ final class PointInTimeLimitsTest {
   }
 
   @Test
+  void oneApiKeyLeavesHalfOfTheLimitToOthers() {
+    for (int i = 0; i < 500; i++) {
+      cluster.simulator.waitFor(startCreationWithKey("export"));
+    }
+
+    assertThat(awaitOutcome(startCreationWithKey("export")))
+        .startsWith("429")
+        .contains("500 points in time of API key [export]");
+    assertThat(awaitOutcome(startCreationWithKey("shop"))).isEqualTo("200");
+  }
+
+  @Test
   void cancelledCreationKeepsNothing() {
     Hold retention =
         cluster.network.holdMessages(message -> message.typeName().equals("point_in_time.retain"));
@@ -159,7 +171,15 @@ final class PointInTimeLimitsTest {
   }
 
   private CompletableFuture<PointInTimeSummary> startCreation(Duration keepAlive) {
-    return coordinator.getPointsInTime().createPointInTime(() -> "listings", keepAlive.toMillis());
+    return coordinator
+        .getPointsInTime()
+        .createPointInTime(() -> "listings", keepAlive.toMillis(), null);
+  }
+
+  private CompletableFuture<PointInTimeSummary> startCreationWithKey(String keyName) {
+    return coordinator
+        .getPointsInTime()
+        .createPointInTime(() -> "listings", Duration.ofHours(1).toMillis(), keyName);
   }
 
   private PointInTimeId createPointInTime(Duration keepAlive) {

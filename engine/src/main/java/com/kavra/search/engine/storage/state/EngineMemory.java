@@ -324,8 +324,7 @@ public final class EngineMemory {
   /** Large writes that exceed the heap beside the engines take from them, so that writers flush. */
   private long computeLimitBesideLargeWrites(HeapAccount account) {
     long spareBytes = Math.max(heapBytes / 16, writableBytes - heap.engines.getMaxBytes());
-    return account.computeLimitBytes(
-        HeapAccount.Priority.WRITE, Math.max(0, heap.getReservedBytes() - spareBytes));
+    return account.computeLimitBytes(Math.max(0, heap.getReservedBytes() - spareBytes));
   }
 
   private long getColumnBytes() {

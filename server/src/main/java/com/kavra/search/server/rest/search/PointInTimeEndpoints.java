@@ -84,7 +84,9 @@ public final class PointInTimeEndpoints {
     return request
         .cancelOnDisconnect(
             service.createPointInTime(
-                IndexSelector.of(request), PointInTimeReference.parseKeepAliveMillis(keepAlive)))
+                IndexSelector.of(request),
+                PointInTimeReference.parseKeepAliveMillis(keepAlive),
+                request.findKeyName()))
         .thenApply(
             summary ->
                 RestResponse.ofJson(
