@@ -98,3 +98,21 @@ a large replica, explain most of the CPU, but not the rate. Three alternating lo
 
 Thread times count from the start of the process. In the last two rows the HTTP threads also rose, from 2.0 and 2.3 s to 4.1 and 5.6 s;
 the threads that prepare and apply writes did not.
+
+### The cause of the slower load
+
+We were wrong that the warm-up does not explain the rate: those loads were compared with 0.3.0 on another host. Here two clusters of 12 cores load 2M listings side by side,
+so both meet the same contention. Only the rows "with" run synthetic searches. Thread times are the sum of three nodes.
+
+| Thousand listings a second | Beside it | CPU of the load, s | JIT compilers, s |
+|---|---|---|---|
+| 740e0825: 48.6 | a302a010: 48.7 | 326, 337 | 51, 59 |
+| ca1cf60d: 49.6 | a302a010: 51.0 | 319, 327 | 53, 59 |
+| ca1cf60d: 49.4 | 5c128437: 47.7 | 307, 315 | 52, 56 |
+| 95ef31ed: 42.6 | 5c128437: 42.8 | 365, 366 | 57, 60 |
+| 04462d89: 54.0, 52.0 | 571fd0d0: 54.7, 52.0 | 295, 300; 319, 317 | 54, 54; 57, 56 |
+| 95ef31ed: 49.0 | **a302a010, with: 38.9** | 335, 468 | 55, 108 |
+| 740e0825: 40.8, on a machine that had just started | **a302a010, with: 36.4** | 379, 515 | 56, 111 |
+
+The write path has not become slower. The warm-up costs each node about 45 s of CPU, once: 18 in the compilers, 11 in search workers, 9 in HTTP and the transport.
+It ends after 10,000 searches or a minute, so a longer load should lose the same 6 to 10 s.
