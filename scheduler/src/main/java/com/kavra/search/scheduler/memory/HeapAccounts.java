@@ -171,6 +171,8 @@ public final class HeapAccounts {
   }
 
   /**
+   * Connects the search cache.
+   *
    * @param usedBytes is read under other locks, and must not block
    * @param limiter sets the heap that the cache may hold, and evicts down to it
    */
