@@ -1,5 +1,6 @@
 package com.kavra.search.acceptance.differential;
 
+import tools.jackson.databind.node.ArrayNode;
 import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.List;
@@ -95,7 +96,7 @@ final class ResponseComparator {
   static void removeMetadata(JsonNode node) {
     if (node instanceof ObjectNode object) {
       object.remove(List.of("_index", "_ignored", "meta", "_shard", "_node"));
-      if (object.remove("_explanation") instanceof ObjectNode explanation) {
+      if (object.get("matched_queries") instanceof ArrayNode names) { object.set("matched_queries", object.arrayNode().addAll(names.valueStream().sorted(Comparator.comparing(JsonNode::asString)).toList())); } if (object.remove("_explanation") instanceof ObjectNode explanation) {
         object.set("explained_score", explanation.get("value"));
       }
     }

@@ -91,7 +91,7 @@ public final class CompactSearch {
         /* rescore= */ null,
         /* explain= */ false,
         /* innerHits= */ List.of(),
-        HitFields.DEFAULT,
+        HitFields.DEFAULT, /* namedQueries= */ List.of(),
         /* isDerived= */ false);
   }
 

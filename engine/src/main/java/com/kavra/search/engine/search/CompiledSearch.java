@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.model.search.SortKey;
 import com.kavra.search.engine.search.aggregation.AggregationPlan;
 import com.kavra.search.engine.search.aggregation.FallbackFields;
 import com.kavra.search.engine.search.highlight.Highlighter;
@@ -39,7 +40,7 @@ public final class CompiledSearch {
   private final List<HitContent> contents;
   private final List<InnerHitsPlan> innerHits;
   private final @Nullable FieldMapping collapseField;
-  private final List<QueryPlan> rescoreQueries;
+  private final List<QueryPlan> rescoreQueries; private final NamedPlans namedQueries;
 
   /** {@code compiledQuery}, which refers to {@code weights}, replaces the query of the request. */
   CompiledSearch(
@@ -88,7 +89,7 @@ public final class CompiledSearch {
             : request.rescore().stages().stream()
                 .map(stage -> compiler.compileScoring(stage.query()))
                 .toList();
-    clauseCount = compiler.getClauseCount();
+    namedQueries = NamedPlans.compile(request.namedQueries(), compiler); clauseCount = compiler.getClauseCount();
   }
 
   /**
@@ -138,7 +139,8 @@ public final class CompiledSearch {
             ? (double) documentCount
             : estimator.estimateMatchCount(query);
     double cost = estimator.estimateLoadCost(query) + estimator.estimateLoadCost(postFilter);
-    boolean visitsAllMatches =
+    for (SortKey key : request.sort()) { cost += key instanceof SortKey.Script ? CostEstimator.SCRIPT_COST * matchCount : 0; }
+boolean visitsAllMatches =
         !aggregations.isEmpty()
             || request.trackTotalHitsUpTo() == SearchRequest.TRACK_ALL_HITS
             || request.trackScores();
@@ -166,8 +168,9 @@ public final class CompiledSearch {
 
   /** Returns whether {@link SnapshotSearcher#startHitDetails} must follow a fetch. */
   public boolean hasHitDetails() {
-    return request.explain() || !innerHits.isEmpty();
-  }
+    return request.explain() || !innerHits.isEmpty() || !namedQueries.plansByName().isEmpty(); }
+
+NamedPlans getNamedQueries() { return namedQueries; }
 
   List<InnerHitsPlan> getInnerHits() {
     return innerHits;

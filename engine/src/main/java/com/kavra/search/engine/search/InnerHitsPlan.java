@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search;
 
+import java.util.stream.Stream;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.sort.SortPlan;
@@ -11,7 +12,7 @@ import java.util.List;
 
 /** One {@code inner_hits} of a nested query, resolved against a mapping. Immutable. */
 record InnerHitsPlan(
-    String name, QueryPlan query, SortPlan sort, HitContent content, List<InnerHitsPlan> children) {
+    String name, QueryPlan query, SortPlan sort, HitContent content, NamedPlans namedQueries, List<InnerHitsPlan> children) {
   /**
    * Resolves the inner hits of {@code options}, whose hits are in the level of {@code compiler}.
    */
@@ -33,7 +34,7 @@ record InnerHitsPlan(
                 request.name(),
                 query,
                 sort,
-                HitContent.compile(request.options(), path, schema, query),
+                HitContent.compile(request.options(), path, schema, query), NamedPlans.compile(Stream.concat(request.namedQueries().stream(), request.options().namedQueries().stream()).toList(), inner),
                 compileAll(request.options(), schema, inner)));
       }
     }

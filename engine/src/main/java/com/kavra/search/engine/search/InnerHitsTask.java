@@ -25,7 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Adds their inner hits to fetched documents, from the snapshot of the search. */
+/** Adds their inner hits and matched queries to fetched documents, from the snapshot of the search. */
 final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
   private static final long RESULT_BYTES = 160;
 
@@ -34,7 +34,7 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
   private final CacheSession session;
   private final List<RankedHit> hits;
   private final List<FetchedDocument> documents;
-  private final Map<Integer, List<Selector>> selectorsByLeaf = new HashMap<>();
+  private final Map<Integer, HitDetails> detailsByLeaf = new HashMap<>();
   private int hitIndex;
 
   /** A plan in one leaf. */
@@ -43,8 +43,10 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
       Leaf leaf,
       ElementJoin join,
       Scorer scorer,
-      HitReader reader,
-      List<Selector> children) {}
+      HitReader reader, HitDetails details) {}
+
+/** What is added to the hits of one level in one leaf. */
+private record HitDetails(List<Selector> selectors, NamedPlans.Matchers namedQueries) {}
 
   InnerHitsTask(
       CompiledSearch search,
@@ -65,13 +67,11 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
     while (hitIndex < hits.size()) {
       long address = hits.get(hitIndex).address();
       if (search.getContent(address).level().equals(NestedLevels.ROOT)) {
-        List<Selector> selectors =
-            selectorsByLeaf.computeIfAbsent(
+        HitDetails details = detailsByLeaf.computeIfAbsent(
                 TopHits.getLeafIndex(address), leafIndex -> bindLeaf(leafIndex, scratch));
         documents.set(
             hitIndex,
-            addInnerHits(
-                selectors, TopHits.getDocument(address), documents.get(hitIndex), scratch));
+            addDetails(details, TopHits.getDocument(address), documents.get(hitIndex), scratch));
       }
       hitIndex++;
       if (slice.isExpired()) {
@@ -86,13 +86,13 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
     return documents;
   }
 
-  private List<Selector> bindLeaf(int leafIndex, Scratch scratch) {
+  private HitDetails bindLeaf(int leafIndex, Scratch scratch) {
     LeafContext context = session.openLeaf(leafIndex);
     context.resumeLoading(TimeSlice.PREEMPTIBLE, scratch);
-    return bindPlans(search.getInnerHits(), LeafBinder.createForHits(context, weights));
+    return bindPlans(search.getInnerHits(), search.getNamedQueries(), LeafBinder.createForHits(context, weights));
   }
 
-  private List<Selector> bindPlans(List<InnerHitsPlan> plans, LeafBinder parent) {
+  private HitDetails bindPlans(List<InnerHitsPlan> plans, NamedPlans namedQueries, LeafBinder parent) {
     List<Selector> selectors = new ArrayList<>();
     for (InnerHitsPlan plan : plans) {
       LeafBinder binder = parent.openLevel(plan.content().level());
@@ -106,17 +106,16 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
                   ? ConstantScorer.EMPTY
                   : binder.bindScorer(plan.query(), Matcher.ALL),
               new HitReader(plan.sort(), search.getIndexId(), 0, context),
-              bindPlans(plan.children(), binder)));
+              bindPlans(plan.children(), plan.namedQueries(), binder)));
     }
-    return selectors;
+    return new HitDetails(selectors, namedQueries.bindLeaf(parent));
   }
 
-  private static FetchedDocument addInnerHits(
-      List<Selector> selectors, int parent, FetchedDocument fetched, Scratch scratch) {
-    return fetched.withNestedContent(
+  private static FetchedDocument addDetails(HitDetails details, int parent, FetchedDocument fetched, Scratch scratch) {
+    return details.namedQueries().addMatchedQueries(fetched, parent, scratch).withNestedContent(
         new NestedContent(
             fetched.nested().element(),
-            selectors.stream().map(selector -> selectHits(selector, parent, scratch)).toList()));
+            details.selectors().stream().map(selector -> selectHits(selector, parent, scratch)).toList()));
   }
 
   private static NestedContent.InnerHits selectHits(
@@ -151,7 +150,7 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
       FetchedDocument document = plan.content().fetchDocument(selector.leaf(), element);
       CurrentTask.reserveMemory(document.estimateMemoryBytes());
       CurrentTask.pollPreemption();
-      pageDocuments.add(addInnerHits(selector.children(), element, document, scratch));
+      pageDocuments.add(addDetails(selector.details(), element, document, scratch));
     }
     return new NestedContent.InnerHits(
         plan.name(), (int) selection.getHitCount(), selection.getMaxScore(), page, pageDocuments);

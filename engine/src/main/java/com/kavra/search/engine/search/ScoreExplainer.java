@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.model.query.DocumentFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.Leaf;
@@ -128,14 +129,11 @@ final class ScoreExplainer {
     for (QueryPlan.FunctionPlan function : plan.functions()) {
       QueryPlan affected =
           new QueryPlan.Filtered(plan.query(), List.of(function.filter()), List.copyOf(exclusions));
-      ValueFunction input = function.definition().valueFunction();
+      
       children.add(
           addNode(
               new QueryPlan.Rescored(
-                  new QueryPlan.Constant(affected, 1),
-                  List.of(function),
-                  SearchQuery.FunctionScore.requireScore(SearchQuery.MATCH_ALL, 0)),
-              input == null ? "weight" : "weight times function of field " + input.field(),
+                  affected, List.of(function), SearchQuery.FunctionScore.replaceScore(SearchQuery.MATCH_ALL, function.definition(), null, 1)), describeFunction(function.definition()),
               List.of()));
       if (definition.scoreMode() == ScoreFunction.ScoreMode.FIRST) {
         exclusions.add(function.filter());
@@ -223,4 +221,10 @@ final class ScoreExplainer {
         };
     return key.field() + ":" + terms;
   }
+
+private static String describeFunction(ScoreFunction function) { ValueFunction input = function.valueFunction();
+return switch (function.documentFunction()) {
+case DocumentFunction.ScriptScore _ -> "weight times script score";
+case DocumentFunction.RandomScore _ -> "weight times random score";
+case null -> input == null ? "weight" : "weight times function of field " + input.field(); }; }
 }

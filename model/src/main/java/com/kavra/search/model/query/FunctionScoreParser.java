@@ -1,5 +1,6 @@
 package com.kavra.search.model.query;
 
+import com.kavra.search.model.script.ScriptRequest;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
@@ -29,7 +30,7 @@ final class FunctionScoreParser {
     SearchQuery query = SearchQuery.MATCH_ALL;
     List<ScoreFunction> functions = List.of();
     Float weight = null;
-    ValueFunction factor = null;
+    ScoreFunction factor = null;
     ScoreMode scoreMode = ScoreMode.MULTIPLY;
     BoostMode boostMode = BoostMode.MULTIPLY;
     float maxBoost = Float.MAX_VALUE;
@@ -40,20 +41,19 @@ final class FunctionScoreParser {
         case "query" -> query = queryParser.readQuery();
         case "functions" -> functions = cursor.readArray(this::readFunction);
         case "weight" -> weight = QueryParser.readNonNegativeFloat(cursor);
-        case "field_value_factor", "gauss", "exp", "linear" ->
-            factor = readValueFunction(key, factor);
+        case "field_value_factor", "gauss", "exp", "linear", "random_score", "script_score" -> factor = readFactor(key, factor);
         case "score_mode" -> scoreMode = cursor.readEnum(ScoreMode.values());
         case "boost_mode" -> boostMode = cursor.readEnum(BoostMode.values());
         case "max_boost" -> maxBoost = QueryParser.readNonNegativeFloat(cursor);
         case "min_score" -> minScore = cursor.readFloat();
-        default -> boost = QueryParser.readBoost(cursor, "function_score", key);
+        default -> boost = queryParser.readCommonOption("function_score", key, boost);
       }
     }
     if (weight != null || factor != null) {
       if (!functions.isEmpty()) {
         throw createError("[function_score] may have either [functions] or a single function");
       }
-      functions = List.of(new ScoreFunction(null, weight == null ? 1 : weight, factor));
+      functions = List.of(createFunction(null, weight, factor));
     }
     if (functions.size() > MAX_FUNCTION_COUNT) {
       throw createError(
@@ -76,7 +76,18 @@ final class FunctionScoreParser {
         boost);
   }
 
-  SearchQuery readBoosting() {
+  SearchQuery readScriptScore() {
+SearchQuery query = null; ScriptRequest script = null; Float minScore = null; float boost = 1;
+for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+switch (key) {
+case "query" -> query = queryParser.readQuery();
+case "script" -> script = ScriptRequest.read(cursor);
+case "min_score" -> minScore = cursor.readFloat();
+default -> boost = queryParser.readCommonOption("script_score", key, boost); } }
+DocumentFunction function = new DocumentFunction.ScriptScore(require(script, "script_score", "script"));
+return SearchQuery.FunctionScore.replaceScore(require(query, "script_score", "query"), new ScoreFunction(null, 1, null, function), minScore, boost); }
+
+SearchQuery readBoosting() {
     SearchQuery positive = null;
     SearchQuery negative = null;
     Float negativeBoost = null;
@@ -86,7 +97,7 @@ final class FunctionScoreParser {
         case "positive" -> positive = queryParser.readQuery();
         case "negative" -> negative = queryParser.readQuery();
         case "negative_boost" -> negativeBoost = QueryParser.readNonNegativeFloat(cursor);
-        default -> boost = QueryParser.readBoost(cursor, "boosting", key);
+        default -> boost = queryParser.readCommonOption("boosting", key, boost);
       }
     }
     ScoreFunction demotion =
@@ -118,7 +129,7 @@ final class FunctionScoreParser {
           }
           function = FeatureFunction.read(cursor, key);
         }
-        default -> boost = QueryParser.readBoost(cursor, "rank_feature", key);
+        default -> boost = queryParser.readCommonOption("rank_feature", key, boost);
       }
     }
     function =
@@ -138,29 +149,33 @@ final class FunctionScoreParser {
   private ScoreFunction readFunction() {
     SearchQuery filter = null;
     Float weight = null;
-    ValueFunction factor = null;
+    ScoreFunction factor = null;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "filter" -> filter = readFilter();
         case "weight" -> weight = QueryParser.readNonNegativeFloat(cursor);
-        case "field_value_factor", "gauss", "exp", "linear" ->
-            factor = readValueFunction(key, factor);
+        case "field_value_factor", "gauss", "exp", "linear", "random_score", "script_score" -> factor = readFactor(key, factor);
         default -> throw rejectField("functions", key);
       }
     }
     if (weight == null && factor == null) {
       throw createError("each entry of [functions] requires [weight] or a function");
     }
-    return new ScoreFunction(filter, weight == null ? 1 : weight, factor);
-  }
+    return createFunction(filter, weight, factor); }
 
-  private ValueFunction readValueFunction(String name, @Nullable ValueFunction previous) {
+private static ScoreFunction createFunction(@Nullable SearchQuery filter, @Nullable Float weight, @Nullable ScoreFunction factor) {
+return new ScoreFunction(filter, weight == null ? 1 : weight, factor == null ? null : factor.valueFunction(), factor == null ? null : factor.documentFunction()); }
+
+  /** Reads a function, without the filter and the weight beside it. */
+private ScoreFunction readFactor(String name, @Nullable ScoreFunction previous) {
     if (previous != null) {
       throw createError("[%s] is beside another function; give each an entry of [functions]", name);
     }
-    return name.equals("field_value_factor")
-        ? readFieldValueFactor()
-        : DecayFunction.read(cursor, name);
+    return switch (name) {
+case "random_score" -> new ScoreFunction(null, 1, null, DocumentFunction.RandomScore.read(cursor));
+case "script_score" -> new ScoreFunction(null, 1, null, DocumentFunction.ScriptScore.read(cursor));
+case "field_value_factor" -> new ScoreFunction(null, 1, readFieldValueFactor());
+default -> new ScoreFunction(null, 1, DecayFunction.read(cursor, name)); };
   }
 
   private FieldValueFactor readFieldValueFactor() {

@@ -23,7 +23,7 @@ final class GeoQueryParser {
   private static final Pattern WELL_KNOWN_BOX =
       Pattern.compile("(?i)BBOX\\s*+\\(([^,]*+),([^,]*+),([^,]*+),([^,)]*+)\\)");
 
-  private final JsonCursor cursor;
+  private final JsonCursor cursor; private final QueryParser queryParser;
   private final String type;
   private @Nullable String field;
   private boolean ignoresUnmapped;
@@ -33,7 +33,7 @@ final class GeoQueryParser {
   /** The edges of a box, by their names in a request. */
   private final Map<String, Double> edges = new HashMap<>();
 
-  GeoQueryParser(JsonCursor cursor, String type) {
+  GeoQueryParser(JsonCursor cursor, QueryParser queryParser, String type) { this.queryParser = queryParser;
     this.cursor = cursor;
     this.type = type;
   }
@@ -133,7 +133,7 @@ final class GeoQueryParser {
       case "ignore_unmapped" -> ignoresUnmapped = cursor.readBoolean();
       case "validation_method" ->
           normalizesPoints = cursor.readEnum(ValidationMethod.values()) == ValidationMethod.COERCE;
-      case "boost", "_name" -> boost = QueryParser.readBoost(cursor, type, key);
+      case "boost", "_name" -> boost = queryParser.readCommonOption(type, key, boost);
       default -> {
         return false;
       }

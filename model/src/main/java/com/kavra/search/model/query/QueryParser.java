@@ -1,5 +1,6 @@
 package com.kavra.search.model.query;
 
+import org.jspecify.annotations.Nullable;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
@@ -25,12 +26,17 @@ public final class QueryParser {
   /** The most clauses that a derived search adds to those of the client's search. */
   public static final int MAX_DERIVED_CLAUSE_COUNT = 16;
 
-  private static final int MAX_DERIVED_DEPTH = 2;
+  private static final int MAX_DERIVED_DEPTH = 2; private static final int MAX_MORE_LIKE_THIS_COUNT = 16;
 
   private final JsonCursor cursor;
   private final Consumer<WrappedQuery> wrapperHandler;
   private int clauseCount;
-  private int depth;
+  private int depth; private final List<MoreLikeThis.Clause> moreLikeThisClauses = new ArrayList<>();
+private final List<NamedQuery> namedQueries = new ArrayList<>();
+
+/** The {@code _name} of the innermost query that is being read. */
+private @Nullable String currentName;
+
 
   /** Those of the queries that were read, and that no enclosing {@code nested} query has taken. */
   private List<InnerHitsClause> innerHits = List.of();
@@ -59,12 +65,12 @@ public final class QueryParser {
     }
     countClause();
     byte[] wrappedJson = type.equals("wrapper") ? WrappedQuery.decodeBody(cursor) : null;
-    SearchQuery query = wrappedJson == null ? readBody(type) : SearchQuery.MATCH_ALL;
+    String outerName = currentName; currentName = null; SearchQuery query = wrappedJson == null ? readBody(type) : SearchQuery.MATCH_ALL; 
     String extraField = cursor.nextField();
     if (extraField != null) {
       throw createError("[%s] malformed query, unexpected field [%s] beside it", type, extraField);
     }
-    if (wrappedJson != null) {
+    if (currentName != null) { namedQueries.add(new NamedQuery(currentName, query)); } if (query instanceof SearchQuery.Similar(MoreLikeThis similar)) { addMoreLikeThis(new MoreLikeThis.Clause(similar, currentName, startOffset, cursor.getTokenOffset() + 1)); } currentName = outerName;if (wrappedJson != null) {
       wrapperHandler.accept(
           new WrappedQuery(startOffset, cursor.getTokenOffset() + 1, wrappedJson));
     }
@@ -79,13 +85,23 @@ public final class QueryParser {
     return clauses;
   }
 
-  /** Exempts the clauses that a derived search wraps around its original queries. */
+  public int getNamedQueryCount() { return namedQueries.size(); }
+
+/** Returns the named queries that were read, without the first {@code skippedCount}. */
+public List<NamedQuery> listNamedQueries(int skippedCount) { return List.copyOf(namedQueries.subList(skippedCount, namedQueries.size())); }
+
+/** Exempts the clauses that a derived search wraps around its original queries. */
   public void allowDerivedClauses() {
     clauseCount -= MAX_DERIVED_CLAUSE_COUNT;
     depth -= MAX_DERIVED_DEPTH;
   }
 
-  private void countClause() {
+  /** Returns the {@code more_like_this} queries that were read, in order. */
+public List<MoreLikeThis.Clause> listMoreLikeThisClauses() { return List.copyOf(moreLikeThisClauses); }
+
+private void addMoreLikeThis(MoreLikeThis.Clause clause) { if (moreLikeThisClauses.size() == MAX_MORE_LIKE_THIS_COUNT) { throw createError("a request may have at most %d [more_like_this] queries", MAX_MORE_LIKE_THIS_COUNT); } moreLikeThisClauses.add(clause); }
+
+private void countClause() {
     if (++clauseCount > MAX_CLAUSE_COUNT) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "a request may have at most %d query clauses", MAX_CLAUSE_COUNT);
@@ -99,18 +115,18 @@ public final class QueryParser {
   private SearchQuery readBody(String type) {
     return switch (type) {
       case "match", "match_phrase", "match_phrase_prefix", "match_bool_prefix", "fuzzy" ->
-          new TextQueryParser(cursor, type).readSingleFieldQuery();
-      case "multi_match" -> new TextQueryParser(cursor, type).readMultiMatch();
-      case "simple_query_string" -> new TextQueryParser(cursor, type).readSimpleQueryString();
-      case "query_string" -> new TextQueryParser(cursor, type).readQueryString();
+          new TextQueryParser(cursor, this, type).readSingleFieldQuery();
+      case "multi_match" -> new TextQueryParser(cursor, this, type).readMultiMatch();
+      case "simple_query_string" -> new TextQueryParser(cursor, this, type).readSimpleQueryString();
+      case "query_string" -> new TextQueryParser(cursor, this, type).readQueryString();
       case "term", "prefix", "wildcard", "regexp" ->
-          TermQueryParser.readSingleValueQuery(cursor, type);
-      case "terms" -> TermQueryParser.readTerms(cursor);
-      case "range" -> TermQueryParser.readRange(cursor);
-      case "geo_distance" -> new GeoQueryParser(cursor, type).readDistance();
-      case "geo_bounding_box" -> new GeoQueryParser(cursor, type).readBoundingBox();
-      case "exists" -> TermQueryParser.readExists(cursor);
-      case "ids" -> TermQueryParser.readIds(cursor);
+          TermQueryParser.readSingleValueQuery(cursor, this, type);
+      case "terms" -> TermQueryParser.readTerms(cursor, this);
+      case "range" -> TermQueryParser.readRange(cursor, this);
+      case "geo_distance" -> new GeoQueryParser(cursor, this, type).readDistance();
+      case "geo_bounding_box" -> new GeoQueryParser(cursor, this, type).readBoundingBox();
+      case "exists" -> TermQueryParser.readExists(cursor, this);
+      case "ids" -> TermQueryParser.readIds(cursor, this);
       case "match_all" -> new SearchQuery.MatchAll(readOnlyBoost(type));
       case "match_none" -> new SearchQuery.MatchNone(readOnlyBoost(type));
       case "bool" -> readBool();
@@ -118,7 +134,9 @@ public final class QueryParser {
       case "constant_score" -> readConstantScore();
       case "dis_max" -> readDisMax();
       case "rank_feature" -> new FunctionScoreParser(cursor, this).readRankFeature();
-      case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
+      case "script_score" -> new FunctionScoreParser(cursor, this).readScriptScore();
+case "more_like_this" -> new SearchQuery.Similar(new MoreLikeThisParser(cursor, this).readQuery());
+case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
       case "function_score" -> new FunctionScoreParser(cursor, this).readFunctionScore();
       default -> throw createError("unknown or unsupported query [%s]", type);
     };
@@ -127,7 +145,7 @@ public final class QueryParser {
   private float readOnlyBoost(String type) {
     float boost = 1;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-      boost = readBoost(cursor, type, key);
+      boost = readCommonOption(type, key, boost);
     }
     return boost;
   }
@@ -154,7 +172,7 @@ public final class QueryParser {
             minimumShouldMatch =
                 cursor.isNull() ? null : MinimumShouldMatch.parse(cursor.readString());
         case "adjust_pure_negative" -> cursor.readConstant("true");
-        default -> boost = readBoost(cursor, "bool", key);
+        default -> boost = readCommonOption("bool", key, boost);
       }
     }
     return new SearchQuery.Bool(must, filter, should, mustNot, minimumShouldMatch, boost);
@@ -165,7 +183,7 @@ public final class QueryParser {
   }
 
   private SearchQuery readNested() {
-    List<InnerHitsClause> siblings = new ArrayList<>(takeInnerHits());
+    List<InnerHitsClause> siblings = new ArrayList<>(takeInnerHits()); int outerNameCount = getNamedQueryCount();
     String path = null;
     SearchQuery query = null;
     NestedScoreMode scoreMode = NestedScoreMode.AVG;
@@ -179,7 +197,7 @@ public final class QueryParser {
         case "score_mode" -> scoreMode = cursor.readEnum(NestedScoreMode.values());
         case "ignore_unmapped" -> ignoresUnmapped = cursor.readBoolean();
         case "inner_hits" -> innerHitsJson = new String(cursor.readRawObject(), UTF_8);
-        default -> boost = readBoost(cursor, "nested", key);
+        default -> boost = readCommonOption("nested", key, boost);
       }
     }
     SearchQuery.Nested nested =
@@ -190,7 +208,7 @@ public final class QueryParser {
             ignoresUnmapped,
             boost);
     if (innerHitsJson != null) {
-      siblings.add(new InnerHitsClause(nested, innerHitsJson, innerHits));
+      siblings.add(new InnerHitsClause(nested, innerHitsJson, innerHits, listNamedQueries(outerNameCount)));
     }
     innerHits = siblings;
     return nested;
@@ -203,7 +221,7 @@ public final class QueryParser {
       if (key.equals("filter")) {
         filter = readQuery();
       } else {
-        boost = readBoost(cursor, "constant_score", key);
+        boost = readCommonOption("constant_score", key, boost);
       }
     }
     return new SearchQuery.ConstantScore(require(filter, "constant_score", "filter"), boost);
@@ -217,14 +235,14 @@ public final class QueryParser {
       switch (key) {
         case "queries" -> queries = readClauses();
         case "tie_breaker" -> tieBreaker = readTieBreaker(cursor);
-        default -> boost = readBoost(cursor, "dis_max", key);
+        default -> boost = readCommonOption("dis_max", key, boost);
       }
     }
     return new SearchQuery.DisMax(require(queries, "dis_max", "queries"), tieBreaker, boost);
   }
 
-  /** Reads the one option that every query type has, and rejects any other {@code key}. */
-  static float readBoost(JsonCursor cursor, String type, String key) {
+  /** Reads {@code boost} or {@code _name}, and rejects any other {@code key}. Returns the query's boost, which was {@code boost} before. */
+float readCommonOption(String type, String key, float boost) { if (key.equals("_name")) { currentName = cursor.readString(); return boost; }
     if (!key.equals("boost")) {
       throw rejectField(type, key);
     }

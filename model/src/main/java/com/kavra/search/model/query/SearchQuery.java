@@ -183,7 +183,10 @@ public sealed interface SearchQuery {
       float boost)
       implements SearchQuery {}
 
-  /** Gives every match of {@code filter} the score {@code boost}. */
+  /** A {@code more_like_this} query, which is replaced before a search is compiled. */
+record Similar(MoreLikeThis definition) implements SearchQuery { @Override public float boost() { return definition.boost(); } }
+
+/** Gives every match of {@code filter} the score {@code boost}. */
   record ConstantScore(SearchQuery filter, float boost) implements SearchQuery {}
 
   /** Scores by the best matching query, plus {@code tieBreaker} times the others. */
@@ -208,6 +211,10 @@ public sealed interface SearchQuery {
       boolean boostsResult,
       float boost)
       implements SearchQuery {
+/** Returns the matches of {@code query}, scored by {@code function} alone. */
+public static FunctionScore replaceScore(SearchQuery query, ScoreFunction function, @Nullable Float minScore, float boost) {
+return new FunctionScore(query, List.of(function), ScoreFunction.ScoreMode.MULTIPLY, ScoreFunction.BoostMode.REPLACE, Float.MAX_VALUE, minScore, /* boostsResult= */ true, boost); }
+
     /**
      * Returns the matches of {@code query} that score at least {@code minScore}, with their scores.
      */

@@ -4,7 +4,6 @@ import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.require;
 import static com.kavra.search.model.query.QueryParser.enterField;
 import static com.kavra.search.model.query.QueryParser.leaveField;
-import static com.kavra.search.model.query.QueryParser.readBoost;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
@@ -22,7 +21,7 @@ final class TermQueryParser {
   private TermQueryParser() {}
 
   /** Reads a {@code term}, {@code prefix}, {@code wildcard} or {@code regexp} query. */
-  static SearchQuery readSingleValueQuery(JsonCursor cursor, String type) {
+  static SearchQuery readSingleValueQuery(JsonCursor cursor, QueryParser queryParser, String type) {
     String field = enterField(cursor, type);
     Scalar value = null;
     boolean caseInsensitive = false;
@@ -41,7 +40,7 @@ final class TermQueryParser {
         } else if (key.equals("max_determinized_states") && type.equals("regexp")) {
           cursor.skipValue();
         } else {
-          boost = readBoost(cursor, type, key);
+          boost = queryParser.readCommonOption(type, key, boost);
         }
       }
     } else {
@@ -66,7 +65,7 @@ final class TermQueryParser {
     };
   }
 
-  static SearchQuery readTerms(JsonCursor cursor) {
+  static SearchQuery readTerms(JsonCursor cursor, QueryParser queryParser) {
     String field = null;
     List<Scalar> values = List.of();
     float boost = 1;
@@ -74,7 +73,7 @@ final class TermQueryParser {
       if (cursor.isObject()) {
         throw createError("[terms] does not support a terms lookup, found one for [%s]", key);
       } else if (!cursor.isArray()) {
-        boost = readBoost(cursor, "terms", key);
+        boost = queryParser.readCommonOption("terms", key, boost);
       } else if (field != null) {
         throw QueryParser.rejectSecondField("terms", field, key);
       } else {
@@ -85,14 +84,14 @@ final class TermQueryParser {
     return new SearchQuery.Terms(require(field, "terms", "a field with an array"), values, boost);
   }
 
-  static SearchQuery readIds(JsonCursor cursor) {
+  static SearchQuery readIds(JsonCursor cursor, QueryParser queryParser) {
     List<String> ids = List.of();
     float boost = 1;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (key.equals("values")) {
         ids = checkValueCount("ids", cursor.readList(cursor::readString));
       } else {
-        boost = readBoost(cursor, "ids", key);
+        boost = queryParser.readCommonOption("ids", key, boost);
       }
     }
     return new SearchQuery.Ids(ids, boost);
@@ -106,20 +105,20 @@ final class TermQueryParser {
     return values;
   }
 
-  static SearchQuery readExists(JsonCursor cursor) {
+  static SearchQuery readExists(JsonCursor cursor, QueryParser queryParser) {
     String field = null;
     float boost = 1;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (key.equals("field")) {
         field = QueryParser.checkSearchable("exists", cursor.readString());
       } else {
-        boost = readBoost(cursor, "exists", key);
+        boost = queryParser.readCommonOption("exists", key, boost);
       }
     }
     return new SearchQuery.Exists(require(field, "exists", "field"), boost);
   }
 
-  static SearchQuery readRange(JsonCursor cursor) {
+  static SearchQuery readRange(JsonCursor cursor, QueryParser queryParser) {
     String field = enterField(cursor, "range");
     Scalar lower = null;
     Scalar upper = null;
@@ -143,7 +142,7 @@ final class TermQueryParser {
         case "include_upper" -> includeUpper = cursor.readBoolean();
         case "format" -> format = cursor.readString();
         case "relation" -> cursor.readConstant("intersects");
-        default -> boost = readBoost(cursor, "range", key);
+        default -> boost = queryParser.readCommonOption("range", key, boost);
       }
     }
     leaveField(cursor, "range", field);

@@ -46,7 +46,7 @@ final class TextQueryParser {
                   SYNTAX_OPTIONS
                       + "default_field type tie_breaker phrase_slop fuzziness allow_leading_wildcard enable_position_increments escape max_determinized_states"));
 
-  private final JsonCursor cursor;
+  private final JsonCursor cursor; private final QueryParser queryParser;
   private final String type;
 
   private @Nullable String text;
@@ -70,7 +70,7 @@ final class TextQueryParser {
   private boolean hasFieldList;
   private String quoteFieldSuffix = "";
 
-  TextQueryParser(JsonCursor cursor, String type) {
+  TextQueryParser(JsonCursor cursor, QueryParser queryParser, String type) { this.queryParser = queryParser;
     this.cursor = cursor;
     this.type = type;
   }
@@ -195,13 +195,13 @@ final class TextQueryParser {
         case "lenient" -> lenient = cursor.readBoolean();
         case "zero_terms_query" -> zeroTermsMatchAll = cursor.readChoice("none", "all");
         case "auto_generate_synonyms_phrase_query" -> synonymPhrases = cursor.readBoolean();
-        default -> boost = QueryParser.readBoost(cursor, type, key);
+        default -> boost = queryParser.readCommonOption(type, key, boost);
       }
     }
   }
 
   private static Set<String> splitNames(String names) {
-    return Set.copyOf(Splitter.on(' ').omitEmptyStrings().splitToList("boost " + names));
+    return Set.copyOf(Splitter.on(' ').omitEmptyStrings().splitToList("boost _name " + names));
   }
 
   private BoostedField readBoostedField() {

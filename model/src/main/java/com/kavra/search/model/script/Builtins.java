@@ -44,7 +44,7 @@ final class Builtins {
         call -> ScriptValues.formatValue(call.getReceiver(), call.meter()));
     NumberFunctions.addFunctions(this);
     CollectionFunctions.addFunctions(this);
-    StringFunctions.addFunctions(this);
+    StringFunctions.addFunctions(this); DocumentValues.addFunctions(this);
   }
 
   static @Nullable Builtin findFunction(String signature) {

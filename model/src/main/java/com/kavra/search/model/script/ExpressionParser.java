@@ -227,7 +227,7 @@ final class ExpressionParser {
       name += "." + tokens.takeToken().text();
       tokens.skipRequired("]");
     }
-    if (tokens.peekToken(0).hasText("(") && !name.equals(token.text())) {
+    if (tokens.peekToken(0).hasText("(")) {
       return builder.createCall(Opcode.CALL, token, name, null, parseArguments());
     }
     Object constant = Builtins.CONSTANTS.get(name);

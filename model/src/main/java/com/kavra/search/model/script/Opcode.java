@@ -61,4 +61,8 @@ enum Opcode {
   static Opcode fromOrdinal(int ordinal) {
     return VALUES[ordinal];
   }
+
+boolean isAssignment() { return this == ASSIGN || this == COMPOUND_ASSIGN || this == POSTFIX_ASSIGN; }
+
+boolean isComparison() { return compareTo(EQUAL) >= 0 && compareTo(GREATER_OR_EQUAL) <= 0; }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.model.script;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.codec.BinaryReader;
@@ -13,11 +14,20 @@ import org.jspecify.annotations.Nullable;
  * @param offset the index in the script's source, for error messages
  */
 record ScriptNode(Opcode opcode, int offset, @Nullable Object operand, List<ScriptNode> children) {
-  ScriptNode getChild(int index) {
+  static ScriptNode createConstant(@Nullable Object value) { return new ScriptNode(Opcode.CONSTANT, 0, value, List.of()); }
+
+ScriptNode getChild(int index) {
     return children.get(index);
   }
 
-  int getIntOperand() {
+  ScriptNode withChildren(List<ScriptNode> newChildren) { return new ScriptNode(opcode, offset, operand, newChildren); }
+
+/** Returns whether this node or a descendant satisfies {@code predicate}. */
+boolean containsNode(Predicate<ScriptNode> predicate) { return predicate.test(this) || children.stream().anyMatch(child -> child.containsNode(predicate)); }
+
+boolean isVariable(int slot) { return opcode == Opcode.VARIABLE && getIntOperand() == slot; }
+
+int getIntOperand() {
     return (Integer) requireNonNull(operand);
   }
 

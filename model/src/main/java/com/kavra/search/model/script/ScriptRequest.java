@@ -1,5 +1,6 @@
 package com.kavra.search.model.script;
 
+import java.util.Arrays;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.JsonCursor;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param encodedParams the {@code params} object in the form that the log stores
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+@SuppressWarnings("ArrayRecordComponent") // Compared by content.
 public record ScriptRequest(String source, byte[] encodedParams) {
   /** Reads a string, or an object with {@code source}, {@code params} and {@code lang}. */
   public static ScriptRequest read(JsonCursor cursor) {
@@ -40,4 +41,8 @@ public record ScriptRequest(String source, byte[] encodedParams) {
     ValueCodec.writeValue(writer, params);
     return new ScriptRequest(source, writer.toByteArray());
   }
+
+@Override public boolean equals(@Nullable Object other) { return other instanceof ScriptRequest request && source.equals(request.source) && Arrays.equals(encodedParams, request.encodedParams); }
+
+@Override public int hashCode() { return 31 * source.hashCode() + Arrays.hashCode(encodedParams); }
 }

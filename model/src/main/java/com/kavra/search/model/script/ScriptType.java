@@ -1,5 +1,6 @@
 package com.kavra.search.model.script;
 
+import java.time.Instant;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
@@ -22,7 +23,9 @@ enum ScriptType {
   MAP("Map"),
   /** Only after {@code instanceof}. */
   NUMBER("Number"),
-  NULL("null");
+  NULL("null"),
+/** A value of a date field, which only a search script can read. */
+DATE("ZonedDateTime");
 
   static final ImmutableMap<String, ScriptType> DECLARABLE_TYPES =
       ImmutableMap.<String, ScriptType>builder()
@@ -66,7 +69,7 @@ enum ScriptType {
       case String _ -> STRING;
       case Boolean _ -> BOOLEAN;
       case List<?> _ -> LIST;
-      case Map<?, ?> _ -> MAP;
+      case Map<?, ?> _ -> MAP; case Instant _ -> DATE;
       default -> NUMBER;
     };
   }

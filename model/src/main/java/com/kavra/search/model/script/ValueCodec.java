@@ -38,7 +38,7 @@ final class ValueCodec {
   /** Returns new lists and maps, which a script may change. */
   static @Nullable Object readValue(BinaryReader reader) {
     return switch (ScriptType.fromOrdinal(reader.readByte())) {
-      case NULL, DEF -> null;
+      case NULL, DEF, DATE -> null;
       case INT -> (int) reader.readSignedVarLong();
       case LONG -> reader.readSignedVarLong();
       case FLOAT -> reader.readFloat();

@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.query.NamedQuery;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param options their number, order and content, and their own inner hits
  */
-public record InnerHitsRequest(String name, SearchQuery.Nested query, SearchRequest options) {
+public record InnerHitsRequest(String name, SearchQuery.Nested query, SearchRequest options, List<NamedQuery> namedQueries) {
   private static final int MAX_COUNT = 16;
 
   /** Parses the options of {@code clauses}, or throws a 400. */
@@ -34,7 +35,7 @@ public record InnerHitsRequest(String name, SearchQuery.Nested query, SearchRequ
       String name = removeName(options, clause.query().path(), requests.keySet());
       requests.put(
           name,
-          new InnerHitsRequest(name, clause.query(), parseOptions(options, clause.children())));
+          new InnerHitsRequest(name, clause.query(), parseOptions(options, clause.children()), clause.namedQueries()));
     }
     return List.copyOf(requests.values());
   }

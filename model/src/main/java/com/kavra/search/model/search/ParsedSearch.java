@@ -1,5 +1,8 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.query.MoreLikeThis;
+import com.kavra.search.model.query.WrappedQuery;
+import com.google.common.collect.Streams;
 import com.kavra.search.model.codec.Json;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +24,7 @@ public record ParsedSearch(
     Map<Aggregation, byte[]> aggregationMetadata,
     boolean isProfiled,
     List<Suggestion> suggestions,
-    @Nullable PointInTimeReference pointInTime) {
+    @Nullable PointInTimeReference pointInTime, List<MoreLikeThis.Clause> moreLikeThisClauses) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
     return SearchRequestParser.parseSearch(json, /* isDerived= */ false);
@@ -33,4 +36,9 @@ public record ParsedSearch(
     return SearchRequestParser.parseSearch(
         Json.MAPPER.writeValueAsBytes(marked.setAll(body)), /* isDerived= */ true);
   }
+
+/** Returns this search with {@code queries} in place of its {@link #moreLikeThisClauses}. */
+public ParsedSearch replaceMoreLikeThis(List<ObjectNode> queries) {
+List<WrappedQuery> replacements = Streams.zip(moreLikeThisClauses.stream(), queries.stream(), (clause, query) -> new WrappedQuery(clause.startOffset(), clause.endOffset(), Json.MAPPER.writeValueAsBytes(query))).toList();
+return SearchRequestParser.parseSearch(WrappedQuery.unwrapQueries(json, replacements), request.isDerived()); }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.query.NamedQuery;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.query.Scalar;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param explain whether hits carry {@code _explanation}
  * @param timeout replaces the default deadline; the search fails when it passes
  * @param innerHits those of the nested queries in {@code query} and {@code postFilter}
+ * @param namedQueries in the order of the request; one in an aggregation or a sort matches nothing
  * @param isDerived whether a node built it from a client's search, so that it may have more clauses
  */
 public record SearchRequest(
@@ -46,7 +48,7 @@ public record SearchRequest(
     @Nullable Rescore rescore,
     boolean explain,
     List<InnerHitsRequest> innerHits,
-    HitFields fields,
+    HitFields fields, List<NamedQuery> namedQueries,
     boolean isDerived) {
   /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
   public static final int MAX_RESULT_WINDOW = 250_000;
@@ -92,7 +94,7 @@ public record SearchRequest(
         null,
         false,
         List.of(),
-        HitFields.DEFAULT,
+        HitFields.DEFAULT, List.of(),
         false);
   }
 }

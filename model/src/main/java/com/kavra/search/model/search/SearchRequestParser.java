@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.query.NamedQuery;
 import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import static com.kavra.search.model.ErrorType.TOO_LARGE;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
@@ -36,7 +37,7 @@ public final class SearchRequestParser {
   private static final byte[] DERIVED_PREFIX = ("{\"" + DERIVED_KEY + "\":true").getBytes(UTF_8);
   private static final int MAX_WRAPPER_DEPTH = 4;
   private static final int DEFAULT_INNER_SIZE = 3;
-  private static final int MAX_INNER_WINDOW = 100;
+  private static final int MAX_INNER_WINDOW = 100; private static final Set<String> HIT_QUERY_KEYS = Set.of("query", "post_filter", "rescore");
   private static final Set<String> HIT_OPTIONS =
       Set.of(
           "from",
@@ -77,7 +78,7 @@ public final class SearchRequestParser {
   private List<Rescore.Stage> rescoreStages = List.of();
   private boolean explain;
   private @Nullable PointInTimeReference pointInTime;
-  private boolean isDerived;
+  private boolean isDerived; private final List<NamedQuery> namedQueries = new ArrayList<>();
   private final List<InnerHitsClause> innerHits = new ArrayList<>();
 
   private SearchRequestParser(JsonCursor cursor, QueryParser queryParser) {
@@ -115,7 +116,7 @@ public final class SearchRequestParser {
               parser.aggregationMetadata,
               parser.isProfiled,
               parser.suggestions,
-              parser.pointInTime);
+              parser.pointInTime, parser.queryParser.listMoreLikeThisClauses());
         };
     ParsedSearch search =
         isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);
@@ -198,11 +199,14 @@ public final class SearchRequestParser {
         rescore,
         explain,
         InnerHitsRequest.parseAll(innerHits),
-        fields,
-        isDerived);
+        fields, List.copyOf(namedQueries), isDerived);
   }
 
-  private void readField(String key) {
+  private void readField(String key) { int previousNameCount = queryParser.getNamedQueryCount(); readValue(key);
+for (NamedQuery named : queryParser.listNamedQueries(previousNameCount)) {
+namedQueries.add(HIT_QUERY_KEYS.contains(key) ? named : new NamedQuery(named.name(), new SearchQuery.MatchNone(1))); } }
+
+private void readValue(String key) {
     switch (key) {
       case "query" -> query = readQueryOfHits();
       case "post_filter" -> postFilter = readQueryOfHits();

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -117,18 +118,12 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
       ReadScope scope, ClusterMap map, List<IndexMetadata> metadata) {
     requestedTarget.indexScope().checkIndices(requestedTarget.expression(), metadata);
     resolvedIndices = metadata;
-    return service
-        .getCompiler()
-        .compileSearch(scope, target, search, metadata, nowMillis)
+    return compileSearch(scope, map, metadata)
         .thenCompose(
             compiled -> {
               List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(compiled.size());
               for (int i = 0; i < compiled.size(); i++) {
-                ReadPlan plan =
-                    pointInTime != null && target instanceof PointInTimeDefinition definition
-                        ? definition.createPlan(i, pointInTime)
-                        : service.getDispatcher().getPlan(map, metadata.get(i));
-                pending.add(prepareIndex(scope, plan, compiled.get(i)));
+                pending.add(prepareIndex(scope, getPlan(map, metadata, i), compiled.get(i)));
               }
               return Futures.collectUntilFailure(pending);
             })
@@ -137,7 +132,15 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                 admitSearch(scope, indices).thenCompose(_ -> searchIndices(scope, map, indices)));
   }
 
-  private CompletableFuture<SearchedIndex> prepareIndex(
+  private CompletableFuture<List<SearchCompiler.IndexSearch>> compileSearch(ReadScope scope, ClusterMap map, List<IndexMetadata> metadata) {
+SearchCompiler compiler = service.getCompiler();
+if (search.moreLikeThisClauses().isEmpty()) { return compiler.compileSearch(scope, target, search, _ -> search, metadata, nowMillis); }
+List<ReadPlan> plans = IntStream.range(0, metadata.size()).mapToObj(i -> getPlan(map, metadata, i)).toList();
+return new MoreLikeThisPhase(service, scope, search, plans).rewriteSearch(requestedTarget).thenCompose(searches -> compiler.compileSearch(scope, target, search, searches::get, metadata, nowMillis)); }
+
+private ReadPlan getPlan(ClusterMap map, List<IndexMetadata> metadata, int position) { return pointInTime != null && target instanceof PointInTimeDefinition definition ? definition.createPlan(position, pointInTime) : service.getDispatcher().getPlan(map, metadata.get(position)); }
+
+private CompletableFuture<SearchedIndex> prepareIndex(
       ReadScope scope, ReadPlan plan, SearchCompiler.IndexSearch indexSearch) {
     CompiledSearch compiled = indexSearch.compiled();
     IndexMetadata index = plan.index();

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -57,17 +58,16 @@ final class SearchCompiler {
     slowIndices = new FloodDetector(/* workerCount= */ 1, clock.getMonotonicNanos());
   }
 
-  /** Returns {@code search} compiled for each of {@code indices}. */
+  /** Returns {@code search} compiled for each of {@code indices}. {@code indexSearches} gives its form for each position in that list. */
   CompletableFuture<List<IndexSearch>> compileSearch(
       ReadScope scope,
       IndexTarget target,
-      ParsedSearch search,
-      List<IndexMetadata> indices,
+      ParsedSearch search, IntFunction<ParsedSearch> indexSearches, List<IndexMetadata> indices,
       long nowMillis) {
     int shape = indices.isEmpty() ? 0 : indices.getFirst().id().hashCode();
     long startNanos = clock.getMonotonicNanos();
     Supplier<List<IndexSearch>> step =
-        () -> compileForEachIndex(scope, target, search, indices, nowMillis);
+        () -> compileForEachIndex(scope, target, search, indexSearches, indices, nowMillis);
     CompletableFuture<Void> pendingBuild = startAnalyzerBuilds(indices);
     if (pendingBuild != null) {
       return scope.submitTaskAfter(pendingBuild, ResumableTask.fromStep(step));
@@ -124,8 +124,7 @@ final class SearchCompiler {
   private static List<IndexSearch> compileForEachIndex(
       ReadScope scope,
       IndexTarget target,
-      ParsedSearch search,
-      List<IndexMetadata> indices,
+      ParsedSearch search, IntFunction<ParsedSearch> indexSearches, List<IndexMetadata> indices,
       long nowMillis) {
     List<IndexSearch> searches = new ArrayList<>(indices.size());
     FallbackFields fallbackFields =
@@ -135,7 +134,7 @@ final class SearchCompiler {
       CurrentTask.pollPreemption();
       String aliasFilter = target.findAliasFilter(index);
       ParsedSearch rewritten =
-          IndexSearchRewriter.rewriteSearch(search, index.settings(), aliasFilter);
+          IndexSearchRewriter.rewriteSearch(indexSearches.apply(searches.size()), index.settings(), aliasFilter);
       CompiledSearch compiled =
           CompiledSearch.compile(
               rewritten.request(), index.id(), index.schema(), fallbackFields, nowMillis);

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.plan;
 
+import com.kavra.search.engine.search.script.ScriptFunction;
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermExpression;
@@ -11,6 +12,9 @@ import java.util.List;
  * scheduler demotes a search that overruns, so an estimate need only be of the right order.
  */
 public final class CostEstimator {
+/** The cost of evaluating a script for one document. */
+public static final double SCRIPT_COST = 8;
+
   /** The assumed share of documents that have a term for which there are no statistics. */
   private static final double UNKNOWN_TERM_SHARE = 0.01;
 
@@ -74,7 +78,7 @@ public final class CostEstimator {
       case QueryPlan.InIds ids -> LOOKUP_COST * ids.ids().size();
       case QueryPlan.InValues values -> LOOKUP_COST * values.sortedValues().length;
       case QueryPlan.Rescored rescored ->
-          4 * estimateMatchCount(plan) + estimateLoadCost(rescored.query());
+          (4 + SCRIPT_COST * countScripts(rescored)) * estimateMatchCount(plan) + estimateLoadCost(rescored.query());
       case QueryPlan.Sum sum -> sumLoadCosts(sum.required()) + sumLoadCosts(sum.optional());
       case QueryPlan.Filtered filtered ->
           estimateLoadCost(filtered.query())
@@ -155,4 +159,6 @@ public final class CostEstimator {
           32 * Math.pow(0.125, globs.size() == 1 ? globs.getFirst().getLiteralPrefix().length : 0);
     };
   }
+
+private static int countScripts(QueryPlan.Rescored plan) { return (int) plan.functions().stream().filter(function -> function.computed() instanceof ScriptFunction).count(); }
 }

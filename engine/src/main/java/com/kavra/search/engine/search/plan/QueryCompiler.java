@@ -1,5 +1,9 @@
 package com.kavra.search.engine.search.plan;
 
+import com.kavra.search.model.query.MoreLikeThis;
+import java.util.Objects;
+import com.kavra.search.engine.search.script.ComputedFunction;
+import com.kavra.search.model.query.DocumentFunction;
 import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.model.ErrorType;
@@ -174,7 +178,8 @@ public final class QueryCompiler {
                   "prefix", field, prefix, text -> Glob.fromLiteral(text, true, ignoresCase)));
       case SearchQuery.Wildcard wildcard -> boost.scoreConstantly(values.compileWildcard(wildcard));
       case SearchQuery.Nested nested -> compileNested(nested, boost);
-      case SearchQuery.Bool bool -> compileBool(bool, boost);
+      case SearchQuery.Similar _ -> throw ErrorType.INVALID_QUERY.createException("[more_like_this] is not supported in this part of a request");
+case SearchQuery.Bool bool -> compileBool(bool, boost);
       case SearchQuery.ConstantScore constant ->
           boost.scoreConstantly(compileFilter(constant.filter()));
       case SearchQuery.DisMax disMax ->
@@ -288,7 +293,7 @@ public final class QueryCompiler {
     }
     // As in OpenSearch, the boost applies to the inner query, before the functions.
     Boost innerBoost = new Boost(/* isScoring= */ true, boost.factor());
-    QueryPlan inner = compile(query.query(), innerBoost);
+    QueryPlan inner = ignoresQueryScore(query, functions) ? new QueryPlan.Filtered(new QueryPlan.All(), List.of(compile(query.query(), innerBoost.withoutScoring())), List.of()) : compile(query.query(), innerBoost);
     if (!functions.isEmpty()) {
       return new QueryPlan.Rescored(inner, functions, query);
     }
@@ -301,10 +306,15 @@ public final class QueryCompiler {
             SearchQuery.FunctionScore.requireScore(query.query(), query.minScore()));
   }
 
-  private QueryPlan.FunctionPlan compileFunction(ScoreFunction function, QueryPlan filter) {
+  /** A query without a computed function keeps its statistics keys, which older releases expect. */
+private static boolean ignoresQueryScore(SearchQuery.FunctionScore query, List<QueryPlan.FunctionPlan> functions) {
+List<ComputedFunction> computed = functions.stream().map(QueryPlan.FunctionPlan::computed).filter(Objects::nonNull).toList();
+return query.boostMode() == ScoreFunction.BoostMode.REPLACE && !computed.isEmpty() && computed.stream().noneMatch(ComputedFunction::readsScore); }
+
+private QueryPlan.FunctionPlan compileFunction(ScoreFunction function, QueryPlan filter) {
     ValueFunction input = function.valueFunction();
     if (input == null) {
-      return new QueryPlan.FunctionPlan(function, filter, null, -1);
+      DocumentFunction computed = function.documentFunction(); return new QueryPlan.FunctionPlan(function, filter, null, -1, computed == null ? null : ComputedFunction.compile(computed, schema, nowMillis));
     }
     FieldMapping field = mapping.findField(input.field());
     boolean isFeature = input instanceof FeatureFunction;
@@ -327,6 +337,6 @@ public final class QueryCompiler {
       input = feature.withField(field.name(), field.options().hasNegativeImpact());
       meanIndex = feature.needsDefaultPivot() ? weights.addFeatureMean(field) : -1;
     }
-    return new QueryPlan.FunctionPlan(function.withValueFunction(input), filter, field, meanIndex);
+    return new QueryPlan.FunctionPlan(function.withValueFunction(input), filter, field, meanIndex, null);
   }
 }

@@ -24,8 +24,10 @@ public record FetchedDocument(
     byte @Nullable [] source,
     Map<String, List<String>> highlights,
     List<Explanation> explanations,
-    NestedContent nested,
-    byte @Nullable [] fields) {
+    NestedContent nested, byte @Nullable [] fields, List<String> matchedQueries) {
+// Flags in one byte, which was a boolean for the fields in feature version 3.
+private static final int HAS_FIELDS = 1; private static final int HAS_MATCHED_QUERIES = 2;
+
   private static final long OBJECT_BYTES = 96;
 
   public static final Codec<FetchedDocument> CODEC =
@@ -37,25 +39,30 @@ public record FetchedDocument(
       long seqNo,
       byte @Nullable [] source,
       Map<String, List<String>> highlights) {
-    this(id, version, seqNo, source, highlights, List.of(), NestedContent.NONE, null);
+    this(id, version, seqNo, source, highlights, List.of(), NestedContent.NONE, null, List.of());
   }
 
   public FetchedDocument withExplanations(List<Explanation> newExplanations) {
     return new FetchedDocument(
-        id, version, seqNo, source, highlights, newExplanations, nested, fields);
+        id, version, seqNo, source, highlights, newExplanations, nested, fields, matchedQueries);
   }
 
   public FetchedDocument withNestedContent(NestedContent content) {
     return new FetchedDocument(
-        id, version, seqNo, source, highlights, explanations, content, fields);
+        id, version, seqNo, source, highlights, explanations, content, fields, matchedQueries);
   }
 
   public FetchedDocument withFields(byte @Nullable [] newFields) {
     return new FetchedDocument(
-        id, version, seqNo, source, highlights, explanations, nested, newFields);
+        id, version, seqNo, source, highlights, explanations, nested, newFields, matchedQueries);
   }
 
-  /** Returns about how much memory the document holds, and adds to a response. */
+  public FetchedDocument withMatchedQueries(List<String> names) { return new FetchedDocument(id, version, seqNo, source, highlights, explanations, nested, fields, names); }
+
+/** Returns what one of {@code matchedQueries} adds to {@link #estimateMemoryBytes}. */
+public static long estimateNameBytes(String name) { return OBJECT_BYTES / 2 + name.length(); }
+
+/** Returns about how much memory the document holds, and adds to a response. */
   public long estimateMemoryBytes() {
     long byteCount = OBJECT_BYTES + id.length() + (source == null ? 0 : source.length);
     if (!highlights.isEmpty()) {
@@ -69,7 +76,7 @@ public record FetchedDocument(
     for (int i = 0; i < explanations.size(); i++) {
       byteCount += explanations.get(i).estimateMemoryBytes();
     }
-    return byteCount + nested.estimateMemoryBytes() + (fields == null ? 0 : fields.length);
+    for (int i = 0; i < matchedQueries.size(); i++) { byteCount += estimateNameBytes(matchedQueries.get(i)); } return byteCount + nested.estimateMemoryBytes() + (fields == null ? 0 : fields.length);
   }
 
   private static void write(BinaryWriter writer, FetchedDocument document) {
@@ -84,7 +91,10 @@ public record FetchedDocument(
             writer.writeString(field).writeList(fragments, BinaryWriter::writeString));
     writer.writeList(document.explanations, Explanation::write);
     document.nested.writeTo(writer);
-    writer.writeNullable(document.fields, BinaryWriter::writeByteArray);
+    boolean hasNames = !document.matchedQueries.isEmpty();
+writer.writeByte((document.fields == null ? 0 : HAS_FIELDS) | (hasNames ? HAS_MATCHED_QUERIES : 0));
+if (document.fields != null) { writer.writeByteArray(document.fields); }
+if (hasNames) { writer.writeList(document.matchedQueries, BinaryWriter::writeString); }
   }
 
   private static FetchedDocument read(BinaryReader reader) {
@@ -97,14 +107,7 @@ public record FetchedDocument(
     for (int i = 0; i < fieldCount; i++) {
       highlights.put(reader.readString(), reader.readList(BinaryReader::readString));
     }
-    return new FetchedDocument(
-        id,
-        version,
-        seqNo,
-        source,
-        highlights,
-        reader.readList(Explanation::read),
-        NestedContent.readFrom(reader),
-        reader.readNullable(BinaryReader::readByteArray));
+    List<Explanation> explanations = reader.readList(Explanation::read); NestedContent nested = NestedContent.readFrom(reader); int flags = reader.readByte();
+return new FetchedDocument(id, version, seqNo, source, highlights, explanations, nested, (flags & HAS_FIELDS) == 0 ? null : reader.readByteArray(), (flags & HAS_MATCHED_QUERIES) == 0 ? List.of() : reader.readList(BinaryReader::readString));
   }
 }

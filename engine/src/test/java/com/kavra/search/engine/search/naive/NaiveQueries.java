@@ -1,5 +1,11 @@
 package com.kavra.search.engine.search.naive;
 
+import com.kavra.search.model.query.DocumentFunction;
+import java.nio.ByteOrder;
+import com.kavra.search.model.DocumentIds;
+import com.kavra.search.model.query.MoreLikeThis;
+import java.nio.ByteBuffer;
+import com.kavra.search.model.script.ScriptRequest;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.BoostedField;
@@ -55,7 +61,7 @@ final class NaiveQueries {
           SearchQuery.Fuzzy _,
           SearchQuery.Nested _,
           SearchQuery.QueryString _,
-          SearchQuery.Regexp _ ->
+          SearchQuery.Similar _, SearchQuery.Regexp _ ->
           throw new UnsupportedOperationException("not modelled: " + query);
       case SearchQuery.Match match ->
           compileWords(List.of(match.field()), List.of(boost), match.text(), match.options(), 0);
@@ -306,7 +312,7 @@ final class NaiveQueries {
   }
 
   private Evaluator compileFunctionScore(SearchQuery.FunctionScore query, float boost) {
-    Evaluator inner = compile(query.query(), boost);
+    Evaluator inner = compile(query.query(), query.boostsResult() ? 1 : boost);
     List<Evaluator> filters =
         query.functions().stream()
             .map(
@@ -324,7 +330,7 @@ final class NaiveQueries {
               .filter(i -> filters.get(i).matches(document))
               .mapToObj(query.functions()::get)
               .toList();
-      var values = functions.stream().mapToDouble(function -> evaluateFunction(function, document));
+      var values = functions.stream().mapToDouble(function -> evaluateFunction(function, document, innerScore));
       double result =
           switch (query.scoreMode()) {
             case MULTIPLY -> values.reduce(1, (left, right) -> left * right);
@@ -338,7 +344,7 @@ final class NaiveQueries {
             case MAX -> values.max().orElse(1);
             case MIN -> values.min().orElse(1);
           };
-      result = Math.min(result, query.maxBoost());
+      result = Math.min(result, query.maxBoost()) * (query.boostsResult() ? boost : 1);
       float score =
           query.functions().isEmpty()
               ? innerScore
@@ -355,7 +361,11 @@ final class NaiveQueries {
     };
   }
 
-  private double evaluateFunction(ScoreFunction function, NaiveDocument document) {
+  private double evaluateFunction(ScoreFunction function, NaiveDocument document, float score) {
+if (function.documentFunction() instanceof DocumentFunction.ScriptScore(ScriptRequest script)) { return NaiveScript.evaluateScript(script, mapping, document, score) * function.weight(); }
+if (function.documentFunction() instanceof DocumentFunction.RandomScore random) {
+byte[] input = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN).putLong(DocumentIds.computeHash(random.seed())).putLong(DocumentIds.computeHash(document.getId())).array();
+return (double) (DocumentIds.computeHash(input, 0, input.length) >>> 40) * 0x1p-24 * function.weight(); }
     ScoreFunction.FieldValueFactor factor =
         (ScoreFunction.FieldValueFactor) function.valueFunction();
     if (factor == null) {

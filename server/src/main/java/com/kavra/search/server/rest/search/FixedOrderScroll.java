@@ -39,7 +39,7 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
         && switch (sort.getFirst()) {
           case SortKey.Doc _ -> false;
           case SortKey.Field key -> !key.field().equals("_id");
-          case SortKey.Score _, SortKey.Distance _, SortKey.ShardDoc _ -> true;
+          case SortKey.Score _, SortKey.Distance _, SortKey.Script _, SortKey.ShardDoc _ -> true;
         };
   }
 

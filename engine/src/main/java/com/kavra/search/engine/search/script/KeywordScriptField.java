@@ -1,0 +1,41 @@
+package com.kavra.search.engine.search.script;
+
+import com.kavra.search.engine.batch.Scratch;
+import org.apache.lucene.util.BytesRef;
+import com.kavra.search.engine.TermIds;
+import java.util.List;
+import com.kavra.search.model.script.ScriptField;
+import java.util.ArrayList;
+import com.kavra.search.engine.search.postings.KeywordOrdinals;
+/** A keyword field of one leaf. */
+record KeywordScriptField(TermIds terms) implements ScriptField {
+  @Override
+  public List<Object> listValues(int document) {
+    if (terms instanceof KeywordOrdinals ordinals) {
+      List<Object> values = new ArrayList<>();
+      ordinals.visitOrdinals(document, ordinal -> values.add(getTerm(ordinal)));
+      return values.reversed();
+    }
+    int[] termId = {document};
+    terms.gatherIds(termId, 1, termId);
+    return termId[0] == TermIds.NONE ? List.of() : List.of(getTerm(termId[0]));
+  }
+
+  @Override
+  public void gatherValues(int[] documents, int count, long[] valueCounts, long[] firstValues) {
+    if (terms instanceof KeywordOrdinals ordinals) {
+      for (int i = 0; i < count; i++) {
+        int highest = ordinals.getOrdinal(documents[i], /* isHighest= */ true);
+        firstValues[i] = ordinals.isMultiValued() && highest != ordinals.getOrdinal(documents[i], /* isHighest= */ false) ? SEVERAL_TERMS : highest;
+      }
+      return;
+    }
+    Scratch scratch = Scratch.getForThread();
+    int[] termIds = scratch.borrowInts();
+    terms.gatherIds(documents, count, termIds);
+    for (int i = 0; i < count; i++) { firstValues[i] = termIds[i]; }
+    scratch.release(termIds);
+  }
+
+  private String getTerm(int termId) { return terms.getTerm(termId, new BytesRef()).utf8ToString(); }
+}

@@ -1,0 +1,94 @@
+package com.kavra.search.model.script;
+
+import java.util.Map;
+import java.util.List;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+/** Allocates the registers of a {@link VectorProgram}, and tracks which lanes its code applies to. */
+final class VectorAssembler {
+  /** The register of the constant 0. */
+  static final int NO_LANES = 0;
+
+  /** The register of the constant -1. */
+  static final int ALL_LANES = 1;
+
+  /** Bounds the memory of an evaluation. A script that needs more is interpreted. */
+  private static final int MAX_REGISTER_COUNT = 1024;
+
+  private record Operation(VectorKernel kernel, int left, int right) {}
+
+  private final BiMap<Long, Integer> registersByConstant = HashBiMap.create(Map.of(0L, NO_LANES, -1L, ALL_LANES));
+  private final Map<Operation, Integer> registersByOperation = new HashMap<>();
+  private final List<VectorProgram.Instruction> instructions = new ArrayList<>();
+  private int registerCount = 2;
+
+  /** The lanes that reach the code that is being compiled. */
+  private int activeMask = ALL_LANES;
+
+  private int interpretedMask = NO_LANES;
+
+  int getActiveMask() { return activeMask; }
+
+  void setActiveMask(int mask) { activeMask = mask; }
+
+  boolean isFull() { return registerCount > MAX_REGISTER_COUNT; }
+
+  int allocateRegister() { return registerCount++; }
+
+  void addInstruction(VectorProgram.Instruction instruction) { instructions.add(instruction); }
+
+  int emitConstant(long bits) { return registersByConstant.computeIfAbsent(bits, _ -> allocateRegister()); }
+
+  int emitKernel(VectorKernel kernel, int left, int right) {
+    return registersByOperation.computeIfAbsent(new Operation(kernel, left, right), _ -> {
+      int output = allocateRegister();
+      instructions.add(new VectorProgram.Compute(kernel, left, right, output));
+      return output;
+    });
+  }
+
+  int emitAnd(int left, int right) {
+    if (left == ALL_LANES || right == NO_LANES || left == right) { return right; }
+    return right == ALL_LANES || left == NO_LANES ? left : emitKernel(VectorKernel.AND, left, right);
+  }
+
+  int emitOr(int left, int right) {
+    if (left == NO_LANES || right == ALL_LANES || left == right) { return right; }
+    return right == NO_LANES || left == ALL_LANES ? left : emitKernel(VectorKernel.OR, left, right);
+  }
+
+  int emitAndNot(int left, int right) {
+    if (left == NO_LANES || right == ALL_LANES || left == right) { return NO_LANES; }
+    return right == NO_LANES ? left : emitKernel(VectorKernel.AND_NOT, left, right);
+  }
+
+  /** Returns a register with {@code first} in the lanes of {@code mask}, and else {@code second}. */
+  int emitSelect(int mask, int first, int second) { return emitOr(emitAnd(first, mask), emitAndNot(second, mask)); }
+
+  /** Leaves the active lanes of {@code mask} to the interpreter, which also reports their errors. */
+  void deferLanes(int mask) { interpretedMask = emitOr(interpretedMask, emitAnd(activeMask, mask)); }
+
+  /** Returns the program, without the computations that {@code result} does not depend on. */
+  VectorProgram buildProgram(int result) {
+    // A mask of -1 has the bits of a NaN.
+    int output = emitOr(result, interpretedMask);
+    if (isFull() || output == ALL_LANES) {
+      return new VectorProgram(Map.of(0, -1L), List.of(), 1, 0);
+    }
+    BitSet usedRegisters = new BitSet();
+    usedRegisters.set(output);
+    List<VectorProgram.Instruction> used = new ArrayList<>();
+    for (VectorProgram.Instruction instruction : instructions.reversed()) {
+      if (instruction instanceof VectorProgram.Compute compute) {
+        if (!usedRegisters.get(compute.output())) { continue; }
+        usedRegisters.set(compute.left());
+        usedRegisters.set(compute.right());
+      }
+      used.add(instruction);
+    }
+    return new VectorProgram(Map.copyOf(registersByConstant.inverse()), List.copyOf(used.reversed()), registerCount, output);
+  }
+}

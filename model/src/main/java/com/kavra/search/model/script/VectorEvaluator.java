@@ -1,0 +1,116 @@
+package com.kavra.search.model.script;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import com.kavra.search.model.KavraException;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Arrays;
+/** Runs the {@link VectorProgram} of a script, with no allocation for a document. Not thread-safe. */
+public final class VectorEvaluator {
+  /** The registers of a typical script then fit in the processor's first-level cache. */
+  private static final int LANE_COUNT = 256;
+
+  private static final int TERM_CACHE_SIZE = 2048;
+
+  /** A term id, a type and a value. */
+  private static final int TERM_CACHE_ENTRY_LENGTH = 3;
+
+  private final SearchScript script;
+  private final VectorProgram program;
+  private final Runnable preemptionPoll;
+  private final long[][] registers;
+  private final int[] laneDocuments = new int[LANE_COUNT];
+
+  /** By output register, a direct-mapped cache for the leaf of {@link #currentFields}. */
+  private final Map<Integer, long[]> termCaches = new HashMap<>();
+
+  private List<ScriptField> currentFields = List.of();
+
+  public VectorEvaluator(SearchScript script, Runnable preemptionPoll) {
+    this.script = script;
+    this.preemptionPoll = preemptionPoll;
+    program = script.getVectorProgram();
+    registers = new long[program.registerCount()][LANE_COUNT];
+    program.constants().forEach((register, bits) -> Arrays.fill(registers[register], bits));
+  }
+
+  /** Returns the memory that an evaluator of {@code script} allocates. */
+  public static long estimateMemoryBytes(SearchScript script) {
+    VectorProgram program = script.getVectorProgram();
+    long cacheCount = program.instructions().stream().filter(VectorProgram.LookUpTerms.class::isInstance).count();
+    return Long.BYTES * ((long) program.registerCount() * LANE_COUNT + cacheCount * TERM_CACHE_SIZE * TERM_CACHE_ENTRY_LENGTH);
+  }
+
+  /**
+   * Sets {@code results[i]} to the script's result for {@code documents[i]} and {@code scores[i]}, or
+   * to NaN if only {@link SearchScript#interpretNumber} can compute it or its error.
+   */
+  public void evaluateBatch(List<ScriptField> fields, int[] documents, int count, float[] scores, double[] results) {
+    if (!fields.equals(currentFields)) {
+      currentFields = fields;
+      termCaches.values().forEach(cache -> Arrays.fill(cache, ScriptField.SEVERAL_TERMS));
+    }
+    long[] output = registers[program.resultRegister()];
+    for (int start = 0; start < count; start += LANE_COUNT) {
+      int laneCount = Math.min(LANE_COUNT, count - start);
+      System.arraycopy(documents, start, laneDocuments, 0, laneCount);
+      for (VectorProgram.Instruction instruction : program.instructions()) {
+        preemptionPoll.run();
+        executeInstruction(instruction, scores, start, laneCount);
+      }
+      for (int i = 0; i < laneCount; i++) {
+        results[start + i] = Double.longBitsToDouble(output[i]);
+      }
+    }
+  }
+
+  private void executeInstruction(VectorProgram.Instruction instruction, float[] scores, int start, int laneCount) {
+    switch (instruction) {
+      case VectorProgram.Compute(VectorKernel kernel, int left, int right, int output) -> kernel.computeLanes(registers[left], registers[right], registers[output], laneCount);
+      case VectorProgram.LoadField(int fieldIndex, int valueCounts, int firstValues) -> currentFields.get(fieldIndex).gatherValues(laneDocuments, laneCount, registers[valueCounts], registers[firstValues]);
+      case VectorProgram.LoadScores(int output) -> {
+        long[] lanes = registers[output];
+        for (int i = 0; i < laneCount; i++) {
+          lanes[i] = Double.doubleToRawLongBits(scores[start + i]);
+        }
+      }
+      case VectorProgram.LookUpTerms lookup -> lookUpTerms(lookup, laneCount);
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // A register holds types by ordinal.
+  private void lookUpTerms(VectorProgram.LookUpTerms lookup, int laneCount) {
+    long[] cache = termCaches.computeIfAbsent(lookup.values(), _ -> createTermCache());
+    long[] termIds = registers[lookup.termIds()];
+    long[] types = registers[lookup.types()];
+    long[] values = registers[lookup.values()];
+    for (int i = 0; i < laneCount; i++) {
+      int offset = ((int) termIds[i] & (TERM_CACHE_SIZE - 1)) * TERM_CACHE_ENTRY_LENGTH;
+      if (cache[offset] != termIds[i] || termIds[i] == ScriptField.SEVERAL_TERMS) {
+        Object value = tryInterpret(lookup.expression(), laneDocuments[i]);
+        cache[offset] = termIds[i];
+        cache[offset + 1] = ScriptType.fromValue(value).ordinal();
+        cache[offset + 2] = VectorArithmetic.encodeValue(value);
+      }
+      types[i] = cache[offset + 1];
+      values[i] = cache[offset + 2];
+    }
+  }
+
+  /** Returns null for an error, since the document may not reach {@code expression}. */
+  private @Nullable Object tryInterpret(ScriptNode expression, int document) {
+    preemptionPoll.run();
+    try {
+      return script.interpretTree(expression, currentFields, document, 0);
+    } catch (KavraException _) {
+      return null;
+    }
+  }
+
+  private static long[] createTermCache() {
+    long[] cache = new long[TERM_CACHE_SIZE * TERM_CACHE_ENTRY_LENGTH];
+    Arrays.fill(cache, ScriptField.SEVERAL_TERMS);
+    return cache;
+  }
+}
