@@ -17,7 +17,6 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - A stalled alias swap or mapping change still blocks healthy shards.
 - Updates that [return their source](bug-update-source.md) hold about 2 MB for each shard outside any limit.
 - `ColumnsFile.measureColumns` ignores a delta that widens a column, and so reserves half of its heap. From reading only.
-- Scripts bypass `index.mapping.nested_objects.limit`.
 - A `long` that 0.1.0 inferred [truncates](bug-old-inferred-long-truncates.md) until the operator sets `coerce` to false.
 - [Percentiles](composite-and-percentiles.md) of skewed dates are hours off, where OpenSearch's are minutes off.
 - Unexplained, each seen once: the 503 after a repeated recovery; "The replica of shard-N failed" for three shards in a fault run; a run of `bench node` whose updates all failed.

@@ -16,6 +16,7 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
   private static final int DEFERRING_UPDATE = 4;
   private static final int SOURCE_RETURNING_UPDATE = 5;
   private static final int SCRIPTED_UPDATE = 6;
+  private static final int SCRIPTED_UPDATE_WITH_LIMIT = 7;
 
   private static final int NO_CONDITION = 0;
   private static final int IF_SEQ_NO = 1;
@@ -50,14 +51,20 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
               .writeByteArray(update.patch())
               .writeNullable(update.upsert(), BinaryWriter::writeByteArray)
               .writeBoolean(update.detectNoop());
-      case WriteAction.ScriptedUpdate update ->
-          writer
-              .writeByte(SCRIPTED_UPDATE)
-              .writeByteArray(update.program())
-              .writeByteArray(update.params())
-              .writeNullable(update.upsert(), BinaryWriter::writeByteArray)
-              .writeBoolean(update.isScriptedUpsert())
-              .writeBoolean(update.returnsSource());
+      case WriteAction.ScriptedUpdate update -> {
+        boolean hasLimit =
+            update.maxNestedCount() != WriteAction.ScriptedUpdate.DEFAULT_MAX_NESTED_COUNT;
+        writer
+            .writeByte(hasLimit ? SCRIPTED_UPDATE_WITH_LIMIT : SCRIPTED_UPDATE)
+            .writeByteArray(update.program())
+            .writeByteArray(update.params())
+            .writeNullable(update.upsert(), BinaryWriter::writeByteArray)
+            .writeBoolean(update.isScriptedUpsert())
+            .writeBoolean(update.returnsSource());
+        if (hasLimit) {
+          writer.writeVarInt(update.maxNestedCount());
+        }
+      }
       case WriteAction.Index index -> writer.writeByte(INDEX).writeByteArray(index.source());
       case WriteAction.Create create -> writer.writeByte(CREATE).writeByteArray(create.source());
       case WriteAction.Delete _ -> writer.writeByte(DELETE);
@@ -74,13 +81,16 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
               reader.readBoolean(),
               tag == DEFERRING_UPDATE,
               tag == SOURCE_RETURNING_UPDATE);
-      case SCRIPTED_UPDATE ->
+      case SCRIPTED_UPDATE, SCRIPTED_UPDATE_WITH_LIMIT ->
           new WriteAction.ScriptedUpdate(
               reader.readByteArray(),
               reader.readByteArray(),
               reader.readNullable(BinaryReader::readByteArray),
               reader.readBoolean(),
-              reader.readBoolean());
+              reader.readBoolean(),
+              tag == SCRIPTED_UPDATE
+                  ? WriteAction.ScriptedUpdate.DEFAULT_MAX_NESTED_COUNT
+                  : reader.readVarInt());
       case INDEX -> new WriteAction.Index(reader.readByteArray());
       case CREATE -> new WriteAction.Create(reader.readByteArray());
       case DELETE -> new WriteAction.Delete();

@@ -198,6 +198,27 @@ final class ScriptedUpdateIT {
   }
 
   @Test
+  void resultOfScriptObeysTheLimitOnNestedObjects() {
+    client
+        .put(
+            "/limited",
+            """
+    {"settings": {"index.mapping.nested_objects.limit": 2}, "mappings": {"properties": {"offers": {"type": "nested"}}}}""")
+        .requireSuccess();
+    postJson("/limited/_doc/1", "{'offers':[{'price':1}]}").requireSuccess();
+    String addOffer = "{'script':'ctx._source.offers.add([`price`: 2])'}";
+
+    RestResponse second = postJson("/limited/_update/1", addOffer);
+    RestResponse third = postJson("/limited/_update/1", addOffer);
+    JsonNode stored = client.get("/limited/_doc/1").requireSuccess();
+    client.delete("/limited").requireSuccess();
+
+    assertThat(List.of(second.status(), third.status())).containsExactly(200, 400);
+    assertThat(third.body()).contains("nested_objects.limit");
+    assertThat(stored.at("/_source/offers")).hasSize(2);
+  }
+
+  @Test
   void conditionalScriptRefusesAnUpsert() {
     RestResponse response =
         postJson(

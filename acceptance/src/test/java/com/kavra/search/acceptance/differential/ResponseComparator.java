@@ -1,6 +1,5 @@
 package com.kavra.search.acceptance.differential;
 
-import tools.jackson.databind.node.ArrayNode;
 import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Finds the first difference between a response and OpenSearch's. */
@@ -96,7 +96,15 @@ final class ResponseComparator {
   static void removeMetadata(JsonNode node) {
     if (node instanceof ObjectNode object) {
       object.remove(List.of("_index", "_ignored", "meta", "_shard", "_node"));
-      if (object.get("matched_queries") instanceof ArrayNode names) { object.set("matched_queries", object.arrayNode().addAll(names.valueStream().sorted(Comparator.comparing(JsonNode::asString)).toList())); } if (object.remove("_explanation") instanceof ObjectNode explanation) {
+      if (object.get("matched_queries") instanceof ArrayNode names) {
+        object.set(
+            "matched_queries",
+            object
+                .arrayNode()
+                .addAll(
+                    names.valueStream().sorted(Comparator.comparing(JsonNode::asString)).toList()));
+      }
+      if (object.remove("_explanation") instanceof ObjectNode explanation) {
         object.set("explained_score", explanation.get("value"));
       }
     }

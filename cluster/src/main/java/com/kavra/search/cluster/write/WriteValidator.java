@@ -185,7 +185,10 @@ final class WriteValidator {
     if (action instanceof WriteAction.ScriptedUpdate update) {
       return update.isScriptedUpsert() || isFullyMapped(write, index, update.upsert())
           ? WriteOperation.createScriptedUpdate(
-              id, update, request.condition(), index.schema().mapping())
+              id,
+              update.withMaxNestedCount(getMaxNestedCount(index)),
+              request.condition(),
+              index.schema().mapping())
           : null;
     }
     byte[] source =
@@ -210,16 +213,15 @@ final class WriteValidator {
                 DecodedText.estimateBytes(json)))) {
       parsed = parseWithVersion(mapping, json, index.schema().featureVersion());
     }
-    int elementCount = parsed.nestedElementCount();
-    if (elementCount > 0
-        && elementCount > index.settings().getValue(IndexSetting.NESTED_OBJECTS_LIMIT)) {
-      throw ErrorType.MAPPER_PARSING.createException(
-          "The number of nested documents has exceeded the allowed limit of [%d]. This limit can be set by changing the [%s] index level setting.",
-          index.settings().getValue(IndexSetting.NESTED_OBJECTS_LIMIT),
-          IndexSetting.NESTED_OBJECTS_LIMIT.getKey());
+    if (parsed.nestedElementCount() > 0) {
+      parsed.checkNestedCount(getMaxNestedCount(index));
     }
     countTruncation(write, parsed);
     return parsed;
+  }
+
+  private static int getMaxNestedCount(IndexMetadata index) {
+    return (int) index.settings().getValue(IndexSetting.NESTED_OBJECTS_LIMIT);
   }
 
   private void countTruncation(PendingWrite write, ParsedDocument parsed) {

@@ -91,7 +91,8 @@ public final class CompactSearch {
         /* rescore= */ null,
         /* explain= */ false,
         /* innerHits= */ List.of(),
-        HitFields.DEFAULT, /* namedQueries= */ List.of(),
+        HitFields.DEFAULT,
+        /* namedQueries= */ List.of(),
         /* isDerived= */ false);
   }
 

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search;
 
-import com.kavra.search.model.search.SortKey;
 import com.kavra.search.engine.search.aggregation.AggregationPlan;
 import com.kavra.search.engine.search.aggregation.FallbackFields;
 import com.kavra.search.engine.search.highlight.Highlighter;
@@ -19,6 +18,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SortKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,8 @@ public final class CompiledSearch {
   private final List<HitContent> contents;
   private final List<InnerHitsPlan> innerHits;
   private final @Nullable FieldMapping collapseField;
-  private final List<QueryPlan> rescoreQueries; private final NamedPlans namedQueries;
+  private final List<QueryPlan> rescoreQueries;
+  private final NamedPlans namedQueries;
 
   /** {@code compiledQuery}, which refers to {@code weights}, replaces the query of the request. */
   CompiledSearch(
@@ -89,7 +90,8 @@ public final class CompiledSearch {
             : request.rescore().stages().stream()
                 .map(stage -> compiler.compileScoring(stage.query()))
                 .toList();
-    namedQueries = NamedPlans.compile(request.namedQueries(), compiler); clauseCount = compiler.getClauseCount();
+    namedQueries = NamedPlans.compile(request.namedQueries(), compiler);
+    clauseCount = compiler.getClauseCount();
   }
 
   /**
@@ -139,8 +141,10 @@ public final class CompiledSearch {
             ? (double) documentCount
             : estimator.estimateMatchCount(query);
     double cost = estimator.estimateLoadCost(query) + estimator.estimateLoadCost(postFilter);
-    for (SortKey key : request.sort()) { cost += key instanceof SortKey.Script ? CostEstimator.SCRIPT_COST * matchCount : 0; }
-boolean visitsAllMatches =
+    for (SortKey key : request.sort()) {
+      cost += key instanceof SortKey.Script ? CostEstimator.SCRIPT_COST * matchCount : 0;
+    }
+    boolean visitsAllMatches =
         !aggregations.isEmpty()
             || request.trackTotalHitsUpTo() == SearchRequest.TRACK_ALL_HITS
             || request.trackScores();
@@ -168,9 +172,12 @@ boolean visitsAllMatches =
 
   /** Returns whether {@link SnapshotSearcher#startHitDetails} must follow a fetch. */
   public boolean hasHitDetails() {
-    return request.explain() || !innerHits.isEmpty() || !namedQueries.plansByName().isEmpty(); }
+    return request.explain() || !innerHits.isEmpty() || !namedQueries.plansByName().isEmpty();
+  }
 
-NamedPlans getNamedQueries() { return namedQueries; }
+  NamedPlans getNamedQueries() {
+    return namedQueries;
+  }
 
   List<InnerHitsPlan> getInnerHits() {
     return innerHits;

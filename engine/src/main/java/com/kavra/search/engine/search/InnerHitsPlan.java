@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search;
 
-import java.util.stream.Stream;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.sort.SortPlan;
@@ -9,10 +8,16 @@ import com.kavra.search.model.search.InnerHitsRequest;
 import com.kavra.search.model.search.SearchRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One {@code inner_hits} of a nested query, resolved against a mapping. Immutable. */
 record InnerHitsPlan(
-    String name, QueryPlan query, SortPlan sort, HitContent content, NamedPlans namedQueries, List<InnerHitsPlan> children) {
+    String name,
+    QueryPlan query,
+    SortPlan sort,
+    HitContent content,
+    NamedPlans namedQueries,
+    List<InnerHitsPlan> children) {
   /**
    * Resolves the inner hits of {@code options}, whose hits are in the level of {@code compiler}.
    */
@@ -34,7 +39,13 @@ record InnerHitsPlan(
                 request.name(),
                 query,
                 sort,
-                HitContent.compile(request.options(), path, schema, query), NamedPlans.compile(Stream.concat(request.namedQueries().stream(), request.options().namedQueries().stream()).toList(), inner),
+                HitContent.compile(request.options(), path, schema, query),
+                NamedPlans.compile(
+                    Stream.concat(
+                            request.namedQueries().stream(),
+                            request.options().namedQueries().stream())
+                        .toList(),
+                    inner),
                 compileAll(request.options(), schema, inner)));
       }
     }

@@ -25,7 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Adds their inner hits and matched queries to fetched documents, from the snapshot of the search. */
+/**
+ * Adds their inner hits and matched queries to fetched documents, from the snapshot of the search.
+ */
 final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
   private static final long RESULT_BYTES = 160;
 
@@ -43,10 +45,11 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
       Leaf leaf,
       ElementJoin join,
       Scorer scorer,
-      HitReader reader, HitDetails details) {}
+      HitReader reader,
+      HitDetails details) {}
 
-/** What is added to the hits of one level in one leaf. */
-private record HitDetails(List<Selector> selectors, NamedPlans.Matchers namedQueries) {}
+  /** What is added to the hits of one level in one leaf. */
+  private record HitDetails(List<Selector> selectors, NamedPlans.Matchers namedQueries) {}
 
   InnerHitsTask(
       CompiledSearch search,
@@ -67,7 +70,8 @@ private record HitDetails(List<Selector> selectors, NamedPlans.Matchers namedQue
     while (hitIndex < hits.size()) {
       long address = hits.get(hitIndex).address();
       if (search.getContent(address).level().equals(NestedLevels.ROOT)) {
-        HitDetails details = detailsByLeaf.computeIfAbsent(
+        HitDetails details =
+            detailsByLeaf.computeIfAbsent(
                 TopHits.getLeafIndex(address), leafIndex -> bindLeaf(leafIndex, scratch));
         documents.set(
             hitIndex,
@@ -89,10 +93,14 @@ private record HitDetails(List<Selector> selectors, NamedPlans.Matchers namedQue
   private HitDetails bindLeaf(int leafIndex, Scratch scratch) {
     LeafContext context = session.openLeaf(leafIndex);
     context.resumeLoading(TimeSlice.PREEMPTIBLE, scratch);
-    return bindPlans(search.getInnerHits(), search.getNamedQueries(), LeafBinder.createForHits(context, weights));
+    return bindPlans(
+        search.getInnerHits(),
+        search.getNamedQueries(),
+        LeafBinder.createForHits(context, weights));
   }
 
-  private HitDetails bindPlans(List<InnerHitsPlan> plans, NamedPlans namedQueries, LeafBinder parent) {
+  private HitDetails bindPlans(
+      List<InnerHitsPlan> plans, NamedPlans namedQueries, LeafBinder parent) {
     List<Selector> selectors = new ArrayList<>();
     for (InnerHitsPlan plan : plans) {
       LeafBinder binder = parent.openLevel(plan.content().level());
@@ -111,11 +119,17 @@ private record HitDetails(List<Selector> selectors, NamedPlans.Matchers namedQue
     return new HitDetails(selectors, namedQueries.bindLeaf(parent));
   }
 
-  private static FetchedDocument addDetails(HitDetails details, int parent, FetchedDocument fetched, Scratch scratch) {
-    return details.namedQueries().addMatchedQueries(fetched, parent, scratch).withNestedContent(
-        new NestedContent(
-            fetched.nested().element(),
-            details.selectors().stream().map(selector -> selectHits(selector, parent, scratch)).toList()));
+  private static FetchedDocument addDetails(
+      HitDetails details, int parent, FetchedDocument fetched, Scratch scratch) {
+    return details
+        .namedQueries()
+        .addMatchedQueries(fetched, parent, scratch)
+        .withNestedContent(
+            new NestedContent(
+                fetched.nested().element(),
+                details.selectors().stream()
+                    .map(selector -> selectHits(selector, parent, scratch))
+                    .toList()));
   }
 
   private static NestedContent.InnerHits selectHits(

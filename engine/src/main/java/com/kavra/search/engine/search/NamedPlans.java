@@ -1,21 +1,22 @@
 package com.kavra.search.engine.search;
 
-import java.util.Map;
-import com.kavra.search.engine.search.plan.LeafBinder;
-import java.util.ArrayList;
-import java.util.List;
-import com.kavra.search.engine.search.plan.QueryCompiler;
-import com.google.common.collect.Maps;
-import java.util.LinkedHashMap;
-import com.kavra.search.scheduler.CurrentTask;
-import com.kavra.search.model.query.NamedQuery;
-import com.kavra.search.engine.search.plan.QueryPlan;
-import com.kavra.search.model.query.SearchQuery;
-import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.search.result.FetchedDocument;
 import com.google.common.collect.ImmutableMap;
-import com.kavra.search.model.FeatureVersion;
+import com.google.common.collect.Maps;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.plan.LeafBinder;
+import com.kavra.search.engine.search.plan.QueryCompiler;
+import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.query.NamedQuery;
+import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.scheduler.CurrentTask;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /** The named queries of a search or of one {@code inner_hits}, compiled as filters. Immutable. */
 record NamedPlans(Map<String, QueryPlan> plansByName) {
   private static final NamedPlans NONE = new NamedPlans(Map.of());
@@ -26,14 +27,15 @@ record NamedPlans(Map<String, QueryPlan> plansByName) {
     FetchedDocument addMatchedQueries(FetchedDocument fetched, int document, Scratch scratch) {
       List<String> names = new ArrayList<>();
       int[] documents = scratch.borrowInts();
-      matchersByName.forEach((name, matcher) -> {
-        CurrentTask.pollPreemption();
-        documents[0] = document;
-        if (matcher.retain(documents, 1, scratch) > 0) {
-          CurrentTask.reserveMemory(FetchedDocument.estimateNameBytes(name));
-          names.add(name);
-        }
-      });
+      matchersByName.forEach(
+          (name, matcher) -> {
+            CurrentTask.pollPreemption();
+            documents[0] = document;
+            if (matcher.retain(documents, 1, scratch) > 0) {
+              CurrentTask.reserveMemory(FetchedDocument.estimateNameBytes(name));
+              names.add(name);
+            }
+          });
       scratch.release(documents);
       return fetched.withMatchedQueries(names);
     }
@@ -41,7 +43,9 @@ record NamedPlans(Map<String, QueryPlan> plansByName) {
 
   /** Compiles the queries a second time. As in OpenSearch, the last query with a name has it. */
   static NamedPlans compile(List<NamedQuery> queries, QueryCompiler compiler) {
-    if (queries.isEmpty()) { return NONE; }
+    if (queries.isEmpty()) {
+      return NONE;
+    }
     compiler.getFeatureVersion().checkSupports(FeatureVersion.V4, "[_name] in a query");
     Map<String, QueryPlan> plans = new LinkedHashMap<>();
     for (NamedQuery named : queries) {
@@ -53,6 +57,9 @@ record NamedPlans(Map<String, QueryPlan> plansByName) {
   }
 
   Matchers bindLeaf(LeafBinder binder) {
-    return new Matchers(binder.getContext().getLeaf().getMaxDocument() == 0 ? Map.of() : ImmutableMap.copyOf(Maps.transformValues(plansByName, binder::bindMatcher)));
+    return new Matchers(
+        binder.getContext().getLeaf().getMaxDocument() == 0
+            ? Map.of()
+            : ImmutableMap.copyOf(Maps.transformValues(plansByName, binder::bindMatcher)));
   }
 }

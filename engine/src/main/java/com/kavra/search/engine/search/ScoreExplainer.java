@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search;
 
-import com.kavra.search.model.query.DocumentFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.Leaf;
@@ -13,6 +12,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.model.query.DocumentFunction;
 import com.kavra.search.model.query.NestedScoreMode;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
@@ -129,11 +129,15 @@ final class ScoreExplainer {
     for (QueryPlan.FunctionPlan function : plan.functions()) {
       QueryPlan affected =
           new QueryPlan.Filtered(plan.query(), List.of(function.filter()), List.copyOf(exclusions));
-      
+
       children.add(
           addNode(
               new QueryPlan.Rescored(
-                  affected, List.of(function), SearchQuery.FunctionScore.replaceScore(SearchQuery.MATCH_ALL, function.definition(), null, 1)), describeFunction(function.definition()),
+                  affected,
+                  List.of(function),
+                  SearchQuery.FunctionScore.replaceScore(
+                      SearchQuery.MATCH_ALL, function.definition(), null, 1)),
+              describeFunction(function.definition()),
               List.of()));
       if (definition.scoreMode() == ScoreFunction.ScoreMode.FIRST) {
         exclusions.add(function.filter());
@@ -222,9 +226,12 @@ final class ScoreExplainer {
     return key.field() + ":" + terms;
   }
 
-private static String describeFunction(ScoreFunction function) { ValueFunction input = function.valueFunction();
-return switch (function.documentFunction()) {
-case DocumentFunction.ScriptScore _ -> "weight times script score";
-case DocumentFunction.RandomScore _ -> "weight times random score";
-case null -> input == null ? "weight" : "weight times function of field " + input.field(); }; }
+  private static String describeFunction(ScoreFunction function) {
+    ValueFunction input = function.valueFunction();
+    return switch (function.documentFunction()) {
+      case DocumentFunction.ScriptScore _ -> "weight times script score";
+      case DocumentFunction.RandomScore _ -> "weight times random score";
+      case null -> input == null ? "weight" : "weight times function of field " + input.field();
+    };
+  }
 }

@@ -80,8 +80,17 @@ final class RandomRequests {
     }
     Supplier<Object> clause = () -> generateQuery(random.nextInt(depth), isScored);
     Supplier<Object> filter = () -> generateQuery(random.nextInt(depth), false);
-    return switch (random.nextInt(9)) { case 8 -> createQuery("script_score", "query", generateQuery(depth - 1, true), "script", generateScript(), "min_score", pick(0, 0, 1.5));
- case 0 -> createQuery("constant_score", "filter", filter.get());
+    return switch (random.nextInt(9)) {
+      case 8 ->
+          createQuery(
+              "script_score",
+              "query",
+              generateQuery(depth - 1, true),
+              "script",
+              generateScript(),
+              "min_score",
+              pick(0, 0, 1.5));
+      case 0 -> createQuery("constant_score", "filter", filter.get());
       case 1 ->
           createQuery(
               "dis_max", "queries", generateList(1, 3, clause), "tie_breaker", pick(0, 0.3));
@@ -115,7 +124,12 @@ final class RandomRequests {
                     1.5,
                     "modifier",
                     pick("none", "log1p", "sqrt")));
-          } else if (random.nextBoolean()) { definition.putAll(pick(Map.of("random_score", Map.of("seed", random.nextInt(99))), Map.of("script_score", Map.of("script", generateScript())))); }
+          } else if (random.nextBoolean()) {
+            definition.putAll(
+                pick(
+                    Map.of("random_score", Map.of("seed", random.nextInt(99))),
+                    Map.of("script_score", Map.of("script", generateScript()))));
+          }
           return definition;
         };
     Map<String, Object> body =
@@ -129,9 +143,11 @@ final class RandomRequests {
     return createObject("function_score", body);
   }
 
-  private Object generateScript() { return pick(NaiveScript.values()).createRequest(random.nextInt(1, 10)); }
+  private Object generateScript() {
+    return pick(NaiveScript.values()).createRequest(random.nextInt(1, 10));
+  }
 
-private Object generateMatch() {
+  private Object generateMatch() {
     Map<String, Object> options =
         createObject("query", values.generateText(random.nextInt(1, pick(3, 5, 9))));
     if (random.nextBoolean()) {
@@ -209,7 +225,11 @@ private Object generateMatch() {
     if (random.nextInt(4) == 0) {
       return createObject(pick("_score", "_score", "_id", "_doc"), options);
     }
-    if (random.nextInt(6) == 0) { options.putAll(Map.of("type", "number", "script", generateScript())); return createObject("_script", options); } String field = random.nextInt(3) == 0 ? "price" : values.pick(VALUE_FIELDS);
+    if (random.nextInt(6) == 0) {
+      options.putAll(Map.of("type", "number", "script", generateScript()));
+      return createObject("_script", options);
+    }
+    String field = random.nextInt(3) == 0 ? "price" : values.pick(VALUE_FIELDS);
     putSometimes(options, "mode", () -> pick("min", "max"));
     putSometimes(
         options, "missing", () -> random.nextBoolean() ? "_first" : values.generateValue(field));

@@ -77,15 +77,20 @@ class SearchFeatureVersionTest {
     assertNeedsVersion4("{\"stored_fields\": [\"price\"]}");
   }
 
-  @ParameterizedTest @ValueSource(strings = {
-"{'query': {'function_score': {'random_score': {'seed': 1}}}}",
-"{'post_filter': {'script_score': {'query': {'match_all': {}}, 'script': '1'}}}",
-"{'sort': {'_script': {'type': 'number', 'script': '1'}}}",
-"{'query': {'match_all': {'_name': 'all'}}}",
-"{'aggs': {'all': {'filter': {'match_all': {'_name': 'all'}}}}}"})
-void rankingFeatureNeedsVersion4(String search) { assertNeedsVersion4(search.replace('\'', '"')); }
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query': {'function_score': {'random_score': {'seed': 1}}}}",
+        "{'post_filter': {'script_score': {'query': {'match_all': {}}, 'script': '1'}}}",
+        "{'sort': {'_script': {'type': 'number', 'script': '1'}}}",
+        "{'query': {'match_all': {'_name': 'all'}}}",
+        "{'aggs': {'all': {'filter': {'match_all': {'_name': 'all'}}}}}"
+      })
+  void rankingFeatureNeedsVersion4(String search) {
+    assertNeedsVersion4(search.replace('\'', '"'));
+  }
 
-private void assertNeedsVersion4(String search) {
+  private void assertNeedsVersion4(String search) {
     assertThatThrownBy(() -> fixture.search(search))
         .hasMessageContaining("needs feature version 4");
     fixture.setSearchFeatureVersion(FeatureVersion.V4);

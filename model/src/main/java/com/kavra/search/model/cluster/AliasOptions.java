@@ -74,6 +74,9 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
     if (!search.request().innerHits().isEmpty()) {
       throw JsonCursor.rejectField("filter", "inner_hits");
     }
-    if (!search.moreLikeThisClauses().isEmpty()) { throw JsonCursor.rejectField("filter", "more_like_this"); } return Json.MAPPER.writeValueAsString(query);
+    if (!search.moreLikeThisClauses().isEmpty()) {
+      throw JsonCursor.rejectField("filter", "more_like_this");
+    }
+    return Json.MAPPER.writeValueAsString(query);
   }
 }

@@ -1,5 +1,7 @@
 package com.kavra.search.model.document;
 
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
 import java.util.Set;
@@ -25,4 +27,13 @@ public record ParsedDocument(
     @Nullable Mapping dynamicUpdate,
     Set<Integer> omittedFieldOrdinals,
     int nestedElementCount,
-    boolean hasCopyOfIgnoredValue) {}
+    boolean hasCopyOfIgnoredValue) {
+  /** Throws a 400 if the document has more than {@code maxCount} nested objects. */
+  public void checkNestedCount(int maxCount) {
+    if (nestedElementCount() > maxCount) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "The number of nested documents has exceeded the allowed limit of [%d]. This limit can be set by changing the [%s] index level setting.",
+          maxCount, IndexSetting.NESTED_OBJECTS_LIMIT.getKey());
+    }
+  }
+}

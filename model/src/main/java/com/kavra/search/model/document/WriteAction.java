@@ -47,14 +47,31 @@ public sealed interface WriteAction {
    * @param params from {@code ScriptRequest.encodedParams}
    * @param upsert the document to create if none exists
    * @param isScriptedUpsert whether the script also runs on {@code upsert}
+   * @param maxNestedCount {@code index.mapping.nested_objects.limit}, which shards do not know
    */
   record ScriptedUpdate(
       byte[] program,
       byte[] params,
       byte @Nullable [] upsert,
       boolean isScriptedUpsert,
-      boolean returnsSource)
-      implements WriteAction {}
+      boolean returnsSource,
+      int maxNestedCount)
+      implements WriteAction {
+    public static final int DEFAULT_MAX_NESTED_COUNT = 10_000;
+
+    public ScriptedUpdate(
+        byte[] program,
+        byte[] params,
+        byte @Nullable [] upsert,
+        boolean isScriptedUpsert,
+        boolean returnsSource) {
+      this(program, params, upsert, isScriptedUpsert, returnsSource, DEFAULT_MAX_NESTED_COUNT);
+    }
+
+    public ScriptedUpdate withMaxNestedCount(int count) {
+      return new ScriptedUpdate(program, params, upsert, isScriptedUpsert, returnsSource, count);
+    }
+  }
 
   /** Deletes the document. */
   record Delete() implements WriteAction {}

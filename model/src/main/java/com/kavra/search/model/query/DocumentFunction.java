@@ -1,8 +1,9 @@
 package com.kavra.search.model.query;
 
+import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.script.ScriptRequest;
 import org.jspecify.annotations.Nullable;
-import com.kavra.search.model.codec.JsonCursor;
+
 /** A score function that is not a function of one numeric field. */
 public sealed interface DocumentFunction {
   /** The result of a script, which must not be negative. */
@@ -10,7 +11,9 @@ public sealed interface DocumentFunction {
     static ScriptScore read(JsonCursor cursor) {
       ScriptRequest script = null;
       for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-        if (!key.equals("script")) { throw JsonCursor.rejectField("script_score", key); }
+        if (!key.equals("script")) {
+          throw JsonCursor.rejectField("script_score", key);
+        }
         script = ScriptRequest.read(cursor);
       }
       return new ScriptScore(JsonCursor.require(script, "script_score", "script"));

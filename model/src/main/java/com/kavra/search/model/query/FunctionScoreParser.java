@@ -1,6 +1,5 @@
 package com.kavra.search.model.query;
 
-import com.kavra.search.model.script.ScriptRequest;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
@@ -11,6 +10,7 @@ import com.kavra.search.model.query.ScoreFunction.BoostMode;
 import com.kavra.search.model.query.ScoreFunction.FieldValueFactor;
 import com.kavra.search.model.query.ScoreFunction.Modifier;
 import com.kavra.search.model.query.ScoreFunction.ScoreMode;
+import com.kavra.search.model.script.ScriptRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ final class FunctionScoreParser {
         case "query" -> query = queryParser.readQuery();
         case "functions" -> functions = cursor.readArray(this::readFunction);
         case "weight" -> weight = QueryParser.readNonNegativeFloat(cursor);
-        case "field_value_factor", "gauss", "exp", "linear", "random_score", "script_score" -> factor = readFactor(key, factor);
+        case "field_value_factor", "gauss", "exp", "linear", "random_score", "script_score" ->
+            factor = readFactor(key, factor);
         case "score_mode" -> scoreMode = cursor.readEnum(ScoreMode.values());
         case "boost_mode" -> boostMode = cursor.readEnum(BoostMode.values());
         case "max_boost" -> maxBoost = QueryParser.readNonNegativeFloat(cursor);
@@ -77,17 +78,28 @@ final class FunctionScoreParser {
   }
 
   SearchQuery readScriptScore() {
-SearchQuery query = null; ScriptRequest script = null; Float minScore = null; float boost = 1;
-for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-switch (key) {
-case "query" -> query = queryParser.readQuery();
-case "script" -> script = ScriptRequest.read(cursor);
-case "min_score" -> minScore = cursor.readFloat();
-default -> boost = queryParser.readCommonOption("script_score", key, boost); } }
-DocumentFunction function = new DocumentFunction.ScriptScore(require(script, "script_score", "script"));
-return SearchQuery.FunctionScore.replaceScore(require(query, "script_score", "query"), new ScoreFunction(null, 1, null, function), minScore, boost); }
+    SearchQuery query = null;
+    ScriptRequest script = null;
+    Float minScore = null;
+    float boost = 1;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "query" -> query = queryParser.readQuery();
+        case "script" -> script = ScriptRequest.read(cursor);
+        case "min_score" -> minScore = cursor.readFloat();
+        default -> boost = queryParser.readCommonOption("script_score", key, boost);
+      }
+    }
+    DocumentFunction function =
+        new DocumentFunction.ScriptScore(require(script, "script_score", "script"));
+    return SearchQuery.FunctionScore.replaceScore(
+        require(query, "script_score", "query"),
+        new ScoreFunction(null, 1, null, function),
+        minScore,
+        boost);
+  }
 
-SearchQuery readBoosting() {
+  SearchQuery readBoosting() {
     SearchQuery positive = null;
     SearchQuery negative = null;
     Float negativeBoost = null;
@@ -154,28 +166,39 @@ SearchQuery readBoosting() {
       switch (key) {
         case "filter" -> filter = readFilter();
         case "weight" -> weight = QueryParser.readNonNegativeFloat(cursor);
-        case "field_value_factor", "gauss", "exp", "linear", "random_score", "script_score" -> factor = readFactor(key, factor);
+        case "field_value_factor", "gauss", "exp", "linear", "random_score", "script_score" ->
+            factor = readFactor(key, factor);
         default -> throw rejectField("functions", key);
       }
     }
     if (weight == null && factor == null) {
       throw createError("each entry of [functions] requires [weight] or a function");
     }
-    return createFunction(filter, weight, factor); }
+    return createFunction(filter, weight, factor);
+  }
 
-private static ScoreFunction createFunction(@Nullable SearchQuery filter, @Nullable Float weight, @Nullable ScoreFunction factor) {
-return new ScoreFunction(filter, weight == null ? 1 : weight, factor == null ? null : factor.valueFunction(), factor == null ? null : factor.documentFunction()); }
+  private static ScoreFunction createFunction(
+      @Nullable SearchQuery filter, @Nullable Float weight, @Nullable ScoreFunction factor) {
+    return new ScoreFunction(
+        filter,
+        weight == null ? 1 : weight,
+        factor == null ? null : factor.valueFunction(),
+        factor == null ? null : factor.documentFunction());
+  }
 
   /** Reads a function, without the filter and the weight beside it. */
-private ScoreFunction readFactor(String name, @Nullable ScoreFunction previous) {
+  private ScoreFunction readFactor(String name, @Nullable ScoreFunction previous) {
     if (previous != null) {
       throw createError("[%s] is beside another function; give each an entry of [functions]", name);
     }
     return switch (name) {
-case "random_score" -> new ScoreFunction(null, 1, null, DocumentFunction.RandomScore.read(cursor));
-case "script_score" -> new ScoreFunction(null, 1, null, DocumentFunction.ScriptScore.read(cursor));
-case "field_value_factor" -> new ScoreFunction(null, 1, readFieldValueFactor());
-default -> new ScoreFunction(null, 1, DecayFunction.read(cursor, name)); };
+      case "random_score" ->
+          new ScoreFunction(null, 1, null, DocumentFunction.RandomScore.read(cursor));
+      case "script_score" ->
+          new ScoreFunction(null, 1, null, DocumentFunction.ScriptScore.read(cursor));
+      case "field_value_factor" -> new ScoreFunction(null, 1, readFieldValueFactor());
+      default -> new ScoreFunction(null, 1, DecayFunction.read(cursor, name));
+    };
   }
 
   private FieldValueFactor readFieldValueFactor() {

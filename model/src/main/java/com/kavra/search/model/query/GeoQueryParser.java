@@ -23,7 +23,8 @@ final class GeoQueryParser {
   private static final Pattern WELL_KNOWN_BOX =
       Pattern.compile("(?i)BBOX\\s*+\\(([^,]*+),([^,]*+),([^,]*+),([^,)]*+)\\)");
 
-  private final JsonCursor cursor; private final QueryParser queryParser;
+  private final JsonCursor cursor;
+  private final QueryParser queryParser;
   private final String type;
   private @Nullable String field;
   private boolean ignoresUnmapped;
@@ -33,7 +34,8 @@ final class GeoQueryParser {
   /** The edges of a box, by their names in a request. */
   private final Map<String, Double> edges = new HashMap<>();
 
-  GeoQueryParser(JsonCursor cursor, QueryParser queryParser, String type) { this.queryParser = queryParser;
+  GeoQueryParser(JsonCursor cursor, QueryParser queryParser, String type) {
+    this.queryParser = queryParser;
     this.cursor = cursor;
     this.type = type;
   }

@@ -9,4 +9,7 @@ import java.util.List;
  * @param children those of the nested queries inside it
  */
 public record InnerHitsClause(
-    SearchQuery.Nested query, String optionsJson, List<InnerHitsClause> children, List<NamedQuery> namedQueries) {}
+    SearchQuery.Nested query,
+    String optionsJson,
+    List<InnerHitsClause> children,
+    List<NamedQuery> namedQueries) {}

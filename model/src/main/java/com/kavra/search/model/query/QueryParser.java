@@ -1,6 +1,5 @@
 package com.kavra.search.model.query;
 
-import org.jspecify.annotations.Nullable;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
@@ -11,6 +10,7 @@ import com.kavra.search.model.codec.JsonCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the queries of one request. It handles the compound types itself and counts clauses and
@@ -26,17 +26,18 @@ public final class QueryParser {
   /** The most clauses that a derived search adds to those of the client's search. */
   public static final int MAX_DERIVED_CLAUSE_COUNT = 16;
 
-  private static final int MAX_DERIVED_DEPTH = 2; private static final int MAX_MORE_LIKE_THIS_COUNT = 16;
+  private static final int MAX_DERIVED_DEPTH = 2;
+  private static final int MAX_MORE_LIKE_THIS_COUNT = 16;
 
   private final JsonCursor cursor;
   private final Consumer<WrappedQuery> wrapperHandler;
   private int clauseCount;
-  private int depth; private final List<MoreLikeThis.Clause> moreLikeThisClauses = new ArrayList<>();
-private final List<NamedQuery> namedQueries = new ArrayList<>();
+  private int depth;
+  private final List<MoreLikeThis.Clause> moreLikeThisClauses = new ArrayList<>();
+  private final List<NamedQuery> namedQueries = new ArrayList<>();
 
-/** The {@code _name} of the innermost query that is being read. */
-private @Nullable String currentName;
-
+  /** The {@code _name} of the innermost query that is being read. */
+  private @Nullable String currentName;
 
   /** Those of the queries that were read, and that no enclosing {@code nested} query has taken. */
   private List<InnerHitsClause> innerHits = List.of();
@@ -65,12 +66,22 @@ private @Nullable String currentName;
     }
     countClause();
     byte[] wrappedJson = type.equals("wrapper") ? WrappedQuery.decodeBody(cursor) : null;
-    String outerName = currentName; currentName = null; SearchQuery query = wrappedJson == null ? readBody(type) : SearchQuery.MATCH_ALL; 
+    String outerName = currentName;
+    currentName = null;
+    SearchQuery query = wrappedJson == null ? readBody(type) : SearchQuery.MATCH_ALL;
     String extraField = cursor.nextField();
     if (extraField != null) {
       throw createError("[%s] malformed query, unexpected field [%s] beside it", type, extraField);
     }
-    if (currentName != null) { namedQueries.add(new NamedQuery(currentName, query)); } if (query instanceof SearchQuery.Similar(MoreLikeThis similar)) { addMoreLikeThis(new MoreLikeThis.Clause(similar, currentName, startOffset, cursor.getTokenOffset() + 1)); } currentName = outerName;if (wrappedJson != null) {
+    if (currentName != null) {
+      namedQueries.add(new NamedQuery(currentName, query));
+    }
+    if (query instanceof SearchQuery.Similar(MoreLikeThis similar)) {
+      addMoreLikeThis(
+          new MoreLikeThis.Clause(similar, currentName, startOffset, cursor.getTokenOffset() + 1));
+    }
+    currentName = outerName;
+    if (wrappedJson != null) {
       wrapperHandler.accept(
           new WrappedQuery(startOffset, cursor.getTokenOffset() + 1, wrappedJson));
     }
@@ -85,23 +96,35 @@ private @Nullable String currentName;
     return clauses;
   }
 
-  public int getNamedQueryCount() { return namedQueries.size(); }
+  public int getNamedQueryCount() {
+    return namedQueries.size();
+  }
 
-/** Returns the named queries that were read, without the first {@code skippedCount}. */
-public List<NamedQuery> listNamedQueries(int skippedCount) { return List.copyOf(namedQueries.subList(skippedCount, namedQueries.size())); }
+  /** Returns the named queries that were read, without the first {@code skippedCount}. */
+  public List<NamedQuery> listNamedQueries(int skippedCount) {
+    return List.copyOf(namedQueries.subList(skippedCount, namedQueries.size()));
+  }
 
-/** Exempts the clauses that a derived search wraps around its original queries. */
+  /** Exempts the clauses that a derived search wraps around its original queries. */
   public void allowDerivedClauses() {
     clauseCount -= MAX_DERIVED_CLAUSE_COUNT;
     depth -= MAX_DERIVED_DEPTH;
   }
 
   /** Returns the {@code more_like_this} queries that were read, in order. */
-public List<MoreLikeThis.Clause> listMoreLikeThisClauses() { return List.copyOf(moreLikeThisClauses); }
+  public List<MoreLikeThis.Clause> listMoreLikeThisClauses() {
+    return List.copyOf(moreLikeThisClauses);
+  }
 
-private void addMoreLikeThis(MoreLikeThis.Clause clause) { if (moreLikeThisClauses.size() == MAX_MORE_LIKE_THIS_COUNT) { throw createError("a request may have at most %d [more_like_this] queries", MAX_MORE_LIKE_THIS_COUNT); } moreLikeThisClauses.add(clause); }
+  private void addMoreLikeThis(MoreLikeThis.Clause clause) {
+    if (moreLikeThisClauses.size() == MAX_MORE_LIKE_THIS_COUNT) {
+      throw createError(
+          "a request may have at most %d [more_like_this] queries", MAX_MORE_LIKE_THIS_COUNT);
+    }
+    moreLikeThisClauses.add(clause);
+  }
 
-private void countClause() {
+  private void countClause() {
     if (++clauseCount > MAX_CLAUSE_COUNT) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "a request may have at most %d query clauses", MAX_CLAUSE_COUNT);
@@ -135,8 +158,9 @@ private void countClause() {
       case "dis_max" -> readDisMax();
       case "rank_feature" -> new FunctionScoreParser(cursor, this).readRankFeature();
       case "script_score" -> new FunctionScoreParser(cursor, this).readScriptScore();
-case "more_like_this" -> new SearchQuery.Similar(new MoreLikeThisParser(cursor, this).readQuery());
-case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
+      case "more_like_this" ->
+          new SearchQuery.Similar(new MoreLikeThisParser(cursor, this).readQuery());
+      case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
       case "function_score" -> new FunctionScoreParser(cursor, this).readFunctionScore();
       default -> throw createError("unknown or unsupported query [%s]", type);
     };
@@ -183,7 +207,8 @@ case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
   }
 
   private SearchQuery readNested() {
-    List<InnerHitsClause> siblings = new ArrayList<>(takeInnerHits()); int outerNameCount = getNamedQueryCount();
+    List<InnerHitsClause> siblings = new ArrayList<>(takeInnerHits());
+    int outerNameCount = getNamedQueryCount();
     String path = null;
     SearchQuery query = null;
     NestedScoreMode scoreMode = NestedScoreMode.AVG;
@@ -208,7 +233,8 @@ case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
             ignoresUnmapped,
             boost);
     if (innerHitsJson != null) {
-      siblings.add(new InnerHitsClause(nested, innerHitsJson, innerHits, listNamedQueries(outerNameCount)));
+      siblings.add(
+          new InnerHitsClause(nested, innerHitsJson, innerHits, listNamedQueries(outerNameCount)));
     }
     innerHits = siblings;
     return nested;
@@ -241,8 +267,15 @@ case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
     return new SearchQuery.DisMax(require(queries, "dis_max", "queries"), tieBreaker, boost);
   }
 
-  /** Reads {@code boost} or {@code _name}, and rejects any other {@code key}. Returns the query's boost, which was {@code boost} before. */
-float readCommonOption(String type, String key, float boost) { if (key.equals("_name")) { currentName = cursor.readString(); return boost; }
+  /**
+   * Reads {@code boost} or {@code _name}, and rejects any other {@code key}. Returns the query's
+   * boost, which was {@code boost} before.
+   */
+  float readCommonOption(String type, String key, float boost) {
+    if (key.equals("_name")) {
+      currentName = cursor.readString();
+      return boost;
+    }
     if (!key.equals("boost")) {
       throw rejectField(type, key);
     }

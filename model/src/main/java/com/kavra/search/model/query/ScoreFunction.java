@@ -3,16 +3,21 @@ package com.kavra.search.model.query;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One function of a {@code function_score} query: {@code weight} times {@code valueFunction} or {@code documentFunction}, or
- * {@code weight} alone if there is none.
+ * One function of a {@code function_score} query: {@code weight} times {@code valueFunction} or
+ * {@code documentFunction}, or {@code weight} alone if there is none.
  *
  * @param filter if not null, the function applies only to documents that match it
  * @param weight 1 by default; also the function's weight in {@link ScoreMode#AVG}
  */
 public record ScoreFunction(
-    @Nullable SearchQuery filter, float weight, @Nullable ValueFunction valueFunction, @Nullable DocumentFunction documentFunction) {
-public ScoreFunction(@Nullable SearchQuery filter, float weight, @Nullable ValueFunction valueFunction) { this(filter, weight, valueFunction, null); }
-
+    @Nullable SearchQuery filter,
+    float weight,
+    @Nullable ValueFunction valueFunction,
+    @Nullable DocumentFunction documentFunction) {
+  public ScoreFunction(
+      @Nullable SearchQuery filter, float weight, @Nullable ValueFunction valueFunction) {
+    this(filter, weight, valueFunction, null);
+  }
 
   public ScoreFunction withValueFunction(@Nullable ValueFunction function) {
     return new ScoreFunction(filter, weight, function, documentFunction);

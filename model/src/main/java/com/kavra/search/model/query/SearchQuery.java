@@ -184,9 +184,14 @@ public sealed interface SearchQuery {
       implements SearchQuery {}
 
   /** A {@code more_like_this} query, which is replaced before a search is compiled. */
-record Similar(MoreLikeThis definition) implements SearchQuery { @Override public float boost() { return definition.boost(); } }
+  record Similar(MoreLikeThis definition) implements SearchQuery {
+    @Override
+    public float boost() {
+      return definition.boost();
+    }
+  }
 
-/** Gives every match of {@code filter} the score {@code boost}. */
+  /** Gives every match of {@code filter} the score {@code boost}. */
   record ConstantScore(SearchQuery filter, float boost) implements SearchQuery {}
 
   /** Scores by the best matching query, plus {@code tieBreaker} times the others. */
@@ -211,9 +216,19 @@ record Similar(MoreLikeThis definition) implements SearchQuery { @Override publi
       boolean boostsResult,
       float boost)
       implements SearchQuery {
-/** Returns the matches of {@code query}, scored by {@code function} alone. */
-public static FunctionScore replaceScore(SearchQuery query, ScoreFunction function, @Nullable Float minScore, float boost) {
-return new FunctionScore(query, List.of(function), ScoreFunction.ScoreMode.MULTIPLY, ScoreFunction.BoostMode.REPLACE, Float.MAX_VALUE, minScore, /* boostsResult= */ true, boost); }
+    /** Returns the matches of {@code query}, scored by {@code function} alone. */
+    public static FunctionScore replaceScore(
+        SearchQuery query, ScoreFunction function, @Nullable Float minScore, float boost) {
+      return new FunctionScore(
+          query,
+          List.of(function),
+          ScoreFunction.ScoreMode.MULTIPLY,
+          ScoreFunction.BoostMode.REPLACE,
+          Float.MAX_VALUE,
+          minScore,
+          /* boostsResult= */ true,
+          boost);
+    }
 
     /**
      * Returns the matches of {@code query} that score at least {@code minScore}, with their scores.

@@ -46,7 +46,8 @@ final class TextQueryParser {
                   SYNTAX_OPTIONS
                       + "default_field type tie_breaker phrase_slop fuzziness allow_leading_wildcard enable_position_increments escape max_determinized_states"));
 
-  private final JsonCursor cursor; private final QueryParser queryParser;
+  private final JsonCursor cursor;
+  private final QueryParser queryParser;
   private final String type;
 
   private @Nullable String text;
@@ -70,7 +71,8 @@ final class TextQueryParser {
   private boolean hasFieldList;
   private String quoteFieldSuffix = "";
 
-  TextQueryParser(JsonCursor cursor, QueryParser queryParser, String type) { this.queryParser = queryParser;
+  TextQueryParser(JsonCursor cursor, QueryParser queryParser, String type) {
+    this.queryParser = queryParser;
     this.cursor = cursor;
     this.type = type;
   }

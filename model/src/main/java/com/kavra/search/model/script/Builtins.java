@@ -3,6 +3,7 @@ package com.kavra.search.model.script;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,10 @@ final class Builtins {
           "Long.MIN_VALUE", Long.MIN_VALUE,
           "Double.MAX_VALUE", Double.MAX_VALUE);
 
+  /** The functions that are called without a class or a receiver. */
+  static final ImmutableSet<String> GLOBAL_FUNCTION_NAMES =
+      ImmutableSet.of("saturation", "sigmoid");
+
   private static final Builtins INSTANCE = new Builtins();
 
   private final Map<String, Builtin> builtinsBySignature = new HashMap<>();
@@ -44,7 +49,8 @@ final class Builtins {
         call -> ScriptValues.formatValue(call.getReceiver(), call.meter()));
     NumberFunctions.addFunctions(this);
     CollectionFunctions.addFunctions(this);
-    StringFunctions.addFunctions(this); DocumentValues.addFunctions(this);
+    StringFunctions.addFunctions(this);
+    DocumentValues.addFunctions(this);
   }
 
   static @Nullable Builtin findFunction(String signature) {

@@ -1,12 +1,12 @@
 package com.kavra.search.model.script;
 
-import com.google.common.collect.ImmutableSet;
 import static com.kavra.search.model.script.ScriptType.BOOLEAN;
 import static com.kavra.search.model.script.ScriptType.DEF;
 import static com.kavra.search.model.script.ScriptType.INT;
 import static com.kavra.search.model.script.ScriptType.LIST;
 import static com.kavra.search.model.script.ScriptType.MAP;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,16 +16,30 @@ import org.jspecify.annotations.Nullable;
 
 /** The methods and constructors of lists and maps. */
 final class CollectionFunctions {
-  private static final ImmutableSet<String> MUTATING_SIGNATURES = ImmutableSet.of("set/2", "add/1", "add/2", "addAll/1", "remove/1", "removeAll/1", "retainAll/1", "clear/0", "put/2", "putIfAbsent/2", "putAll/1");
+  private static final ImmutableSet<String> MUTATING_SIGNATURES =
+      ImmutableSet.of(
+          "set/2",
+          "add/1",
+          "add/2",
+          "addAll/1",
+          "remove/1",
+          "removeAll/1",
+          "retainAll/1",
+          "clear/0",
+          "put/2",
+          "putIfAbsent/2",
+          "putAll/1");
 
-private CollectionFunctions() {}
+  private CollectionFunctions() {}
 
-/** Returns whether {@code node} itself may change a list or a map. */
-static boolean isMutation(ScriptNode node) {
-return switch (node.opcode()) {
-case CALL, NULL_SAFE_CALL -> MUTATING_SIGNATURES.contains(node.getStringOperand());
-case ASSIGN, COMPOUND_ASSIGN, POSTFIX_ASSIGN -> node.getChild(0).opcode() != Opcode.VARIABLE;
-default -> false; }; }
+  /** Returns whether {@code node} itself may change a list or a map. */
+  static boolean isMutation(ScriptNode node) {
+    return switch (node.opcode()) {
+      case CALL, NULL_SAFE_CALL -> MUTATING_SIGNATURES.contains(node.getStringOperand());
+      case ASSIGN, COMPOUND_ASSIGN, POSTFIX_ASSIGN -> node.getChild(0).opcode() != Opcode.VARIABLE;
+      default -> false;
+    };
+  }
 
   static void addFunctions(Builtins builtins) {
     addListFunctions(builtins);

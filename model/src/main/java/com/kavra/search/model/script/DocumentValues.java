@@ -1,8 +1,10 @@
 package com.kavra.search.model.script;
 
 import java.time.Instant;
-import java.util.List; import java.util.AbstractList;
+import java.util.AbstractList;
+import java.util.List;
 import java.util.function.Supplier;
+
 /** The read-only list that {@code doc['field']} evaluates to. */
 final class DocumentValues extends AbstractList<Object> {
   private final String fieldName;
@@ -15,12 +17,15 @@ final class DocumentValues extends AbstractList<Object> {
 
   /** Adds the methods of field values and dates. */
   static void addFunctions(Builtins builtins) {
-    builtins.addFunction("getValue/0", ScriptType.DEF, call -> getProperty(call.getReceiver(), "value"));
+    builtins.addFunction(
+        "getValue/0", ScriptType.DEF, call -> getProperty(call.getReceiver(), "value"));
     builtins.addFunction("toInstant/0", ScriptType.DEF, call -> asDate(call.getReceiver()));
     for (String signature : List.of("toEpochMilli/0", "getMillis/0")) {
-      builtins.addFunction(signature, ScriptType.LONG, call -> asDate(call.getReceiver()).toEpochMilli());
+      builtins.addFunction(
+          signature, ScriptType.LONG, call -> asDate(call.getReceiver()).toEpochMilli());
     }
-    builtins.addFunction("toEpochSecond/0", ScriptType.LONG, call -> asDate(call.getReceiver()).getEpochSecond());
+    builtins.addFunction(
+        "toEpochSecond/0", ScriptType.LONG, call -> asDate(call.getReceiver()).getEpochSecond());
   }
 
   /** Returns a property of a field's values or of a date. */
@@ -30,7 +35,9 @@ final class DocumentValues extends AbstractList<Object> {
       case DocumentValues list when name.equals("length") -> list.size();
       case DocumentValues list when name.equals("empty") -> list.isEmpty();
       case Instant date when name.equals("millis") -> date.toEpochMilli();
-      default -> throw new ScriptException("cannot access field [" + name + "] of [" + ScriptType.fromValue(receiver) + "]");
+      default ->
+          throw new ScriptException(
+              "cannot access field [" + name + "] of [" + ScriptType.fromValue(receiver) + "]");
     };
   }
 
@@ -61,7 +68,9 @@ final class DocumentValues extends AbstractList<Object> {
 
   private Object getFirstValue() {
     if (isEmpty()) {
-      throw new ScriptException("a matching document has no value for field [%1$s]; test doc['%1$s'].size() == 0 first".formatted(fieldName));
+      throw new ScriptException(
+          "a matching document has no value for field [%1$s]; test doc['%1$s'].size() == 0 first"
+              .formatted(fieldName));
     }
     return get(0);
   }

@@ -227,7 +227,8 @@ final class ExpressionParser {
       name += "." + tokens.takeToken().text();
       tokens.skipRequired("]");
     }
-    if (tokens.peekToken(0).hasText("(")) {
+    if (tokens.peekToken(0).hasText("(")
+        && (!name.equals(token.text()) || Builtins.GLOBAL_FUNCTION_NAMES.contains(name))) {
       return builder.createCall(Opcode.CALL, token, name, null, parseArguments());
     }
     Object constant = Builtins.CONSTANTS.get(name);

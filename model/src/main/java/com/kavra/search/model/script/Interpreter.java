@@ -1,11 +1,11 @@
 package com.kavra.search.model.script;
 
-import java.time.Instant;
 import static com.kavra.search.model.script.NumberLiteral.unwrapValue;
 import static com.kavra.search.model.script.ScriptValues.asNumber;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.ErrorType;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -151,7 +151,11 @@ final class Interpreter {
     if (container instanceof List<?> list && access.opcode() == Opcode.ELEMENT) {
       return unwrapValue(list.get(resolveIndex(list, key)));
     }
-    if ((container instanceof DocumentValues || container instanceof Instant) && key instanceof String name) { return DocumentValues.getProperty(container, name); } if (container instanceof List<?> list && "length".equals(key)) {
+    if ((container instanceof DocumentValues || container instanceof Instant)
+        && key instanceof String name) {
+      return DocumentValues.getProperty(container, name);
+    }
+    if (container instanceof List<?> list && "length".equals(key)) {
       return list.size();
     }
     if (container == null && access.opcode() == Opcode.NULL_SAFE_FIELD) {

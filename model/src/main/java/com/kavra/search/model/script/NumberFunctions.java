@@ -1,6 +1,5 @@
 package com.kavra.search.model.script;
 
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.kavra.search.model.script.ScriptType.DOUBLE;
 import static com.kavra.search.model.script.ScriptType.FLOAT;
@@ -12,6 +11,7 @@ import com.google.common.collect.ImmutableMap;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code Math} and the conversions of numbers. As in Painless, {@code Math} takes only doubles.
@@ -52,10 +52,21 @@ final class NumberFunctions {
                     function.applyAsDouble(
                         call.getNumber(0).doubleValue(), call.getNumber(1).doubleValue())));
     builtins.addFunction("Math.round/1", LONG, call -> Math.round(call.getNumber(0).doubleValue()));
-    builtins.addFunction("saturation/2", DOUBLE, call -> computeSaturation(call.getNumber(0).doubleValue(), call.getNumber(1).doubleValue()));
-builtins.addFunction("sigmoid/3", DOUBLE, call -> { double exponent = call.getNumber(2).doubleValue();
-return computeSaturation(StrictMath.pow(call.getNumber(0).doubleValue(), exponent), StrictMath.pow(call.getNumber(1).doubleValue(), exponent)); });
-builtins.addFunction("intValue/0", INT, call -> call.getNumber(0).intValue());
+    builtins.addFunction(
+        "saturation/2",
+        DOUBLE,
+        call ->
+            computeSaturation(call.getNumber(0).doubleValue(), call.getNumber(1).doubleValue()));
+    builtins.addFunction(
+        "sigmoid/3",
+        DOUBLE,
+        call -> {
+          double exponent = call.getNumber(2).doubleValue();
+          return computeSaturation(
+              StrictMath.pow(call.getNumber(0).doubleValue(), exponent),
+              StrictMath.pow(call.getNumber(1).doubleValue(), exponent));
+        });
+    builtins.addFunction("intValue/0", INT, call -> call.getNumber(0).intValue());
     builtins.addFunction("longValue/0", LONG, call -> call.getNumber(0).longValue());
     builtins.addFunction("floatValue/0", FLOAT, call -> call.getNumber(0).floatValue());
     builtins.addFunction("doubleValue/0", DOUBLE, call -> call.getNumber(0).doubleValue());
@@ -65,13 +76,16 @@ builtins.addFunction("intValue/0", INT, call -> call.getNumber(0).intValue());
   }
 
   /** Returns a function of {@code Math} on doubles. One of one argument ignores the second. */
-static @Nullable DoubleBinaryOperator findMathFunction(String signature) {
-if (!signature.startsWith("Math.")) { return null; }
-String name = signature.substring("Math.".length(), signature.indexOf('/'));
-DoubleUnaryOperator unary = UNARY_FUNCTIONS.get(name);
-return unary == null ? BINARY_FUNCTIONS.get(name) : (value, _) -> unary.applyAsDouble(value); }
+  static @Nullable DoubleBinaryOperator findMathFunction(String signature) {
+    if (!signature.startsWith("Math.")) {
+      return null;
+    }
+    String name = signature.substring("Math.".length(), signature.indexOf('/'));
+    DoubleUnaryOperator unary = UNARY_FUNCTIONS.get(name);
+    return unary == null ? BINARY_FUNCTIONS.get(name) : (value, _) -> unary.applyAsDouble(value);
+  }
 
-private static void addParser(
+  private static void addParser(
       Builtins builtins, String signature, ScriptType type, Function<String, Number> parser) {
     builtins.addFunction(
         signature,
@@ -88,5 +102,7 @@ private static void addParser(
         });
   }
 
-private static double computeSaturation(double value, double pivot) { return value / (pivot + value); }
+  private static double computeSaturation(double value, double pivot) {
+    return value / (pivot + value);
+  }
 }

@@ -62,7 +62,11 @@ enum Opcode {
     return VALUES[ordinal];
   }
 
-boolean isAssignment() { return this == ASSIGN || this == COMPOUND_ASSIGN || this == POSTFIX_ASSIGN; }
+  boolean isAssignment() {
+    return this == ASSIGN || this == COMPOUND_ASSIGN || this == POSTFIX_ASSIGN;
+  }
 
-boolean isComparison() { return compareTo(EQUAL) >= 0 && compareTo(GREATER_OR_EQUAL) <= 0; }
+  boolean isComparison() {
+    return compareTo(EQUAL) >= 0 && compareTo(GREATER_OR_EQUAL) <= 0;
+  }
 }

@@ -1,11 +1,11 @@
 package com.kavra.search.model.script;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,20 +14,29 @@ import org.jspecify.annotations.Nullable;
  * @param offset the index in the script's source, for error messages
  */
 record ScriptNode(Opcode opcode, int offset, @Nullable Object operand, List<ScriptNode> children) {
-  static ScriptNode createConstant(@Nullable Object value) { return new ScriptNode(Opcode.CONSTANT, 0, value, List.of()); }
+  static ScriptNode createConstant(@Nullable Object value) {
+    return new ScriptNode(Opcode.CONSTANT, 0, value, List.of());
+  }
 
-ScriptNode getChild(int index) {
+  ScriptNode getChild(int index) {
     return children.get(index);
   }
 
-  ScriptNode withChildren(List<ScriptNode> newChildren) { return new ScriptNode(opcode, offset, operand, newChildren); }
+  ScriptNode withChildren(List<ScriptNode> newChildren) {
+    return new ScriptNode(opcode, offset, operand, newChildren);
+  }
 
-/** Returns whether this node or a descendant satisfies {@code predicate}. */
-boolean containsNode(Predicate<ScriptNode> predicate) { return predicate.test(this) || children.stream().anyMatch(child -> child.containsNode(predicate)); }
+  /** Returns whether this node or a descendant satisfies {@code predicate}. */
+  boolean containsNode(Predicate<ScriptNode> predicate) {
+    return predicate.test(this)
+        || children.stream().anyMatch(child -> child.containsNode(predicate));
+  }
 
-boolean isVariable(int slot) { return opcode == Opcode.VARIABLE && getIntOperand() == slot; }
+  boolean isVariable(int slot) {
+    return opcode == Opcode.VARIABLE && getIntOperand() == slot;
+  }
 
-int getIntOperand() {
+  int getIntOperand() {
     return (Integer) requireNonNull(operand);
   }
 

@@ -1,8 +1,8 @@
 package com.kavra.search.model.script;
 
-import java.util.Arrays;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.JsonCursor;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,15 @@ public record ScriptRequest(String source, byte[] encodedParams) {
     return new ScriptRequest(source, writer.toByteArray());
   }
 
-@Override public boolean equals(@Nullable Object other) { return other instanceof ScriptRequest request && source.equals(request.source) && Arrays.equals(encodedParams, request.encodedParams); }
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ScriptRequest request
+        && source.equals(request.source)
+        && Arrays.equals(encodedParams, request.encodedParams);
+  }
 
-@Override public int hashCode() { return 31 * source.hashCode() + Arrays.hashCode(encodedParams); }
+  @Override
+  public int hashCode() {
+    return 31 * source.hashCode() + Arrays.hashCode(encodedParams);
+  }
 }

@@ -1,9 +1,9 @@
 package com.kavra.search.model.script;
 
-import java.time.Instant;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +24,8 @@ enum ScriptType {
   /** Only after {@code instanceof}. */
   NUMBER("Number"),
   NULL("null"),
-/** A value of a date field, which only a search script can read. */
-DATE("ZonedDateTime");
+  /** A value of a date field, which only a search script can read. */
+  DATE("ZonedDateTime");
 
   static final ImmutableMap<String, ScriptType> DECLARABLE_TYPES =
       ImmutableMap.<String, ScriptType>builder()
@@ -69,7 +69,8 @@ DATE("ZonedDateTime");
       case String _ -> STRING;
       case Boolean _ -> BOOLEAN;
       case List<?> _ -> LIST;
-      case Map<?, ?> _ -> MAP; case Instant _ -> DATE;
+      case Map<?, ?> _ -> MAP;
+      case Instant _ -> DATE;
       default -> NUMBER;
     };
   }

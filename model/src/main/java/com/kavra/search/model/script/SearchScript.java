@@ -1,16 +1,17 @@
 package com.kavra.search.model.script;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import com.kavra.search.model.codec.BinaryReader;
 import com.google.common.base.Suppliers;
-import com.kavra.search.model.KavraException;
-import com.kavra.search.model.mapping.FieldMapping;
-import java.util.List;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A script that computes a score or a sort value, resolved against its parameters and a mapping.
  * Immutable and thread-safe.
@@ -21,14 +22,17 @@ import java.util.Collections;
 public final class SearchScript {
   static final int SCORE_SLOT = 1;
   static final int PARAMS_SLOT = 2;
-  private static final int DOC_SLOT = 0; private static final long BYTES_PER_INPUT_BYTE = 20;
+  private static final int DOC_SLOT = 0;
+  private static final long BYTES_PER_INPUT_BYTE = 20;
 
-  private static final List<ScriptVariable> VARIABLES = List.of(
-      new ScriptVariable("doc", ScriptType.MAP, /* isAssignable= */ false),
-      new ScriptVariable("_score", ScriptType.DOUBLE, /* isAssignable= */ false),
-      new ScriptVariable("params", ScriptType.MAP, /* isAssignable= */ false));
+  private static final List<ScriptVariable> VARIABLES =
+      List.of(
+          new ScriptVariable("doc", ScriptType.MAP, /* isAssignable= */ false),
+          new ScriptVariable("_score", ScriptType.DOUBLE, /* isAssignable= */ false),
+          new ScriptVariable("params", ScriptType.MAP, /* isAssignable= */ false));
 
-  private static final ScriptCache<ScriptProgram> PROGRAMS_BY_SOURCE = new ScriptCache<>(source -> ScriptProgram.compileSource(source, VARIABLES));
+  private static final ScriptCache<ScriptProgram> PROGRAMS_BY_SOURCE =
+      new ScriptCache<>(source -> ScriptProgram.compileSource(source, VARIABLES));
 
   private final byte[] encodedParams;
 
@@ -40,7 +44,8 @@ public final class SearchScript {
   private final boolean mayChangeParams;
   private final boolean readsScore;
   private final ScriptNode root;
-  private final VectorProgram vectorProgram; private final long memoryBytes;
+  private final VectorProgram vectorProgram;
+  private final long memoryBytes;
 
   /** Compiles {@code request}, or throws a 400. It calls {@code preemptionPoll} between steps. */
   public SearchScript(ScriptRequest request, Mapping mapping, Runnable preemptionPoll) {
@@ -52,7 +57,12 @@ public final class SearchScript {
     readsScore = program.root().containsNode(node -> node.isVariable(SCORE_SLOT));
     WorkMeter meter = createMeter();
     root = resolveFields(program.root(), mapping, meter);
-    vectorProgram = new VectorCompiler(params, firstFieldSlot, fields, meter, preemptionPoll).compileScript(root); memoryBytes = BYTES_PER_INPUT_BYTE * (request.source().length() + encodedParams.length) + meter.getUsedUnits();
+    vectorProgram =
+        new VectorCompiler(params, firstFieldSlot, fields, meter, preemptionPoll)
+            .compileScript(root);
+    memoryBytes =
+        BYTES_PER_INPUT_BYTE * (request.source().length() + encodedParams.length)
+            + meter.getUsedUnits();
   }
 
   /** Returns the fields that the script reads. An evaluation takes their values in this order. */
@@ -61,9 +71,11 @@ public final class SearchScript {
   }
 
   /** Returns roughly the memory of the trees, the parameters and the folded constants. */
-public long estimateMemoryBytes() { return memoryBytes; }
+  public long estimateMemoryBytes() {
+    return memoryBytes;
+  }
 
-public boolean readsScore() {
+  public boolean readsScore() {
     return readsScore;
   }
 
@@ -73,7 +85,8 @@ public boolean readsScore() {
     if (result instanceof Number number) {
       return number.doubleValue();
     }
-    throw new ScriptException("the script must return a number, got [" + ScriptType.fromValue(result) + "]");
+    throw new ScriptException(
+        "the script must return a number, got [" + ScriptType.fromValue(result) + "]");
   }
 
   /** Returns the text of the result for one document, or throws a 400. */
@@ -89,13 +102,16 @@ public boolean readsScore() {
     return vectorProgram;
   }
 
-  @Nullable Object interpretTree(ScriptNode tree, List<ScriptField> values, int document, float score) {
+  @Nullable Object interpretTree(
+      ScriptNode tree, List<ScriptField> values, int document, float score) {
     @Nullable Object[] slots = new @Nullable Object[firstFieldSlot + values.size()];
     slots[SCORE_SLOT] = (double) score;
     slots[PARAMS_SLOT] = mayChangeParams ? decodeParams() : params;
     for (int i = 0; i < values.size(); i++) {
       ScriptField field = values.get(i);
-      slots[firstFieldSlot + i] = new DocumentValues(fields.get(i).name(), Suppliers.memoize(() -> field.listValues(document)));
+      slots[firstFieldSlot + i] =
+          new DocumentValues(
+              fields.get(i).name(), Suppliers.memoize(() -> field.listValues(document)));
     }
     return new Interpreter(slots, createMeter()).executeTree(tree);
   }
@@ -114,10 +130,12 @@ public boolean readsScore() {
       throw rejectFieldAccess(node);
     }
     if (node.children().isEmpty() || !node.getChild(0).isVariable(DOC_SLOT)) {
-      if (node.opcode().isAssignment() && node.getChild(0).children().stream().anyMatch(child -> child.isVariable(DOC_SLOT))) {
+      if (node.opcode().isAssignment()
+          && node.getChild(0).children().stream().anyMatch(child -> child.isVariable(DOC_SLOT))) {
         throw rejectFieldAccess(node);
       }
-      return node.withChildren(node.children().stream().map(child -> resolveFields(child, mapping, meter)).toList());
+      return node.withChildren(
+          node.children().stream().map(child -> resolveFields(child, mapping, meter)).toList());
     }
     String name = evaluateFieldName(node, meter);
     FieldMapping field = mapping.findField(name);
@@ -126,22 +144,37 @@ public boolean readsScore() {
     }
     if (field == null || !field.hasDocValues() || field.type() == FieldType.GEO_POINT) {
       // It fails only if it is evaluated, because doc.containsKey may guard it.
-      return ScriptNode.createConstant(new DocumentValues(name, () -> {
-        throw new ScriptException("[doc] needs a numeric, date, boolean or keyword field with doc values, but [%s] is %s".formatted(name, field == null ? "not mapped" : field.type()));
-      }));
+      return ScriptNode.createConstant(
+          new DocumentValues(
+              name,
+              () -> {
+                throw new ScriptException(
+                    "[doc] needs a numeric, date, boolean or keyword field with doc values, but [%s] is %s"
+                        .formatted(name, field == null ? "not mapped" : field.type()));
+              }));
     }
     if (!fields.contains(field)) {
       fields.add(field);
     }
-    return new ScriptNode(Opcode.VARIABLE, node.offset(), firstFieldSlot + fields.indexOf(field), List.of());
+    return new ScriptNode(
+        Opcode.VARIABLE, node.offset(), firstFieldSlot + fields.indexOf(field), List.of());
   }
 
   private String evaluateFieldName(ScriptNode access, WorkMeter meter) {
     if (access.opcode() == Opcode.FIELD) {
       return access.getStringOperand();
     }
-    boolean hasKey = access.opcode() == Opcode.ELEMENT || "get/1".equals(access.operand()) || "containsKey/1".equals(access.operand());
-    if (!hasKey || access.getChild(1).containsNode(node -> CollectionFunctions.isMutation(node) || (node.opcode() == Opcode.VARIABLE && !node.isVariable(PARAMS_SLOT)))) {
+    boolean hasKey =
+        access.opcode() == Opcode.ELEMENT
+            || "get/1".equals(access.operand())
+            || "containsKey/1".equals(access.operand());
+    if (!hasKey
+        || access
+            .getChild(1)
+            .containsNode(
+                node ->
+                    CollectionFunctions.isMutation(node)
+                        || (node.opcode() == Opcode.VARIABLE && !node.isVariable(PARAMS_SLOT)))) {
       throw rejectFieldAccess(access);
     }
     @Nullable Object[] slots = new @Nullable Object[VARIABLES.size()];
@@ -154,6 +187,7 @@ public boolean readsScore() {
 
   private static KavraException rejectFieldAccess(ScriptNode node) {
     return ErrorType.ILLEGAL_ARGUMENT.createException(
-        "failed to compile script at offset %d: [doc] can only be read, by a field name that is a string constant or comes from [params]", node.offset());
+        "failed to compile script at offset %d: [doc] can only be read, by a field name that is a string constant or comes from [params]",
+        node.offset());
   }
 }

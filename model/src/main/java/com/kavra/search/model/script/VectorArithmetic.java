@@ -1,49 +1,61 @@
 package com.kavra.search.model.script;
 
-import java.util.EnumSet;
-import java.util.Map;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.List;
-import java.util.EnumMap;
-import java.util.Set;
-import static java.lang.Double.doubleToRawLongBits;
-import static java.lang.Double.longBitsToDouble;
-import java.util.function.LongBinaryOperator;
 import static com.kavra.search.model.script.VectorAssembler.ALL_LANES;
 import static com.kavra.search.model.script.VectorAssembler.NO_LANES;
-import com.kavra.search.model.script.VectorValue.Constant;
-import com.kavra.search.model.script.VectorValue.Column;
-import com.kavra.search.model.script.VectorValue.TermFunction;
-import com.kavra.search.model.script.VectorValue.Lanes;
-import com.kavra.search.model.script.VectorValue.Variant;
+import static java.lang.Double.doubleToRawLongBits;
+import static java.lang.Double.longBitsToDouble;
 
-/** Emits the conversions and operators of {@link Arithmetic} for each combination of operand types. */
+import com.kavra.search.model.script.VectorValue.Column;
+import com.kavra.search.model.script.VectorValue.Constant;
+import com.kavra.search.model.script.VectorValue.Lanes;
+import com.kavra.search.model.script.VectorValue.TermFunction;
+import com.kavra.search.model.script.VectorValue.Variant;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Emits the conversions and operators of {@link Arithmetic} for each combination of operand types.
+ */
 @SuppressWarnings("EnumOrdinal") // A register holds types by ordinal.
 record VectorArithmetic(VectorAssembler assembler) {
-  private static final VectorKernel LONG_TO_INT = VectorKernel.fromOperator((value, _) -> (int) value);
-  private static final VectorKernel LONG_TO_FLOAT = VectorKernel.fromOperator((value, _) -> doubleToRawLongBits((float) value));
-  private static final VectorKernel DOUBLE_TO_INT = VectorKernel.fromOperator((bits, _) -> (int) longBitsToDouble(bits));
-  private static final VectorKernel DOUBLE_TO_LONG = VectorKernel.fromOperator((bits, _) -> (long) longBitsToDouble(bits));
-  private static final VectorKernel DOUBLE_TO_FLOAT = VectorKernel.fromDoubleOperator((value, _) -> (float) value);
+  private static final VectorKernel LONG_TO_INT =
+      VectorKernel.fromOperator((value, _) -> (int) value);
+  private static final VectorKernel LONG_TO_FLOAT =
+      VectorKernel.fromOperator((value, _) -> doubleToRawLongBits((float) value));
+  private static final VectorKernel DOUBLE_TO_INT =
+      VectorKernel.fromOperator((bits, _) -> (int) longBitsToDouble(bits));
+  private static final VectorKernel DOUBLE_TO_LONG =
+      VectorKernel.fromOperator((bits, _) -> (long) longBitsToDouble(bits));
+  private static final VectorKernel DOUBLE_TO_FLOAT =
+      VectorKernel.fromDoubleOperator((value, _) -> (float) value);
 
   /** Returns the content of a lane that holds {@code value}, or 0 if it is not primitive. */
   static long encodeValue(@Nullable Object value) {
     return switch (value) {
-      case Double _, Float _ -> doubleToRawLongBits(((Number) value).doubleValue());
+      case Double number -> doubleToRawLongBits(number);
+      case Float number -> doubleToRawLongBits(number);
       case Number number -> number.longValue();
       case Boolean flag -> flag ? -1 : 0;
       case null, default -> 0;
     };
   }
 
-  /** Returns the variants of {@code value} that have an accepted type, and defers the other lanes. */
+  /**
+   * Returns the variants of {@code value} that have an accepted type, and defers the other lanes.
+   */
   List<Variant> requireTypes(VectorValue value, Predicate<ScriptType> isAccepted) {
     List<Variant> variants = listVariants(value);
-    List<Variant> accepted = variants.stream().filter(variant -> isAccepted.test(variant.type())).toList();
+    List<Variant> accepted =
+        variants.stream().filter(variant -> isAccepted.test(variant.type())).toList();
     if (!(value instanceof Lanes) || accepted.size() < variants.size()) {
-      assembler.deferLanes(accepted.stream().mapToInt(Variant::mask).reduce(ALL_LANES, assembler::emitAndNot));
+      assembler.deferLanes(
+          accepted.stream().mapToInt(Variant::mask).reduce(ALL_LANES, assembler::emitAndNot));
     }
     return accepted;
   }
@@ -54,19 +66,32 @@ record VectorArithmetic(VectorAssembler assembler) {
     for (Variant variant : requireTypes(value, other -> type.isConvertibleFrom(other, mayNarrow))) {
       converted.add(new Variant(type, variant.mask(), convertVariant(variant, type)));
     }
-    return converted.isEmpty() ? NO_LANES : mergeVariants(converted).variants().getFirst().register();
+    return converted.isEmpty()
+        ? NO_LANES
+        : mergeVariants(converted).variants().getFirst().register();
   }
 
-  int convertToDouble(VectorValue value) { return convertValue(value, ScriptType.DOUBLE, /* mayNarrow= */ false); }
+  int convertToDouble(VectorValue value) {
+    return convertValue(value, ScriptType.DOUBLE, /* mayNarrow= */ false);
+  }
 
   /** Combines variants with disjoint masks. */
   Lanes mergeVariants(List<Variant> variants) {
     Map<ScriptType, Variant> variantsByType = new EnumMap<>(ScriptType.class);
     for (Variant variant : variants) {
-      variantsByType.merge(variant.type(), variant, (first, second) -> new Variant(first.type(), assembler.emitOr(first.mask(), second.mask()), assembler.emitSelect(second.mask(), second.register(), first.register())));
+      variantsByType.merge(
+          variant.type(),
+          variant,
+          (first, second) ->
+              new Variant(
+                  first.type(),
+                  assembler.emitOr(first.mask(), second.mask()),
+                  assembler.emitSelect(second.mask(), second.register(), first.register())));
     }
     List<Variant> merged = List.copyOf(variantsByType.values());
-    return merged.size() == 1 ? new Lanes(merged.getFirst().type(), merged.getFirst().register()) : new Lanes(merged);
+    return merged.size() == 1
+        ? new Lanes(merged.getFirst().type(), merged.getFirst().register())
+        : new Lanes(merged);
   }
 
   /** With {@code keepsLeftType}, the result is cast as that of a compound assignment is. */
@@ -76,7 +101,10 @@ record VectorArithmetic(VectorAssembler assembler) {
     for (Variant first : requireTypes(left, ScriptType::isNumeric)) {
       for (Variant second : rightVariants) {
         Variant result = applyOperator(opcode, first, second);
-        results.add(keepsLeftType ? new Variant(first.type(), result.mask(), convertVariant(result, first.type())) : result);
+        results.add(
+            keepsLeftType
+                ? new Variant(first.type(), result.mask(), convertVariant(result, first.type()))
+                : result);
       }
     }
     return mergeVariants(results);
@@ -92,14 +120,28 @@ record VectorArithmetic(VectorAssembler assembler) {
       return new Variant(type, mask, NO_LANES);
     }
     if (isIntegral(type) && (opcode == Opcode.DIVIDE || opcode == Opcode.REMAINDER)) {
-      assembler.deferLanes(assembler.emitAnd(mask, assembler.emitKernel(VectorKernel.EQUAL_LONGS, right, NO_LANES)));
+      assembler.deferLanes(
+          assembler.emitAnd(mask, assembler.emitKernel(VectorKernel.EQUAL_LONGS, right, NO_LANES)));
     }
     int result = assembler.emitKernel(kernel, convertVariant(first, type), right);
     if (opcode.isComparison()) {
       return new Variant(ScriptType.BOOLEAN, mask, result);
     }
-    Variant wide = new Variant(isIntegral(type) ? ScriptType.LONG : ScriptType.DOUBLE, mask, result);
+    Variant wide =
+        new Variant(isIntegral(type) ? ScriptType.LONG : ScriptType.DOUBLE, mask, result);
     return new Variant(type, mask, convertVariant(wide, type));
+  }
+
+  /** Defers the lanes for which {@code value} fails, although nothing may use it. */
+  void deferFailures(VectorValue value) {
+    if (value instanceof TermFunction function) {
+      assembler.deferLanes(matchType(assembler.emitLookup(function), ScriptType.DEF));
+    }
+  }
+
+  private int matchType(VectorProgram.LookUpTerms lookup, ScriptType type) {
+    return assembler.emitKernel(
+        VectorKernel.EQUAL_LONGS, lookup.types(), assembler.emitConstant(type.ordinal()));
   }
 
   private List<Variant> listVariants(VectorValue value) {
@@ -107,36 +149,47 @@ record VectorArithmetic(VectorAssembler assembler) {
     return switch (value) {
       case Lanes lanes -> lanes.variants();
       case Constant constant when primitiveTypes.contains(ScriptType.fromValue(constant.value())) ->
-          List.of(new Variant(ScriptType.fromValue(constant.value()), ALL_LANES, assembler.emitConstant(encodeValue(constant.value()))));
+          List.of(
+              new Variant(
+                  ScriptType.fromValue(constant.value()),
+                  ALL_LANES,
+                  assembler.emitConstant(encodeValue(constant.value()))));
       case TermFunction function -> {
-        int types = assembler.allocateRegister();
-        int values = assembler.allocateRegister();
-        assembler.addInstruction(new VectorProgram.LookUpTerms(function.expression(), function.termIds(), types, values));
-        yield primitiveTypes.stream().map(type -> new Variant(type, assembler.emitKernel(VectorKernel.EQUAL_LONGS, types, assembler.emitConstant(type.ordinal())), values)).toList();
+        VectorProgram.LookUpTerms lookup = assembler.emitLookup(function);
+        yield primitiveTypes.stream()
+            .map(type -> new Variant(type, matchType(lookup, type), lookup.values()))
+            .toList();
       }
       case Constant _, Column _ -> List.of();
     };
   }
 
   private int convertVariant(Variant variant, ScriptType type) {
-    VectorKernel kernel = switch (variant.type()) {
-      case INT, LONG -> switch (type) {
-        case INT -> LONG_TO_INT;
-        case FLOAT -> LONG_TO_FLOAT;
-        case DOUBLE -> VectorKernel.LONG_TO_DOUBLE;
-        default -> null;
-      };
-      default -> switch (type) {
-        case INT -> DOUBLE_TO_INT;
-        case LONG -> DOUBLE_TO_LONG;
-        case FLOAT -> DOUBLE_TO_FLOAT;
-        default -> null;
-      };
-    };
-    return kernel == null || variant.type() == type ? variant.register() : assembler.emitKernel(kernel, variant.register(), NO_LANES);
+    VectorKernel kernel =
+        switch (variant.type()) {
+          case INT, LONG ->
+              switch (type) {
+                case INT -> LONG_TO_INT;
+                case FLOAT -> LONG_TO_FLOAT;
+                case DOUBLE -> VectorKernel.LONG_TO_DOUBLE;
+                default -> null;
+              };
+          default ->
+              switch (type) {
+                case INT -> DOUBLE_TO_INT;
+                case LONG -> DOUBLE_TO_LONG;
+                case FLOAT -> DOUBLE_TO_FLOAT;
+                default -> null;
+              };
+        };
+    return kernel == null || variant.type() == type
+        ? variant.register()
+        : assembler.emitKernel(kernel, variant.register(), NO_LANES);
   }
 
-  private static boolean isIntegral(ScriptType type) { return type == ScriptType.INT || type == ScriptType.LONG; }
+  private static boolean isIntegral(ScriptType type) {
+    return type == ScriptType.INT || type == ScriptType.LONG;
+  }
 
   private static @Nullable VectorKernel findLongKernel(Opcode opcode) {
     return switch (opcode) {
@@ -149,11 +202,11 @@ record VectorArithmetic(VectorAssembler assembler) {
       case BITWISE_OR -> VectorKernel.OR;
       case BITWISE_XOR -> VectorKernel.fromOperator((left, right) -> left ^ right);
       case EQUAL -> VectorKernel.EQUAL_LONGS;
-case NOT_EQUAL -> VectorKernel.fromOperator((left, right) -> left != right ? -1 : 0);
-case LESS -> VectorKernel.fromOperator((left, right) -> left < right ? -1 : 0);
-case LESS_OR_EQUAL -> VectorKernel.fromOperator((left, right) -> left <= right ? -1 : 0);
-case GREATER -> VectorKernel.fromOperator((left, right) -> left > right ? -1 : 0);
-case GREATER_OR_EQUAL -> VectorKernel.fromOperator((left, right) -> left >= right ? -1 : 0);
+      case NOT_EQUAL -> VectorKernel.fromOperator((left, right) -> left != right ? -1 : 0);
+      case LESS -> VectorKernel.fromOperator((left, right) -> left < right ? -1 : 0);
+      case LESS_OR_EQUAL -> VectorKernel.fromOperator((left, right) -> left <= right ? -1 : 0);
+      case GREATER -> VectorKernel.fromOperator((left, right) -> left > right ? -1 : 0);
+      case GREATER_OR_EQUAL -> VectorKernel.fromOperator((left, right) -> left >= right ? -1 : 0);
       default -> null;
     };
   }
@@ -165,13 +218,25 @@ case GREATER_OR_EQUAL -> VectorKernel.fromOperator((left, right) -> left >= righ
       case MULTIPLY -> VectorKernel.MULTIPLY_DOUBLES;
       case DIVIDE -> VectorKernel.DIVIDE_DOUBLES;
       case REMAINDER -> VectorKernel.fromDoubleOperator((left, right) -> left % right);
-case EQUAL -> VectorKernel.fromOperator((left, right) -> longBitsToDouble(left) == longBitsToDouble(right) ? -1 : 0);
-case NOT_EQUAL -> VectorKernel.fromOperator((left, right) -> longBitsToDouble(left) != longBitsToDouble(right) ? -1 : 0);
-case LESS -> VectorKernel.fromOperator((left, right) -> longBitsToDouble(left) < longBitsToDouble(right) ? -1 : 0);
-case LESS_OR_EQUAL -> VectorKernel.fromOperator((left, right) -> longBitsToDouble(left) <= longBitsToDouble(right) ? -1 : 0);
-case GREATER -> VectorKernel.fromOperator((left, right) -> longBitsToDouble(left) > longBitsToDouble(right) ? -1 : 0);
-case GREATER_OR_EQUAL -> VectorKernel.fromOperator((left, right) -> longBitsToDouble(left) >= longBitsToDouble(right) ? -1 : 0);
-default -> null;
+      case EQUAL ->
+          VectorKernel.fromOperator(
+              (left, right) -> longBitsToDouble(left) == longBitsToDouble(right) ? -1 : 0);
+      case NOT_EQUAL ->
+          VectorKernel.fromOperator(
+              (left, right) -> longBitsToDouble(left) != longBitsToDouble(right) ? -1 : 0);
+      case LESS ->
+          VectorKernel.fromOperator(
+              (left, right) -> longBitsToDouble(left) < longBitsToDouble(right) ? -1 : 0);
+      case LESS_OR_EQUAL ->
+          VectorKernel.fromOperator(
+              (left, right) -> longBitsToDouble(left) <= longBitsToDouble(right) ? -1 : 0);
+      case GREATER ->
+          VectorKernel.fromOperator(
+              (left, right) -> longBitsToDouble(left) > longBitsToDouble(right) ? -1 : 0);
+      case GREATER_OR_EQUAL ->
+          VectorKernel.fromOperator(
+              (left, right) -> longBitsToDouble(left) >= longBitsToDouble(right) ? -1 : 0);
+      default -> null;
     };
   }
 }

@@ -1,13 +1,17 @@
 package com.kavra.search.model.script;
 
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.BitSet;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
-/** Allocates the registers of a {@link VectorProgram}, and tracks which lanes its code applies to. */
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Allocates the registers of a {@link VectorProgram}, and tracks which lanes its code applies to.
+ */
 final class VectorAssembler {
   /** The register of the constant 0. */
   static final int NO_LANES = 0;
@@ -20,9 +24,12 @@ final class VectorAssembler {
 
   private record Operation(VectorKernel kernel, int left, int right) {}
 
-  private final BiMap<Long, Integer> registersByConstant = HashBiMap.create(Map.of(0L, NO_LANES, -1L, ALL_LANES));
+  private final BiMap<Long, Integer> registersByConstant =
+      HashBiMap.create(Map.of(0L, NO_LANES, -1L, ALL_LANES));
   private final Map<Operation, Integer> registersByOperation = new HashMap<>();
   private final List<VectorProgram.Instruction> instructions = new ArrayList<>();
+  private final IdentityHashMap<VectorValue.TermFunction, VectorProgram.LookUpTerms> lookups =
+      new IdentityHashMap<>();
   private int registerCount = 2;
 
   /** The lanes that reach the code that is being compiled. */
@@ -30,46 +37,91 @@ final class VectorAssembler {
 
   private int interpretedMask = NO_LANES;
 
-  int getActiveMask() { return activeMask; }
+  int getActiveMask() {
+    return activeMask;
+  }
 
-  void setActiveMask(int mask) { activeMask = mask; }
+  void setActiveMask(int mask) {
+    activeMask = mask;
+  }
 
-  boolean isFull() { return registerCount > MAX_REGISTER_COUNT; }
+  boolean isFull() {
+    return registerCount > MAX_REGISTER_COUNT;
+  }
 
-  int allocateRegister() { return registerCount++; }
+  int allocateRegister() {
+    return registerCount++;
+  }
 
-  void addInstruction(VectorProgram.Instruction instruction) { instructions.add(instruction); }
+  void addInstruction(VectorProgram.Instruction instruction) {
+    instructions.add(instruction);
+  }
 
-  int emitConstant(long bits) { return registersByConstant.computeIfAbsent(bits, _ -> allocateRegister()); }
+  int emitConstant(long bits) {
+    return registersByConstant.computeIfAbsent(bits, _ -> allocateRegister());
+  }
 
   int emitKernel(VectorKernel kernel, int left, int right) {
-    return registersByOperation.computeIfAbsent(new Operation(kernel, left, right), _ -> {
-      int output = allocateRegister();
-      instructions.add(new VectorProgram.Compute(kernel, left, right, output));
-      return output;
-    });
+    return registersByOperation.computeIfAbsent(
+        new Operation(kernel, left, right),
+        _ -> {
+          int output = allocateRegister();
+          instructions.add(new VectorProgram.Compute(kernel, left, right, output));
+          return output;
+        });
+  }
+
+  VectorProgram.LookUpTerms emitLookup(VectorValue.TermFunction function) {
+    return lookups.computeIfAbsent(
+        function,
+        _ -> {
+          var lookup =
+              new VectorProgram.LookUpTerms(
+                  function.expression(),
+                  function.termIds(),
+                  allocateRegister(),
+                  allocateRegister());
+          instructions.add(lookup);
+          return lookup;
+        });
   }
 
   int emitAnd(int left, int right) {
-    if (left == ALL_LANES || right == NO_LANES || left == right) { return right; }
-    return right == ALL_LANES || left == NO_LANES ? left : emitKernel(VectorKernel.AND, left, right);
+    if (left == ALL_LANES || right == NO_LANES || left == right) {
+      return right;
+    }
+    return right == ALL_LANES || left == NO_LANES
+        ? left
+        : emitKernel(VectorKernel.AND, left, right);
   }
 
   int emitOr(int left, int right) {
-    if (left == NO_LANES || right == ALL_LANES || left == right) { return right; }
+    if (left == NO_LANES || right == ALL_LANES || left == right) {
+      return right;
+    }
     return right == NO_LANES || left == ALL_LANES ? left : emitKernel(VectorKernel.OR, left, right);
   }
 
   int emitAndNot(int left, int right) {
-    if (left == NO_LANES || right == ALL_LANES || left == right) { return NO_LANES; }
+    if (left == NO_LANES || right == ALL_LANES || left == right) {
+      return NO_LANES;
+    }
     return right == NO_LANES ? left : emitKernel(VectorKernel.AND_NOT, left, right);
   }
 
-  /** Returns a register with {@code first} in the lanes of {@code mask}, and else {@code second}. */
-  int emitSelect(int mask, int first, int second) { return emitOr(emitAnd(first, mask), emitAndNot(second, mask)); }
+  /**
+   * Returns a register with {@code first} in the lanes of {@code mask}, and else {@code second}.
+   */
+  int emitSelect(int mask, int first, int second) {
+    return emitOr(emitAnd(first, mask), emitAndNot(second, mask));
+  }
 
-  /** Leaves the active lanes of {@code mask} to the interpreter, which also reports their errors. */
-  void deferLanes(int mask) { interpretedMask = emitOr(interpretedMask, emitAnd(activeMask, mask)); }
+  /**
+   * Leaves the active lanes of {@code mask} to the interpreter, which also reports their errors.
+   */
+  void deferLanes(int mask) {
+    interpretedMask = emitOr(interpretedMask, emitAnd(activeMask, mask));
+  }
 
   /** Returns the program, without the computations that {@code result} does not depend on. */
   VectorProgram buildProgram(int result) {
@@ -83,12 +135,18 @@ final class VectorAssembler {
     List<VectorProgram.Instruction> used = new ArrayList<>();
     for (VectorProgram.Instruction instruction : instructions.reversed()) {
       if (instruction instanceof VectorProgram.Compute compute) {
-        if (!usedRegisters.get(compute.output())) { continue; }
+        if (!usedRegisters.get(compute.output())) {
+          continue;
+        }
         usedRegisters.set(compute.left());
         usedRegisters.set(compute.right());
       }
       used.add(instruction);
     }
-    return new VectorProgram(Map.copyOf(registersByConstant.inverse()), List.copyOf(used.reversed()), registerCount, output);
+    return new VectorProgram(
+        Map.copyOf(registersByConstant.inverse()),
+        List.copyOf(used.reversed()),
+        registerCount,
+        output);
   }
 }

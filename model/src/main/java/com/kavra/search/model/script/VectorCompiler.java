@@ -1,29 +1,30 @@
 package com.kavra.search.model.script;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import com.kavra.search.model.KavraException;
-import com.kavra.search.model.mapping.FieldMapping;
-import java.util.List;
-import java.util.function.DoubleBinaryOperator;
-import java.util.function.Supplier;
-import java.util.Arrays;
-import static java.lang.Double.doubleToRawLongBits;
-import static java.lang.Double.longBitsToDouble;
-import java.util.function.LongBinaryOperator;
 import static com.kavra.search.model.script.VectorAssembler.ALL_LANES;
 import static com.kavra.search.model.script.VectorAssembler.NO_LANES;
-import com.kavra.search.model.script.VectorValue.Constant;
+import static java.lang.Double.longBitsToDouble;
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.script.VectorValue.Column;
-import com.kavra.search.model.script.VectorValue.TermFunction;
+import com.kavra.search.model.script.VectorValue.Constant;
 import com.kavra.search.model.script.VectorValue.Lanes;
+import com.kavra.search.model.script.VectorValue.TermFunction;
 import com.kavra.search.model.script.VectorValue.Variant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongBinaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles a search script to a {@link VectorProgram} by executing it symbolically, which ends because
- * a script has no loops. Parameters are folded, both branches of a condition run under masks, and a
- * lane that reaches an error or an operation without a kernel is deferred to the interpreter.
+ * Compiles a search script to a {@link VectorProgram} by executing it symbolically, which ends
+ * because a script has no loops. Parameters are folded, both branches of a condition run under
+ * masks, and a lane that reaches an error or an operation without a kernel is deferred to the
+ * interpreter.
  */
 final class VectorCompiler {
   /** Each use of a variable repeats its expression, which could otherwise grow exponentially. */
@@ -36,7 +37,12 @@ final class VectorCompiler {
   private final Runnable preemptionPoll;
   private int resultRegister = NO_LANES;
 
-  VectorCompiler(@Nullable Object params, int firstFieldSlot, List<FieldMapping> fields, WorkMeter meter, Runnable preemptionPoll) {
+  VectorCompiler(
+      @Nullable Object params,
+      int firstFieldSlot,
+      List<FieldMapping> fields,
+      WorkMeter meter,
+      Runnable preemptionPoll) {
     this.meter = meter;
     this.preemptionPoll = preemptionPoll;
     slots = new VectorValue[firstFieldSlot + fields.size()];
@@ -46,16 +52,21 @@ final class VectorCompiler {
     slots[SearchScript.SCORE_SLOT] = new Lanes(ScriptType.DOUBLE, scores);
     slots[SearchScript.PARAMS_SLOT] = new Constant(params);
     for (int i = 0; i < fields.size(); i++) {
-      var load = new VectorProgram.LoadField(i, assembler.allocateRegister(), assembler.allocateRegister());
+      var load =
+          new VectorProgram.LoadField(
+              i, assembler.allocateRegister(), assembler.allocateRegister());
       assembler.addInstruction(load);
       int slot = firstFieldSlot + i;
-      slots[slot] = switch (fields.get(i).type()) {
-        case KEYWORD -> new TermFunction(new ScriptNode(Opcode.VARIABLE, 0, slot, List.of()), 1, load.firstValues());
-        case BOOLEAN -> new Column(ScriptType.BOOLEAN, load);
-        case DATE -> new Column(ScriptType.DATE, load);
-        case DOUBLE, FLOAT, SCALED_FLOAT -> new Column(ScriptType.DOUBLE, load);
-        default -> new Column(ScriptType.LONG, load);
-      };
+      slots[slot] =
+          switch (fields.get(i).type()) {
+            case KEYWORD ->
+                new TermFunction(
+                    new ScriptNode(Opcode.VARIABLE, 0, slot, List.of()), 1, load.firstValues());
+            case BOOLEAN -> new Column(ScriptType.BOOLEAN, load);
+            case DATE -> new Column(ScriptType.DATE, load);
+            case DOUBLE, FLOAT, SCALED_FLOAT -> new Column(ScriptType.DOUBLE, load);
+            default -> new Column(ScriptType.LONG, load);
+          };
     }
   }
 
@@ -65,7 +76,9 @@ final class VectorCompiler {
   }
 
   private void compileStatement(ScriptNode node, boolean isResult) {
-    if (assembler.getActiveMask() == NO_LANES) { return; }
+    if (assembler.getActiveMask() == NO_LANES) {
+      return;
+    }
     switch (node.opcode()) {
       case BLOCK, RETURN -> {
         boolean endsScript = isResult || node.opcode() == Opcode.RETURN;
@@ -89,8 +102,11 @@ final class VectorCompiler {
       }
       default -> {
         VectorValue value = compileExpression(node);
+        arithmetic.deferFailures(value);
         if (isResult) {
-          resultRegister = assembler.emitSelect(assembler.getActiveMask(), arithmetic.convertToDouble(value), resultRegister);
+          resultRegister =
+              assembler.emitSelect(
+                  assembler.getActiveMask(), arithmetic.convertToDouble(value), resultRegister);
           assembler.setActiveMask(NO_LANES);
         }
       }
@@ -98,27 +114,51 @@ final class VectorCompiler {
   }
 
   private int compileCondition(ScriptNode node) {
-    return arithmetic.convertValue(compileExpression(node), ScriptType.BOOLEAN, /* mayNarrow= */ false);
+    return arithmetic.convertValue(
+        compileExpression(node), ScriptType.BOOLEAN, /* mayNarrow= */ false);
   }
 
   private VectorValue compileExpression(ScriptNode node) {
     preemptionPoll.run();
-    if (assembler.isFull()) { return VectorValue.UNDEFINED; }
+    if (assembler.isFull()) {
+      return VectorValue.UNDEFINED;
+    }
     return switch (node.opcode()) {
       case VARIABLE -> slots[node.getIntOperand()];
       case ASSIGN, COMPOUND_ASSIGN, POSTFIX_ASSIGN -> compileAssignment(node);
-      case CONDITIONAL -> selectValue(compileCondition(node.getChild(0)), () -> compileExpression(node.getChild(1)), () -> compileExpression(node.getChild(2)));
-      case AND -> selectValue(compileCondition(node.getChild(0)), () -> new Lanes(ScriptType.BOOLEAN, compileCondition(node.getChild(1))), () -> new Constant(false));
-      case OR -> selectValue(compileCondition(node.getChild(0)), () -> new Constant(true), () -> new Lanes(ScriptType.BOOLEAN, compileCondition(node.getChild(1))));
-      case NOT -> new Lanes(ScriptType.BOOLEAN, assembler.emitAndNot(ALL_LANES, compileCondition(node.getChild(0))));
+      case CONDITIONAL ->
+          selectValue(
+              compileCondition(node.getChild(0)),
+              () -> compileExpression(node.getChild(1)),
+              () -> compileExpression(node.getChild(2)));
+      case AND ->
+          selectValue(
+              compileCondition(node.getChild(0)),
+              () -> new Lanes(ScriptType.BOOLEAN, compileCondition(node.getChild(1))),
+              () -> new Constant(false));
+      case OR ->
+          selectValue(
+              compileCondition(node.getChild(0)),
+              () -> new Constant(true),
+              () -> new Lanes(ScriptType.BOOLEAN, compileCondition(node.getChild(1))));
+      case NOT ->
+          new Lanes(
+              ScriptType.BOOLEAN,
+              assembler.emitAndNot(ALL_LANES, compileCondition(node.getChild(0))));
       // These may skip an operand, so evaluating it must have no effect.
-      case ELVIS, NULL_SAFE_CALL -> node.containsNode(descendant -> descendant.opcode().isAssignment()) ? deferActiveLanes() : compileOperation(node);
+      case ELVIS, NULL_SAFE_CALL ->
+          node.containsNode(descendant -> descendant.opcode().isAssignment())
+              ? deferActiveLanes()
+              : compileOperation(node);
       default -> compileOperation(node);
     };
   }
 
-  /** Evaluates {@code first} in the lanes of {@code condition}, and {@code second} in the others. */
-  private VectorValue selectValue(int condition, Supplier<VectorValue> first, Supplier<VectorValue> second) {
+  /**
+   * Evaluates {@code first} in the lanes of {@code condition}, and {@code second} in the others.
+   */
+  private VectorValue selectValue(
+      int condition, Supplier<VectorValue> first, Supplier<VectorValue> second) {
     if (condition == ALL_LANES || condition == NO_LANES) {
       return (condition == ALL_LANES ? first : second).get();
     }
@@ -132,40 +172,78 @@ final class VectorCompiler {
     assembler.setActiveMask(assembler.emitAnd(outerMask, condition));
     List<Variant> variants = arithmetic.requireTypes(branch.get(), _ -> true);
     assembler.setActiveMask(outerMask);
-    return variants.stream().map(variant -> new Variant(variant.type(), assembler.emitAnd(variant.mask(), condition), variant.register())).toList();
+    return variants.stream()
+        .map(
+            variant ->
+                new Variant(
+                    variant.type(),
+                    assembler.emitAnd(variant.mask(), condition),
+                    variant.register()))
+        .toList();
   }
 
   private VectorValue compileAssignment(ScriptNode node) {
-    if (CollectionFunctions.isMutation(node)) { return deferActiveLanes(); }
+    if (CollectionFunctions.isMutation(node)) {
+      return deferActiveLanes();
+    }
     int slot = node.getChild(0).getIntOperand();
     VectorValue previous = slots[slot];
     VectorValue operand = compileExpression(node.getChild(1));
-    VectorValue value = node.opcode() == Opcode.ASSIGN ? operand : arithmetic.applyOperator(Opcode.fromOrdinal(node.getIntOperand()), previous, operand, /* keepsLeftType= */ true);
+    arithmetic.deferFailures(operand);
+    VectorValue value =
+        node.opcode() == Opcode.ASSIGN
+            ? operand
+            : arithmetic.applyOperator(
+                Opcode.fromOrdinal(node.getIntOperand()),
+                previous,
+                operand,
+                /* keepsLeftType= */ true);
     int mask = assembler.getActiveMask();
     assembler.setActiveMask(ALL_LANES);
-    slots[slot] = VectorValue.UNDEFINED.equals(slots[slot]) ? value : selectValue(mask, () -> value, () -> slots[slot]);
+    slots[slot] =
+        VectorValue.UNDEFINED.equals(slots[slot])
+            ? value
+            : selectValue(mask, () -> value, () -> slots[slot]);
     assembler.setActiveMask(mask);
     return node.opcode() == Opcode.POSTFIX_ASSIGN ? previous : value;
   }
 
   /** Compiles a node that is a function of the values of all its children. */
   private VectorValue compileOperation(ScriptNode node) {
-    if (CollectionFunctions.isMutation(node)) { return deferActiveLanes(); }
+    if (CollectionFunctions.isMutation(node)) {
+      return deferActiveLanes();
+    }
     List<VectorValue> operands = node.children().stream().map(this::compileExpression).toList();
     VectorValue folded = tryFoldOperation(node, operands);
-    if (folded != null) { return folded; }
+    if (folded != null) {
+      return folded;
+    }
     VectorValue first = operands.getFirst();
     return switch (node.opcode()) {
-      case FIELD, NULL_SAFE_FIELD, CALL, NULL_SAFE_CALL -> first instanceof Column column ? compileColumnMember(column, node.getStringOperand()) : compileFunction(node.getStringOperand(), operands);
-      case ELEMENT -> first instanceof Column column && new Constant(0).equals(operands.getLast()) ? compileColumnMember(column, "value") : deferActiveLanes();
-      case CAST, CONVERT -> compileConversion(first, ScriptType.fromOrdinal(node.getIntOperand()), node.opcode() == Opcode.CAST);
-      case NEGATE -> arithmetic.applyOperator(Opcode.MULTIPLY, first, new Constant(-1), /* keepsLeftType= */ false);
+      case FIELD, NULL_SAFE_FIELD, CALL, NULL_SAFE_CALL ->
+          first instanceof Column column
+              ? compileColumnMember(column, node.getStringOperand())
+              : compileFunction(node.getStringOperand(), operands);
+      case ELEMENT ->
+          first instanceof Column column && new Constant(0).equals(operands.getLast())
+              ? compileColumnMember(column, "value")
+              : deferActiveLanes();
+      case CAST, CONVERT ->
+          compileConversion(
+              first, ScriptType.fromOrdinal(node.getIntOperand()), node.opcode() == Opcode.CAST);
+      case NEGATE ->
+          arithmetic.applyOperator(
+              Opcode.MULTIPLY, first, new Constant(-1), /* keepsLeftType= */ false);
       case NEW_LIST, NEW_MAP, INSTANCE_OF, ELVIS -> deferActiveLanes();
-      default -> arithmetic.applyOperator(node.opcode(), first, operands.getLast(), /* keepsLeftType= */ false);
+      default ->
+          arithmetic.applyOperator(
+              node.opcode(), first, operands.getLast(), /* keepsLeftType= */ false);
     };
   }
 
-  /** Returns null unless each operand is a constant or a function of one and the same keyword field. */
+  /**
+   * Returns null unless each operand is a constant or a function of one and the same keyword field.
+   */
   private @Nullable VectorValue tryFoldOperation(ScriptNode node, List<VectorValue> operands) {
     List<ScriptNode> children = new ArrayList<>();
     int termIds = -1;
@@ -173,7 +251,8 @@ final class VectorCompiler {
     for (VectorValue operand : operands) {
       if (operand instanceof Constant constant) {
         children.add(ScriptNode.createConstant(constant.value()));
-      } else if (operand instanceof TermFunction function && (termIds < 0 || termIds == function.termIds())) {
+      } else if (operand instanceof TermFunction function
+          && (termIds < 0 || termIds == function.termIds())) {
         children.add(function.expression());
         termIds = function.termIds();
         nodeCount += function.nodeCount();
@@ -182,10 +261,13 @@ final class VectorCompiler {
       }
     }
     if (termIds >= 0) {
-      return nodeCount > MAX_TERM_FUNCTION_NODE_COUNT ? deferActiveLanes() : new TermFunction(node.withChildren(children), nodeCount, termIds);
+      return nodeCount > MAX_TERM_FUNCTION_NODE_COUNT
+          ? deferActiveLanes()
+          : new TermFunction(node.withChildren(children), nodeCount, termIds);
     }
     try {
-      return new Constant(new Interpreter(new Object[0], meter).executeTree(node.withChildren(children)));
+      return new Constant(
+          new Interpreter(new Object[0], meter).executeTree(node.withChildren(children)));
     } catch (KavraException _) {
       return deferActiveLanes();
     }
@@ -207,7 +289,11 @@ final class VectorCompiler {
       case "isEmpty/0", "empty" -> new Lanes(ScriptType.BOOLEAN, emptyMask);
       case "getValue/0", "value" -> {
         assembler.deferLanes(emptyMask);
-        yield new Lanes(column.type(), column.type() == ScriptType.BOOLEAN ? assembler.emitKernel(VectorKernel.SUBTRACT_LONGS, NO_LANES, values) : values);
+        yield new Lanes(
+            column.type(),
+            column.type() == ScriptType.BOOLEAN
+                ? assembler.emitKernel(VectorKernel.SUBTRACT_LONGS, NO_LANES, values)
+                : values);
       }
       default -> deferActiveLanes();
     };
@@ -217,28 +303,55 @@ final class VectorCompiler {
     VectorValue first = operands.getFirst();
     return switch (signature) {
       case "toInstant/0" -> new Lanes(ScriptType.DATE, convertToDate(first));
-      case "toEpochMilli/0", "getMillis/0", "millis" -> new Lanes(ScriptType.LONG, convertToDate(first));
-      case "toEpochSecond/0" -> computeLong(convertToDate(first), (millis, _) -> Math.floorDiv(millis, 1000));
-      case "Math.round/1" -> computeLong(arithmetic.convertToDouble(first), (bits, _) -> Math.round(longBitsToDouble(bits)));
-      case "intValue/0", "longValue/0", "floatValue/0", "doubleValue/0" -> compileConversion(first, requireNonNull(Builtins.findFunction(signature)).resultType(), /* mayNarrow= */ true);
+      case "toEpochMilli/0", "getMillis/0", "millis" ->
+          new Lanes(ScriptType.LONG, convertToDate(first));
+      case "toEpochSecond/0" ->
+          computeLong(convertToDate(first), (millis, _) -> Math.floorDiv(millis, 1000));
+      case "Math.round/1" ->
+          computeLong(
+              arithmetic.convertToDouble(first), (bits, _) -> Math.round(longBitsToDouble(bits)));
+      case "intValue/0", "longValue/0", "floatValue/0", "doubleValue/0" ->
+          compileConversion(
+              first,
+              requireNonNull(Builtins.findFunction(signature)).resultType(),
+              /* mayNarrow= */ true);
       case "saturation/2" -> {
         int value = arithmetic.convertToDouble(first);
-        int sum = assembler.emitKernel(VectorKernel.ADD_DOUBLES, arithmetic.convertToDouble(operands.get(1)), value);
-        yield new Lanes(ScriptType.DOUBLE, assembler.emitKernel(VectorKernel.DIVIDE_DOUBLES, value, sum));
+        int sum =
+            assembler.emitKernel(
+                VectorKernel.ADD_DOUBLES, arithmetic.convertToDouble(operands.get(1)), value);
+        yield new Lanes(
+            ScriptType.DOUBLE, assembler.emitKernel(VectorKernel.DIVIDE_DOUBLES, value, sum));
       }
-      case "sigmoid/3" -> compileFunction("saturation/2", operands.subList(0, 2).stream().map(base -> compileFunction("Math.pow/2", List.of(base, operands.get(2)))).toList());
+      case "sigmoid/3" ->
+          compileFunction(
+              "saturation/2",
+              operands.subList(0, 2).stream()
+                  .map(base -> compileFunction("Math.pow/2", List.of(base, operands.get(2))))
+                  .toList());
       default -> {
         DoubleBinaryOperator function = NumberFunctions.findMathFunction(signature);
-        yield function == null ? deferActiveLanes() : new Lanes(ScriptType.DOUBLE, assembler.emitKernel(VectorKernel.fromDoubleOperator(function), arithmetic.convertToDouble(first), arithmetic.convertToDouble(operands.getLast())));
+        yield function == null
+            ? deferActiveLanes()
+            : new Lanes(
+                ScriptType.DOUBLE,
+                assembler.emitKernel(
+                    VectorKernel.fromDoubleOperator(function),
+                    arithmetic.convertToDouble(first),
+                    arithmetic.convertToDouble(operands.getLast())));
       }
     };
   }
 
   private Lanes computeLong(int operand, LongBinaryOperator operator) {
-    return new Lanes(ScriptType.LONG, assembler.emitKernel(VectorKernel.fromOperator(operator), operand, NO_LANES));
+    return new Lanes(
+        ScriptType.LONG,
+        assembler.emitKernel(VectorKernel.fromOperator(operator), operand, NO_LANES));
   }
 
-  private int convertToDate(VectorValue value) { return arithmetic.convertValue(value, ScriptType.DATE, /* mayNarrow= */ false); }
+  private int convertToDate(VectorValue value) {
+    return arithmetic.convertValue(value, ScriptType.DATE, /* mayNarrow= */ false);
+  }
 
   private VectorValue deferActiveLanes() {
     assembler.deferLanes(ALL_LANES);

@@ -1,12 +1,14 @@
 package com.kavra.search.model.script;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import com.kavra.search.model.KavraException;
-import java.util.List;
-import java.util.HashMap;
 import java.util.Arrays;
-/** Runs the {@link VectorProgram} of a script, with no allocation for a document. Not thread-safe. */
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Runs the {@link VectorProgram} of a script, with no allocation for a document. Not thread-safe.
+ */
 public final class VectorEvaluator {
   /** The registers of a typical script then fit in the processor's first-level cache. */
   private static final int LANE_COUNT = 256;
@@ -38,15 +40,19 @@ public final class VectorEvaluator {
   /** Returns the memory that an evaluator of {@code script} allocates. */
   public static long estimateMemoryBytes(SearchScript script) {
     VectorProgram program = script.getVectorProgram();
-    long cacheCount = program.instructions().stream().filter(VectorProgram.LookUpTerms.class::isInstance).count();
-    return Long.BYTES * ((long) program.registerCount() * LANE_COUNT + cacheCount * TERM_CACHE_SIZE * TERM_CACHE_ENTRY_LENGTH);
+    long cacheCount =
+        program.instructions().stream().filter(VectorProgram.LookUpTerms.class::isInstance).count();
+    return Long.BYTES
+        * ((long) program.registerCount() * LANE_COUNT
+            + cacheCount * TERM_CACHE_SIZE * TERM_CACHE_ENTRY_LENGTH);
   }
 
   /**
-   * Sets {@code results[i]} to the script's result for {@code documents[i]} and {@code scores[i]}, or
-   * to NaN if only {@link SearchScript#interpretNumber} can compute it or its error.
+   * Sets {@code results[i]} to the script's result for {@code documents[i]} and {@code scores[i]},
+   * or to NaN if only {@link SearchScript#interpretNumber} can compute it or its error.
    */
-  public void evaluateBatch(List<ScriptField> fields, int[] documents, int count, float[] scores, double[] results) {
+  public void evaluateBatch(
+      List<ScriptField> fields, int[] documents, int count, float[] scores, double[] results) {
     if (!fields.equals(currentFields)) {
       currentFields = fields;
       termCaches.values().forEach(cache -> Arrays.fill(cache, ScriptField.SEVERAL_TERMS));
@@ -65,10 +71,16 @@ public final class VectorEvaluator {
     }
   }
 
-  private void executeInstruction(VectorProgram.Instruction instruction, float[] scores, int start, int laneCount) {
+  private void executeInstruction(
+      VectorProgram.Instruction instruction, float[] scores, int start, int laneCount) {
     switch (instruction) {
-      case VectorProgram.Compute(VectorKernel kernel, int left, int right, int output) -> kernel.computeLanes(registers[left], registers[right], registers[output], laneCount);
-      case VectorProgram.LoadField(int fieldIndex, int valueCounts, int firstValues) -> currentFields.get(fieldIndex).gatherValues(laneDocuments, laneCount, registers[valueCounts], registers[firstValues]);
+      case VectorProgram.Compute(VectorKernel kernel, int left, int right, int output) ->
+          kernel.computeLanes(registers[left], registers[right], registers[output], laneCount);
+      case VectorProgram.LoadField(int fieldIndex, int valueCounts, int firstValues) ->
+          currentFields
+              .get(fieldIndex)
+              .gatherValues(
+                  laneDocuments, laneCount, registers[valueCounts], registers[firstValues]);
       case VectorProgram.LoadScores(int output) -> {
         long[] lanes = registers[output];
         for (int i = 0; i < laneCount; i++) {
@@ -79,7 +91,6 @@ public final class VectorEvaluator {
     }
   }
 
-  @SuppressWarnings("EnumOrdinal") // A register holds types by ordinal.
   private void lookUpTerms(VectorProgram.LookUpTerms lookup, int laneCount) {
     long[] cache = termCaches.computeIfAbsent(lookup.values(), _ -> createTermCache());
     long[] termIds = registers[lookup.termIds()];
@@ -88,23 +99,25 @@ public final class VectorEvaluator {
     for (int i = 0; i < laneCount; i++) {
       int offset = ((int) termIds[i] & (TERM_CACHE_SIZE - 1)) * TERM_CACHE_ENTRY_LENGTH;
       if (cache[offset] != termIds[i] || termIds[i] == ScriptField.SEVERAL_TERMS) {
-        Object value = tryInterpret(lookup.expression(), laneDocuments[i]);
+
         cache[offset] = termIds[i];
-        cache[offset + 1] = ScriptType.fromValue(value).ordinal();
-        cache[offset + 2] = VectorArithmetic.encodeValue(value);
+        storeResult(lookup.expression(), laneDocuments[i], cache, offset);
       }
       types[i] = cache[offset + 1];
       values[i] = cache[offset + 2];
     }
   }
 
-  /** Returns null for an error, since the document may not reach {@code expression}. */
-  private @Nullable Object tryInterpret(ScriptNode expression, int document) {
+  /** An error is stored too, since the document may not reach {@code expression}. */
+  @SuppressWarnings("EnumOrdinal") // A register holds types by ordinal.
+  private void storeResult(ScriptNode expression, int document, long[] cache, int offset) {
     preemptionPoll.run();
     try {
-      return script.interpretTree(expression, currentFields, document, 0);
+      Object value = script.interpretTree(expression, currentFields, document, 0);
+      cache[offset + 1] = ScriptType.fromValue(value).ordinal();
+      cache[offset + 2] = VectorArithmetic.encodeValue(value);
     } catch (KavraException _) {
-      return null;
+      cache[offset + 1] = ScriptType.DEF.ordinal();
     }
   }
 

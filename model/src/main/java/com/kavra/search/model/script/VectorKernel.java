@@ -1,33 +1,106 @@
 package com.kavra.search.model.script;
 
-import java.util.function.DoubleBinaryOperator;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
+
+import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
 
 /** An operation on each lane of two registers. One with a single operand ignores {@code right}. */
 interface VectorKernel {
-VectorKernel AND = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = left[i] & right[i]; } };
-VectorKernel AND_NOT = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = left[i] & ~right[i]; } };
-VectorKernel OR = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = left[i] | right[i]; } };
-VectorKernel ADD_LONGS = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = left[i] + right[i]; } };
-VectorKernel SUBTRACT_LONGS = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = left[i] - right[i]; } };
-VectorKernel MULTIPLY_LONGS = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = left[i] * right[i]; } };
-VectorKernel EQUAL_LONGS = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = ~((left[i] - right[i]) | (right[i] - left[i])) >> (Long.SIZE - 1); } };
-VectorKernel ADD_DOUBLES = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) + longBitsToDouble(right[i])); } };
-VectorKernel SUBTRACT_DOUBLES = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) - longBitsToDouble(right[i])); } };
-VectorKernel MULTIPLY_DOUBLES = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) * longBitsToDouble(right[i])); } };
-VectorKernel DIVIDE_DOUBLES = (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) / longBitsToDouble(right[i])); } };
-VectorKernel LONG_TO_DOUBLE = (left, _, output, count) -> { for (int i = 0; i < count; i++) { output[i] = doubleToRawLongBits((double) left[i]); } };
+  VectorKernel AND =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = left[i] & right[i];
+        }
+      };
+  VectorKernel AND_NOT =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = left[i] & ~right[i];
+        }
+      };
+  VectorKernel OR =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = left[i] | right[i];
+        }
+      };
+  VectorKernel ADD_LONGS =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = left[i] + right[i];
+        }
+      };
+  VectorKernel SUBTRACT_LONGS =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = left[i] - right[i];
+        }
+      };
+  VectorKernel MULTIPLY_LONGS =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = left[i] * right[i];
+        }
+      };
+  VectorKernel EQUAL_LONGS =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = ~((left[i] - right[i]) | (right[i] - left[i])) >> (Long.SIZE - 1);
+        }
+      };
+  VectorKernel ADD_DOUBLES =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) + longBitsToDouble(right[i]));
+        }
+      };
+  VectorKernel SUBTRACT_DOUBLES =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) - longBitsToDouble(right[i]));
+        }
+      };
+  VectorKernel MULTIPLY_DOUBLES =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) * longBitsToDouble(right[i]));
+        }
+      };
+  VectorKernel DIVIDE_DOUBLES =
+      (left, right, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) / longBitsToDouble(right[i]));
+        }
+      };
+  VectorKernel LONG_TO_DOUBLE =
+      (left, _, output, count) -> {
+        for (int i = 0; i < count; i++) {
+          output[i] = doubleToRawLongBits((double) left[i]);
+        }
+      };
 
   void computeLanes(long[] left, long[] right, long[] output, int count);
 
-  /** Returns a kernel with a virtual call for each lane. The constants above compile to SIMD loops. */
+  /**
+   * Returns a kernel with a virtual call for each lane. The constants above compile to SIMD loops.
+   */
   static VectorKernel fromOperator(LongBinaryOperator operator) {
-    return (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = operator.applyAsLong(left[i], right[i]); } };
+    return (left, right, output, count) -> {
+      for (int i = 0; i < count; i++) {
+        output[i] = operator.applyAsLong(left[i], right[i]);
+      }
+    };
   }
 
   static VectorKernel fromDoubleOperator(DoubleBinaryOperator operator) {
-    return (left, right, output, count) -> { for (int i = 0; i < count; i++) { output[i] = doubleToRawLongBits(operator.applyAsDouble(longBitsToDouble(left[i]), longBitsToDouble(right[i]))); } };
+    return (left, right, output, count) -> {
+      for (int i = 0; i < count; i++) {
+        output[i] =
+            doubleToRawLongBits(
+                operator.applyAsDouble(longBitsToDouble(left[i]), longBitsToDouble(right[i])));
+      }
+    };
   }
 }

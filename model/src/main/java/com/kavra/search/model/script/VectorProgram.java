@@ -1,7 +1,8 @@
 package com.kavra.search.model.script;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+
 /**
  * A search script as branch-free code over registers, which hold one long for each document of a
  * batch: a <em>lane</em>. A float or a double is stored as the bits of a double, and a boolean as a
@@ -10,7 +11,11 @@ import java.util.List;
  * @param constants by register, the value of all its lanes
  * @param resultRegister has NaN for the documents that need the interpreter
  */
-record VectorProgram(Map<Integer, Long> constants, List<Instruction> instructions, int registerCount, int resultRegister) {
+record VectorProgram(
+    Map<Integer, Long> constants,
+    List<Instruction> instructions,
+    int registerCount,
+    int resultRegister) {
   /** One step of a program. */
   sealed interface Instruction {}
 
@@ -24,7 +29,9 @@ record VectorProgram(Map<Integer, Long> constants, List<Instruction> instruction
   /**
    * Interprets an expression of one keyword field, and caches its result by term id.
    *
-   * @param types receives the ordinal of the result's {@link ScriptType}; that of null if it fails
+   * @param types receives the ordinal of the result's {@link ScriptType}; that of {@code def} if it
+   *     fails
    */
-  record LookUpTerms(ScriptNode expression, int termIds, int types, int values) implements Instruction {}
+  record LookUpTerms(ScriptNode expression, int termIds, int types, int values)
+      implements Instruction {}
 }

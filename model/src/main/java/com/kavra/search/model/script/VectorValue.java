@@ -2,6 +2,7 @@ package com.kavra.search.model.script;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** What is known about the value of an expression while a {@link VectorProgram} is compiled. */
 sealed interface VectorValue {
   /** The value of an expression that only the interpreter evaluates. */
@@ -13,7 +14,10 @@ sealed interface VectorValue {
   /** The list of a numeric, date or boolean field's values. */
   record Column(ScriptType type, VectorProgram.LoadField registers) implements VectorValue {}
 
-  /** An expression of constants and the keyword field whose term ids are in register {@code termIds}. */
+  /**
+   * An expression of constants and the keyword field whose term ids are in register {@code
+   * termIds}.
+   */
   record TermFunction(ScriptNode expression, int nodeCount, int termIds) implements VectorValue {}
 
   /**

@@ -1,6 +1,5 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.query.NamedQuery;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.query.InnerHitsClause;
+import com.kavra.search.model.query.NamedQuery;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.SearchQuery;
 import java.util.LinkedHashMap;
@@ -21,7 +21,8 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param options their number, order and content, and their own inner hits
  */
-public record InnerHitsRequest(String name, SearchQuery.Nested query, SearchRequest options, List<NamedQuery> namedQueries) {
+public record InnerHitsRequest(
+    String name, SearchQuery.Nested query, SearchRequest options, List<NamedQuery> namedQueries) {
   private static final int MAX_COUNT = 16;
 
   /** Parses the options of {@code clauses}, or throws a 400. */
@@ -35,7 +36,11 @@ public record InnerHitsRequest(String name, SearchQuery.Nested query, SearchRequ
       String name = removeName(options, clause.query().path(), requests.keySet());
       requests.put(
           name,
-          new InnerHitsRequest(name, clause.query(), parseOptions(options, clause.children()), clause.namedQueries()));
+          new InnerHitsRequest(
+              name,
+              clause.query(),
+              parseOptions(options, clause.children()),
+              clause.namedQueries()));
     }
     return List.copyOf(requests.values());
   }

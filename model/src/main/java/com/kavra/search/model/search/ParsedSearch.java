@@ -1,9 +1,9 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.query.MoreLikeThis;
-import com.kavra.search.model.query.WrappedQuery;
 import com.google.common.collect.Streams;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.query.MoreLikeThis;
+import com.kavra.search.model.query.WrappedQuery;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,8 @@ public record ParsedSearch(
     Map<Aggregation, byte[]> aggregationMetadata,
     boolean isProfiled,
     List<Suggestion> suggestions,
-    @Nullable PointInTimeReference pointInTime, List<MoreLikeThis.Clause> moreLikeThisClauses) {
+    @Nullable PointInTimeReference pointInTime,
+    List<MoreLikeThis.Clause> moreLikeThisClauses) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
     return SearchRequestParser.parseSearch(json, /* isDerived= */ false);
@@ -37,8 +38,19 @@ public record ParsedSearch(
         Json.MAPPER.writeValueAsBytes(marked.setAll(body)), /* isDerived= */ true);
   }
 
-/** Returns this search with {@code queries} in place of its {@link #moreLikeThisClauses}. */
-public ParsedSearch replaceMoreLikeThis(List<ObjectNode> queries) {
-List<WrappedQuery> replacements = Streams.zip(moreLikeThisClauses.stream(), queries.stream(), (clause, query) -> new WrappedQuery(clause.startOffset(), clause.endOffset(), Json.MAPPER.writeValueAsBytes(query))).toList();
-return SearchRequestParser.parseSearch(WrappedQuery.unwrapQueries(json, replacements), request.isDerived()); }
+  /** Returns this search with {@code queries} in place of its {@link #moreLikeThisClauses}. */
+  public ParsedSearch replaceMoreLikeThis(List<ObjectNode> queries) {
+    List<WrappedQuery> replacements =
+        Streams.zip(
+                moreLikeThisClauses.stream(),
+                queries.stream(),
+                (clause, query) ->
+                    new WrappedQuery(
+                        clause.startOffset(),
+                        clause.endOffset(),
+                        Json.MAPPER.writeValueAsBytes(query)))
+            .toList();
+    return SearchRequestParser.parseSearch(
+        WrappedQuery.unwrapQueries(json, replacements), request.isDerived());
+  }
 }

@@ -1,8 +1,8 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.query.NamedQuery;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.SourceFilter;
+import com.kavra.search.model.query.NamedQuery;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import java.time.Duration;
@@ -48,7 +48,8 @@ public record SearchRequest(
     @Nullable Rescore rescore,
     boolean explain,
     List<InnerHitsRequest> innerHits,
-    HitFields fields, List<NamedQuery> namedQueries,
+    HitFields fields,
+    List<NamedQuery> namedQueries,
     boolean isDerived) {
   /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
   public static final int MAX_RESULT_WINDOW = 250_000;
@@ -94,7 +95,8 @@ public record SearchRequest(
         null,
         false,
         List.of(),
-        HitFields.DEFAULT, List.of(),
+        HitFields.DEFAULT,
+        List.of(),
         false);
   }
 }

@@ -1,6 +1,5 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.query.NamedQuery;
 import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import static com.kavra.search.model.ErrorType.TOO_LARGE;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
@@ -13,6 +12,7 @@ import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.mapping.TimeValues;
 import com.kavra.search.model.query.InnerHitsClause;
+import com.kavra.search.model.query.NamedQuery;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
@@ -37,7 +37,8 @@ public final class SearchRequestParser {
   private static final byte[] DERIVED_PREFIX = ("{\"" + DERIVED_KEY + "\":true").getBytes(UTF_8);
   private static final int MAX_WRAPPER_DEPTH = 4;
   private static final int DEFAULT_INNER_SIZE = 3;
-  private static final int MAX_INNER_WINDOW = 100; private static final Set<String> HIT_QUERY_KEYS = Set.of("query", "post_filter", "rescore");
+  private static final int MAX_INNER_WINDOW = 100;
+  private static final Set<String> HIT_QUERY_KEYS = Set.of("query", "post_filter", "rescore");
   private static final Set<String> HIT_OPTIONS =
       Set.of(
           "from",
@@ -78,7 +79,8 @@ public final class SearchRequestParser {
   private List<Rescore.Stage> rescoreStages = List.of();
   private boolean explain;
   private @Nullable PointInTimeReference pointInTime;
-  private boolean isDerived; private final List<NamedQuery> namedQueries = new ArrayList<>();
+  private boolean isDerived;
+  private final List<NamedQuery> namedQueries = new ArrayList<>();
   private final List<InnerHitsClause> innerHits = new ArrayList<>();
 
   private SearchRequestParser(JsonCursor cursor, QueryParser queryParser) {
@@ -116,7 +118,8 @@ public final class SearchRequestParser {
               parser.aggregationMetadata,
               parser.isProfiled,
               parser.suggestions,
-              parser.pointInTime, parser.queryParser.listMoreLikeThisClauses());
+              parser.pointInTime,
+              parser.queryParser.listMoreLikeThisClauses());
         };
     ParsedSearch search =
         isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);
@@ -199,14 +202,23 @@ public final class SearchRequestParser {
         rescore,
         explain,
         InnerHitsRequest.parseAll(innerHits),
-        fields, List.copyOf(namedQueries), isDerived);
+        fields,
+        List.copyOf(namedQueries),
+        isDerived);
   }
 
-  private void readField(String key) { int previousNameCount = queryParser.getNamedQueryCount(); readValue(key);
-for (NamedQuery named : queryParser.listNamedQueries(previousNameCount)) {
-namedQueries.add(HIT_QUERY_KEYS.contains(key) ? named : new NamedQuery(named.name(), new SearchQuery.MatchNone(1))); } }
+  private void readField(String key) {
+    int previousNameCount = queryParser.getNamedQueryCount();
+    readValue(key);
+    for (NamedQuery named : queryParser.listNamedQueries(previousNameCount)) {
+      namedQueries.add(
+          HIT_QUERY_KEYS.contains(key)
+              ? named
+              : new NamedQuery(named.name(), new SearchQuery.MatchNone(1)));
+    }
+  }
 
-private void readValue(String key) {
+  private void readValue(String key) {
     switch (key) {
       case "query" -> query = readQueryOfHits();
       case "post_filter" -> postFilter = readQueryOfHits();

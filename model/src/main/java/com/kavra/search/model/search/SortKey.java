@@ -1,9 +1,9 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.script.ScriptRequest;
 import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.script.ScriptRequest;
 import org.jspecify.annotations.Nullable;
 
 /** One key of a request's {@code sort}. */
@@ -20,8 +20,8 @@ public sealed interface SortKey {
   /** {@code _shard_doc}: an arbitrary order in which no two documents of a point in time tie. */
   record ShardDoc(boolean descending) implements SortKey {}
 
-/** {@code _script}: the result of a script, as a number or else as a string. */
-record Script(ScriptRequest script, boolean isNumeric, boolean descending) implements SortKey {}
+  /** {@code _script}: the result of a script, as a number or else as a string. */
+  record Script(ScriptRequest script, boolean isNumeric, boolean descending) implements SortKey {}
 
   /**
    * A field, or {@code _id}.

@@ -1,6 +1,5 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.script.ScriptRequest;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
@@ -16,6 +15,7 @@ import com.kavra.search.model.geo.ValidationMethod;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.script.ScriptRequest;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.JsonParser;
@@ -121,18 +121,27 @@ record SortParser(JsonCursor cursor, QueryParser queryParser) {
   }
 
   private SortKey readScript() {
-ScriptRequest script = null; Boolean isNumeric = null; boolean descending = false;
-for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-switch (key) {
-case "script" -> script = ScriptRequest.read(cursor);
-case "type" -> isNumeric = cursor.readChoice("string", "number");
-case "order" -> descending = cursor.readChoice("asc", "desc");
-// A script has one result, which every mode selects.
-case "mode" -> cursor.readEnum(SortKey.Mode.values());
-default -> throw rejectField("_script", key); } }
-return new SortKey.Script(require(script, "_script", "script"), require(isNumeric, "_script", "type"), descending); }
+    ScriptRequest script = null;
+    Boolean isNumeric = null;
+    boolean descending = false;
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      switch (key) {
+        case "script" -> script = ScriptRequest.read(cursor);
+        case "type" -> isNumeric = cursor.readChoice("string", "number");
+        case "order" -> descending = cursor.readChoice("asc", "desc");
+        // A script has one result, which every mode selects.
+        case "mode" -> cursor.readEnum(SortKey.Mode.values());
+        default -> throw rejectField("_script", key);
+      }
+    }
+    return new SortKey.Script(
+        require(script, "_script", "script"), require(isNumeric, "_script", "type"), descending);
+  }
 
-private SortKey readOptions(String field) { if (field.equals("_script")) { return readScript(); }
+  private SortKey readOptions(String field) {
+    if (field.equals("_script")) {
+      return readScript();
+    }
     if (field.equals("_geo_distance")) {
       return cursor.readWithParser(field, this::readDistance);
     }

@@ -126,7 +126,7 @@ class SearchRequestParserTest {
           {'query': {'script': {'a': 'b'}}}                    | unsupported query [script]
           {'query': {'term': {'a': 1, 'b': 2}}}                | found [a] and [b]
           {'query': {'term': {'a': null}}}                     | [a] must be a string, number
-          {'query': {'term': {'a': {'value': 1, '_name': 'n'}}}} | does not support [_name]
+          {'query': {'term': {'a': {'value': 1, '_cache': 'n'}}}} | does not support [_cache]
           {'query': {'match': {'a': {'query': 'b', 'slop': 1}}}} | [match] does not support [slop]
           {'query': {'match_all': {'boost': -1}}}              | [boost] must be at least 0
           {'query': {'match_all': {'boost': 'NaN'}}}           | a finite number

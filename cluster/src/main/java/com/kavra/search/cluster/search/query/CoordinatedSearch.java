@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.query;
 
-import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -26,6 +25,7 @@ import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,15 +132,28 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                 admitSearch(scope, indices).thenCompose(_ -> searchIndices(scope, map, indices)));
   }
 
-  private CompletableFuture<List<SearchCompiler.IndexSearch>> compileSearch(ReadScope scope, ClusterMap map, List<IndexMetadata> metadata) {
-SearchCompiler compiler = service.getCompiler();
-if (search.moreLikeThisClauses().isEmpty()) { return compiler.compileSearch(scope, target, search, _ -> search, metadata, nowMillis); }
-List<ReadPlan> plans = IntStream.range(0, metadata.size()).mapToObj(i -> getPlan(map, metadata, i)).toList();
-return new MoreLikeThisPhase(service, scope, search, plans).rewriteSearch(requestedTarget).thenCompose(searches -> compiler.compileSearch(scope, target, search, searches::get, metadata, nowMillis)); }
+  private CompletableFuture<List<SearchCompiler.IndexSearch>> compileSearch(
+      ReadScope scope, ClusterMap map, List<IndexMetadata> metadata) {
+    SearchCompiler compiler = service.getCompiler();
+    if (search.moreLikeThisClauses().isEmpty()) {
+      return compiler.compileSearch(scope, target, search, _ -> search, metadata, nowMillis);
+    }
+    List<ReadPlan> plans =
+        IntStream.range(0, metadata.size()).mapToObj(i -> getPlan(map, metadata, i)).toList();
+    return new MoreLikeThisPhase(service, scope, search, plans)
+        .rewriteSearch(requestedTarget)
+        .thenCompose(
+            searches ->
+                compiler.compileSearch(scope, target, search, searches::get, metadata, nowMillis));
+  }
 
-private ReadPlan getPlan(ClusterMap map, List<IndexMetadata> metadata, int position) { return pointInTime != null && target instanceof PointInTimeDefinition definition ? definition.createPlan(position, pointInTime) : service.getDispatcher().getPlan(map, metadata.get(position)); }
+  private ReadPlan getPlan(ClusterMap map, List<IndexMetadata> metadata, int position) {
+    return pointInTime != null && target instanceof PointInTimeDefinition definition
+        ? definition.createPlan(position, pointInTime)
+        : service.getDispatcher().getPlan(map, metadata.get(position));
+  }
 
-private CompletableFuture<SearchedIndex> prepareIndex(
+  private CompletableFuture<SearchedIndex> prepareIndex(
       ReadScope scope, ReadPlan plan, SearchCompiler.IndexSearch indexSearch) {
     CompiledSearch compiled = indexSearch.compiled();
     IndexMetadata index = plan.index();

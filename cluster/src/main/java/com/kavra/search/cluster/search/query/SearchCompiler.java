@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.query;
 
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +58,16 @@ final class SearchCompiler {
     slowIndices = new FloodDetector(/* workerCount= */ 1, clock.getMonotonicNanos());
   }
 
-  /** Returns {@code search} compiled for each of {@code indices}. {@code indexSearches} gives its form for each position in that list. */
+  /**
+   * Returns {@code search} compiled for each of {@code indices}. {@code indexSearches} gives its
+   * form for each position in that list.
+   */
   CompletableFuture<List<IndexSearch>> compileSearch(
       ReadScope scope,
       IndexTarget target,
-      ParsedSearch search, IntFunction<ParsedSearch> indexSearches, List<IndexMetadata> indices,
+      ParsedSearch search,
+      IntFunction<ParsedSearch> indexSearches,
+      List<IndexMetadata> indices,
       long nowMillis) {
     int shape = indices.isEmpty() ? 0 : indices.getFirst().id().hashCode();
     long startNanos = clock.getMonotonicNanos();
@@ -124,7 +129,9 @@ final class SearchCompiler {
   private static List<IndexSearch> compileForEachIndex(
       ReadScope scope,
       IndexTarget target,
-      ParsedSearch search, IntFunction<ParsedSearch> indexSearches, List<IndexMetadata> indices,
+      ParsedSearch search,
+      IntFunction<ParsedSearch> indexSearches,
+      List<IndexMetadata> indices,
       long nowMillis) {
     List<IndexSearch> searches = new ArrayList<>(indices.size());
     FallbackFields fallbackFields =
@@ -134,7 +141,8 @@ final class SearchCompiler {
       CurrentTask.pollPreemption();
       String aliasFilter = target.findAliasFilter(index);
       ParsedSearch rewritten =
-          IndexSearchRewriter.rewriteSearch(indexSearches.apply(searches.size()), index.settings(), aliasFilter);
+          IndexSearchRewriter.rewriteSearch(
+              indexSearches.apply(searches.size()), index.settings(), aliasFilter);
       CompiledSearch compiled =
           CompiledSearch.compile(
               rewritten.request(), index.id(), index.schema(), fallbackFields, nowMillis);

@@ -1,10 +1,10 @@
 package com.kavra.search.engine.search.plan;
 
-import com.kavra.search.engine.search.script.ScriptFunction;
 import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermExpression;
 import com.kavra.search.engine.search.postings.TermPattern;
+import com.kavra.search.engine.search.script.ScriptFunction;
 import java.util.List;
 
 /**
@@ -12,8 +12,8 @@ import java.util.List;
  * scheduler demotes a search that overruns, so an estimate need only be of the right order.
  */
 public final class CostEstimator {
-/** The cost of evaluating a script for one document. */
-public static final double SCRIPT_COST = 8;
+  /** The cost of evaluating a script for one document. */
+  public static final double SCRIPT_COST = 8;
 
   /** The assumed share of documents that have a term for which there are no statistics. */
   private static final double UNKNOWN_TERM_SHARE = 0.01;
@@ -78,7 +78,8 @@ public static final double SCRIPT_COST = 8;
       case QueryPlan.InIds ids -> LOOKUP_COST * ids.ids().size();
       case QueryPlan.InValues values -> LOOKUP_COST * values.sortedValues().length;
       case QueryPlan.Rescored rescored ->
-          (4 + SCRIPT_COST * countScripts(rescored)) * estimateMatchCount(plan) + estimateLoadCost(rescored.query());
+          (4 + SCRIPT_COST * countScripts(rescored)) * estimateMatchCount(plan)
+              + estimateLoadCost(rescored.query());
       case QueryPlan.Sum sum -> sumLoadCosts(sum.required()) + sumLoadCosts(sum.optional());
       case QueryPlan.Filtered filtered ->
           estimateLoadCost(filtered.query())
@@ -160,5 +161,10 @@ public static final double SCRIPT_COST = 8;
     };
   }
 
-private static int countScripts(QueryPlan.Rescored plan) { return (int) plan.functions().stream().filter(function -> function.computed() instanceof ScriptFunction).count(); }
+  private static int countScripts(QueryPlan.Rescored plan) {
+    return (int)
+        plan.functions().stream()
+            .filter(function -> function.computed() instanceof ScriptFunction)
+            .count();
+  }
 }

@@ -333,7 +333,8 @@ public final class LeafBinder {
               function.completeDefinition(weights),
               restrictTo(plan).bindMatcher(function.filter()),
               field,
-              field == null ? null : context.getLeaf().getColumn(field.name()), function.computed() == null ? null : function.computed().openLeaf(context)));
+              field == null ? null : context.getLeaf().getColumn(field.name()),
+              function.computed() == null ? null : function.computed().openLeaf(context)));
     }
     FunctionSet functionSet = new FunctionSet(functions, plan.definition());
     return FunctionScorer.create(

@@ -1,11 +1,8 @@
 package com.kavra.search.engine.search.plan;
 
-import com.kavra.search.model.query.MoreLikeThis;
-import java.util.Objects;
-import com.kavra.search.engine.search.script.ComputedFunction;
-import com.kavra.search.model.query.DocumentFunction;
 import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.engine.search.postings.Glob;
+import com.kavra.search.engine.search.script.ComputedFunction;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -14,6 +11,7 @@ import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.DecayFunction;
+import com.kavra.search.model.query.DocumentFunction;
 import com.kavra.search.model.query.FeatureFunction;
 import com.kavra.search.model.query.MinimumShouldMatch;
 import com.kavra.search.model.query.NestedScoreMode;
@@ -23,6 +21,7 @@ import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.query.ValueFunction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the queries of one request. Not thread-safe. */
@@ -178,8 +177,10 @@ public final class QueryCompiler {
                   "prefix", field, prefix, text -> Glob.fromLiteral(text, true, ignoresCase)));
       case SearchQuery.Wildcard wildcard -> boost.scoreConstantly(values.compileWildcard(wildcard));
       case SearchQuery.Nested nested -> compileNested(nested, boost);
-      case SearchQuery.Similar _ -> throw ErrorType.INVALID_QUERY.createException("[more_like_this] is not supported in this part of a request");
-case SearchQuery.Bool bool -> compileBool(bool, boost);
+      case SearchQuery.Similar _ ->
+          throw ErrorType.INVALID_QUERY.createException(
+              "[more_like_this] is not supported in this part of a request");
+      case SearchQuery.Bool bool -> compileBool(bool, boost);
       case SearchQuery.ConstantScore constant ->
           boost.scoreConstantly(compileFilter(constant.filter()));
       case SearchQuery.DisMax disMax ->
@@ -293,7 +294,13 @@ case SearchQuery.Bool bool -> compileBool(bool, boost);
     }
     // As in OpenSearch, the boost applies to the inner query, before the functions.
     Boost innerBoost = new Boost(/* isScoring= */ true, boost.factor());
-    QueryPlan inner = ignoresQueryScore(query, functions) ? new QueryPlan.Filtered(new QueryPlan.All(), List.of(compile(query.query(), innerBoost.withoutScoring())), List.of()) : compile(query.query(), innerBoost);
+    QueryPlan inner =
+        ignoresQueryScore(query, functions)
+            ? new QueryPlan.Filtered(
+                new QueryPlan.All(),
+                List.of(compile(query.query(), innerBoost.withoutScoring())),
+                List.of())
+            : compile(query.query(), innerBoost);
     if (!functions.isEmpty()) {
       return new QueryPlan.Rescored(inner, functions, query);
     }
@@ -307,14 +314,25 @@ case SearchQuery.Bool bool -> compileBool(bool, boost);
   }
 
   /** A query without a computed function keeps its statistics keys, which older releases expect. */
-private static boolean ignoresQueryScore(SearchQuery.FunctionScore query, List<QueryPlan.FunctionPlan> functions) {
-List<ComputedFunction> computed = functions.stream().map(QueryPlan.FunctionPlan::computed).filter(Objects::nonNull).toList();
-return query.boostMode() == ScoreFunction.BoostMode.REPLACE && !computed.isEmpty() && computed.stream().noneMatch(ComputedFunction::readsScore); }
+  private static boolean ignoresQueryScore(
+      SearchQuery.FunctionScore query, List<QueryPlan.FunctionPlan> functions) {
+    List<ComputedFunction> computed =
+        functions.stream().map(QueryPlan.FunctionPlan::computed).filter(Objects::nonNull).toList();
+    return query.boostMode() == ScoreFunction.BoostMode.REPLACE
+        && !computed.isEmpty()
+        && computed.stream().noneMatch(ComputedFunction::readsScore);
+  }
 
-private QueryPlan.FunctionPlan compileFunction(ScoreFunction function, QueryPlan filter) {
+  private QueryPlan.FunctionPlan compileFunction(ScoreFunction function, QueryPlan filter) {
     ValueFunction input = function.valueFunction();
     if (input == null) {
-      DocumentFunction computed = function.documentFunction(); return new QueryPlan.FunctionPlan(function, filter, null, -1, computed == null ? null : ComputedFunction.compile(computed, schema, nowMillis));
+      DocumentFunction computed = function.documentFunction();
+      return new QueryPlan.FunctionPlan(
+          function,
+          filter,
+          null,
+          -1,
+          computed == null ? null : ComputedFunction.compile(computed, schema, nowMillis));
     }
     FieldMapping field = mapping.findField(input.field());
     boolean isFeature = input instanceof FeatureFunction;
@@ -337,6 +355,7 @@ private QueryPlan.FunctionPlan compileFunction(ScoreFunction function, QueryPlan
       input = feature.withField(field.name(), field.options().hasNegativeImpact());
       meanIndex = feature.needsDefaultPivot() ? weights.addFeatureMean(field) : -1;
     }
-    return new QueryPlan.FunctionPlan(function.withValueFunction(input), filter, field, meanIndex, null);
+    return new QueryPlan.FunctionPlan(
+        function.withValueFunction(input), filter, field, meanIndex, null);
   }
 }

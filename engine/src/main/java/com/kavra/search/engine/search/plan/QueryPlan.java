@@ -1,9 +1,9 @@
 package com.kavra.search.engine.search.plan;
 
-import com.kavra.search.engine.search.script.ComputedFunction;
 import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.engine.search.script.ComputedFunction;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.query.FeatureFunction;
@@ -76,7 +76,11 @@ public sealed interface QueryPlan {
    *     -1
    */
   record FunctionPlan(
-      ScoreFunction definition, QueryPlan filter, @Nullable FieldMapping field, int meanIndex, @Nullable ComputedFunction computed) {
+      ScoreFunction definition,
+      QueryPlan filter,
+      @Nullable FieldMapping field,
+      int meanIndex,
+      @Nullable ComputedFunction computed) {
     /** Returns the definition, completed with what it needs from the statistics. */
     ScoreFunction completeDefinition(TermWeight[] weights) {
       return meanIndex >= 0 && definition.valueFunction() instanceof FeatureFunction feature

@@ -24,9 +24,12 @@ public record FetchedDocument(
     byte @Nullable [] source,
     Map<String, List<String>> highlights,
     List<Explanation> explanations,
-    NestedContent nested, byte @Nullable [] fields, List<String> matchedQueries) {
-// Flags in one byte, which was a boolean for the fields in feature version 3.
-private static final int HAS_FIELDS = 1; private static final int HAS_MATCHED_QUERIES = 2;
+    NestedContent nested,
+    byte @Nullable [] fields,
+    List<String> matchedQueries) {
+  // Flags in one byte, which was a boolean for the fields in feature version 3.
+  private static final int HAS_FIELDS = 1;
+  private static final int HAS_MATCHED_QUERIES = 2;
 
   private static final long OBJECT_BYTES = 96;
 
@@ -57,12 +60,17 @@ private static final int HAS_FIELDS = 1; private static final int HAS_MATCHED_QU
         id, version, seqNo, source, highlights, explanations, nested, newFields, matchedQueries);
   }
 
-  public FetchedDocument withMatchedQueries(List<String> names) { return new FetchedDocument(id, version, seqNo, source, highlights, explanations, nested, fields, names); }
+  public FetchedDocument withMatchedQueries(List<String> names) {
+    return new FetchedDocument(
+        id, version, seqNo, source, highlights, explanations, nested, fields, names);
+  }
 
-/** Returns what one of {@code matchedQueries} adds to {@link #estimateMemoryBytes}. */
-public static long estimateNameBytes(String name) { return OBJECT_BYTES / 2 + name.length(); }
+  /** Returns what one of {@code matchedQueries} adds to {@link #estimateMemoryBytes}. */
+  public static long estimateNameBytes(String name) {
+    return OBJECT_BYTES / 2 + name.length();
+  }
 
-/** Returns about how much memory the document holds, and adds to a response. */
+  /** Returns about how much memory the document holds, and adds to a response. */
   public long estimateMemoryBytes() {
     long byteCount = OBJECT_BYTES + id.length() + (source == null ? 0 : source.length);
     if (!highlights.isEmpty()) {
@@ -76,7 +84,10 @@ public static long estimateNameBytes(String name) { return OBJECT_BYTES / 2 + na
     for (int i = 0; i < explanations.size(); i++) {
       byteCount += explanations.get(i).estimateMemoryBytes();
     }
-    for (int i = 0; i < matchedQueries.size(); i++) { byteCount += estimateNameBytes(matchedQueries.get(i)); } return byteCount + nested.estimateMemoryBytes() + (fields == null ? 0 : fields.length);
+    for (int i = 0; i < matchedQueries.size(); i++) {
+      byteCount += estimateNameBytes(matchedQueries.get(i));
+    }
+    return byteCount + nested.estimateMemoryBytes() + (fields == null ? 0 : fields.length);
   }
 
   private static void write(BinaryWriter writer, FetchedDocument document) {
@@ -92,9 +103,14 @@ public static long estimateNameBytes(String name) { return OBJECT_BYTES / 2 + na
     writer.writeList(document.explanations, Explanation::write);
     document.nested.writeTo(writer);
     boolean hasNames = !document.matchedQueries.isEmpty();
-writer.writeByte((document.fields == null ? 0 : HAS_FIELDS) | (hasNames ? HAS_MATCHED_QUERIES : 0));
-if (document.fields != null) { writer.writeByteArray(document.fields); }
-if (hasNames) { writer.writeList(document.matchedQueries, BinaryWriter::writeString); }
+    writer.writeByte(
+        (document.fields == null ? 0 : HAS_FIELDS) | (hasNames ? HAS_MATCHED_QUERIES : 0));
+    if (document.fields != null) {
+      writer.writeByteArray(document.fields);
+    }
+    if (hasNames) {
+      writer.writeList(document.matchedQueries, BinaryWriter::writeString);
+    }
   }
 
   private static FetchedDocument read(BinaryReader reader) {
@@ -107,7 +123,18 @@ if (hasNames) { writer.writeList(document.matchedQueries, BinaryWriter::writeStr
     for (int i = 0; i < fieldCount; i++) {
       highlights.put(reader.readString(), reader.readList(BinaryReader::readString));
     }
-    List<Explanation> explanations = reader.readList(Explanation::read); NestedContent nested = NestedContent.readFrom(reader); int flags = reader.readByte();
-return new FetchedDocument(id, version, seqNo, source, highlights, explanations, nested, (flags & HAS_FIELDS) == 0 ? null : reader.readByteArray(), (flags & HAS_MATCHED_QUERIES) == 0 ? List.of() : reader.readList(BinaryReader::readString));
+    List<Explanation> explanations = reader.readList(Explanation::read);
+    NestedContent nested = NestedContent.readFrom(reader);
+    int flags = reader.readByte();
+    return new FetchedDocument(
+        id,
+        version,
+        seqNo,
+        source,
+        highlights,
+        explanations,
+        nested,
+        (flags & HAS_FIELDS) == 0 ? null : reader.readByteArray(),
+        (flags & HAS_MATCHED_QUERIES) == 0 ? List.of() : reader.readList(BinaryReader::readString));
   }
 }

@@ -29,9 +29,19 @@ public record FunctionSet(List<LeafFunction> functions, SearchQuery.FunctionScor
       Arrays.fill(marks, 0, count, 0);
       function.filter().mark(documents, count, marks, scratch);
       boolean appliesAll = definition.scoreMode() != ScoreFunction.ScoreMode.FIRST;
-for (int i = 0; i < count; i++) { marks[i] = marks[i] != 0 && scores[i] != Scorer.NO_MATCH && (appliesAll || appliedCounts[i] == 0) ? 1 : 0; }
-if (function.computed() == null) { function.gatherInputs(documents, count, inputs); } else { function.computeInputs(documents, count, scores, marks, inputs, scratch); }
-for (int i = 0; i < count; i++) { if (marks[i] != 0) {
+      for (int i = 0; i < count; i++) {
+        marks[i] =
+            marks[i] != 0 && scores[i] != Scorer.NO_MATCH && (appliesAll || appliedCounts[i] == 0)
+                ? 1
+                : 0;
+      }
+      if (function.computed() == null) {
+        function.gatherInputs(documents, count, inputs);
+      } else {
+        function.computeInputs(documents, count, scores, marks, inputs, scratch);
+      }
+      for (int i = 0; i < count; i++) {
+        if (marks[i] != 0) {
           double value = function.computeValue(documents[i], inputs[i]);
           results[i] = appliedCounts[i] == 0 ? value : combineFunctions(results[i], value);
           weightSums[i] += function.definition().weight();

@@ -1,12 +1,12 @@
 package com.kavra.search.engine.search.score;
 
-import com.kavra.search.engine.search.script.ComputedFunction;
-import com.kavra.search.engine.batch.Scratch;
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.geo.Distances;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.script.ComputedFunction;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.query.DecayFunction;
@@ -25,7 +25,8 @@ public record LeafFunction(
     ScoreFunction definition,
     Matcher filter,
     @Nullable FieldMapping field,
-    @Nullable NumericColumn column, ComputedFunction.@Nullable Evaluator computed) {
+    @Nullable NumericColumn column,
+    ComputedFunction.@Nullable Evaluator computed) {
   /** Sets {@code inputs[i]} to what {@link #computeValue} needs for {@code documents[i]}. */
   void gatherInputs(int[] documents, int count, long[] inputs) {
     if (column != null) {
@@ -33,16 +34,35 @@ public record LeafFunction(
     }
   }
 
-  /** Like {@link #gatherInputs}, for a computed function. It skips the {@code marks} that are 0, not 1. */
-void computeInputs(int[] documents, int count, float[] scores, int[] marks, long[] inputs, Scratch scratch) {
-int[] selected = scratch.borrowInts(); float[] selectedScores = scratch.borrowFloats(); int selectedCount = 0;
-for (int i = 0; i < count; i++) { selected[selectedCount] = documents[i]; selectedScores[selectedCount] = scores[i]; selectedCount += marks[i]; }
-double[] results = requireNonNull(computed).computeResults(selected, selectedCount, selectedScores);
-for (int i = 0, resultIndex = 0; i < count; i++) { inputs[i] = Double.doubleToRawLongBits(results[resultIndex]); resultIndex += marks[i]; }
-scratch.release(selectedScores); scratch.release(selected); }
+  /**
+   * Like {@link #gatherInputs}, for a computed function. It skips the {@code marks} that are 0, not
+   * 1.
+   */
+  void computeInputs(
+      int[] documents, int count, float[] scores, int[] marks, long[] inputs, Scratch scratch) {
+    int[] selected = scratch.borrowInts();
+    float[] selectedScores = scratch.borrowFloats();
+    int selectedCount = 0;
+    for (int i = 0; i < count; i++) {
+      selected[selectedCount] = documents[i];
+      selectedScores[selectedCount] = scores[i];
+      selectedCount += marks[i];
+    }
+    double[] results =
+        requireNonNull(computed).computeResults(selected, selectedCount, selectedScores);
+    for (int i = 0, resultIndex = 0; i < count; i++) {
+      inputs[i] = Double.doubleToRawLongBits(results[resultIndex]);
+      resultIndex += marks[i];
+    }
+    scratch.release(selectedScores);
+    scratch.release(selected);
+  }
 
-/** Returns the value for a document, or throws a 400. */
-  double computeValue(int document, long gatheredInput) { if (computed != null) { return Double.longBitsToDouble(gatheredInput) * definition.weight(); }
+  /** Returns the value for a document, or throws a 400. */
+  double computeValue(int document, long gatheredInput) {
+    if (computed != null) {
+      return Double.longBitsToDouble(gatheredInput) * definition.weight();
+    }
     ValueFunction function = definition.valueFunction();
     if (function == null) {
       return definition.weight();
@@ -68,7 +88,11 @@ scratch.release(selectedScores); scratch.release(selected); }
    * Returns the highest value for a live document whose encoded input is at most {@code maxInput},
    * or infinity if one of them may fail the search.
    */
-  double computeMaxValue(long maxInput) { if (computed != null) { double bound = computed.getMaxResult(); return Double.isInfinite(bound) ? bound : bound * definition.weight(); }
+  double computeMaxValue(long maxInput) {
+    if (computed != null) {
+      double bound = computed.getMaxResult();
+      return Double.isInfinite(bound) ? bound : bound * definition.weight();
+    }
     ValueFunction function = definition.valueFunction();
     if (function == null) {
       return definition.weight();

@@ -1,20 +1,24 @@
 package com.kavra.search.engine.search.script;
 
-import java.util.Arrays;
-import java.time.Instant;
-import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.script.ScriptField;
-import java.util.List;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.kavra.search.engine.column.NumericColumn;
-import com.google.common.collect.Lists;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.script.ScriptField;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A numeric, date or boolean field. {@code column} is null if no document of the leaf has it. */
-record ColumnScriptField(FieldMapping field, @Nullable NumericColumn column) implements ScriptField {
+record ColumnScriptField(FieldMapping field, @Nullable NumericColumn column)
+    implements ScriptField {
   @Override
   public List<Object> listValues(int document) {
-    return column == null ? List.of() : Lists.transform(Longs.asList(column.getValues(document)), this::decodeValue);
+    return column == null
+        ? List.of()
+        : Lists.transform(Longs.asList(column.getValues(document)), this::decodeValue);
   }
 
   @Override
@@ -40,11 +44,15 @@ record ColumnScriptField(FieldMapping field, @Nullable NumericColumn column) imp
   }
 
   private boolean hasFractions() {
-    return field.type() == FieldType.DOUBLE || field.type() == FieldType.FLOAT || field.type() == FieldType.SCALED_FLOAT;
+    return field.type() == FieldType.DOUBLE
+        || field.type() == FieldType.FLOAT
+        || field.type() == FieldType.SCALED_FLOAT;
   }
 
   private Object decodeValue(long encoded) {
-    if (hasFractions()) { return field.decodeValue(encoded); }
+    if (hasFractions()) {
+      return field.decodeValue(encoded);
+    }
     return switch (field.type()) {
       case BOOLEAN -> encoded != 0;
       case DATE -> Instant.ofEpochMilli(encoded);

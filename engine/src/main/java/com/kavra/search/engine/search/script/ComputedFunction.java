@@ -1,16 +1,17 @@
 package com.kavra.search.engine.search.script;
 
-import com.kavra.search.model.script.ScriptRequest;
+import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.query.DocumentFunction;
-import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.model.script.ScriptRequest;
+
 /** A {@link DocumentFunction}, resolved against a mapping. Immutable. */
 public interface ComputedFunction {
   /** The function in one leaf. Not thread-safe. */
   interface Evaluator {
     /**
-     * Returns the results for {@code documents}, whose query has {@code scores}, or throws a 400. None
-     * is negative. The array is valid until the task's next call.
+     * Returns the results for {@code documents}, whose query has {@code scores}, or throws a 400.
+     * None is negative. The array is valid until the task's next call.
      */
     double[] computeResults(int[] documents, int count, float[] scores);
 
@@ -21,7 +22,9 @@ public interface ComputedFunction {
   /** Resolves {@code function}, or throws a 400. */
   static ComputedFunction compile(DocumentFunction function, IndexSchema schema, long nowMillis) {
     return switch (function) {
-      case DocumentFunction.ScriptScore(ScriptRequest script) -> new ScriptFunction(LeafScript.compileScript(script, schema.mapping(), schema.featureVersion()));
+      case DocumentFunction.ScriptScore(ScriptRequest script) ->
+          new ScriptFunction(
+              LeafScript.compileScript(script, schema.mapping(), schema.featureVersion()));
       case DocumentFunction.RandomScore random -> RandomFunction.compile(random, schema, nowMillis);
     };
   }

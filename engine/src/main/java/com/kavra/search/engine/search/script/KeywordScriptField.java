@@ -1,12 +1,13 @@
 package com.kavra.search.engine.search.script;
 
-import com.kavra.search.engine.batch.Scratch;
-import org.apache.lucene.util.BytesRef;
 import com.kavra.search.engine.TermIds;
-import java.util.List;
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.model.script.ScriptField;
 import java.util.ArrayList;
-import com.kavra.search.engine.search.postings.KeywordOrdinals;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+
 /** A keyword field of one leaf. */
 record KeywordScriptField(TermIds terms) implements ScriptField {
   @Override
@@ -26,16 +27,24 @@ record KeywordScriptField(TermIds terms) implements ScriptField {
     if (terms instanceof KeywordOrdinals ordinals) {
       for (int i = 0; i < count; i++) {
         int highest = ordinals.getOrdinal(documents[i], /* isHighest= */ true);
-        firstValues[i] = ordinals.isMultiValued() && highest != ordinals.getOrdinal(documents[i], /* isHighest= */ false) ? SEVERAL_TERMS : highest;
+        firstValues[i] =
+            ordinals.isMultiValued()
+                    && highest != ordinals.getOrdinal(documents[i], /* isHighest= */ false)
+                ? SEVERAL_TERMS
+                : highest;
       }
       return;
     }
     Scratch scratch = Scratch.getForThread();
     int[] termIds = scratch.borrowInts();
     terms.gatherIds(documents, count, termIds);
-    for (int i = 0; i < count; i++) { firstValues[i] = termIds[i]; }
+    for (int i = 0; i < count; i++) {
+      firstValues[i] = termIds[i];
+    }
     scratch.release(termIds);
   }
 
-  private String getTerm(int termId) { return terms.getTerm(termId, new BytesRef()).utf8ToString(); }
+  private String getTerm(int termId) {
+    return terms.getTerm(termId, new BytesRef()).utf8ToString();
+  }
 }

@@ -1,16 +1,17 @@
 package com.kavra.search.engine.search.script;
 
-import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.model.script.ScriptRequest;
-import com.kavra.search.model.script.VectorEvaluator;
-import com.kavra.search.engine.search.postings.KeywordOrdinals;
-import com.kavra.search.scheduler.CurrentTask;
-import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.script.ScriptField;
-import java.util.List;
-import com.kavra.search.model.FeatureVersion;
-import com.kavra.search.model.script.SearchScript;
 import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.postings.KeywordOrdinals;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.script.ScriptField;
+import com.kavra.search.model.script.ScriptRequest;
+import com.kavra.search.model.script.SearchScript;
+import com.kavra.search.model.script.VectorEvaluator;
+import com.kavra.search.scheduler.CurrentTask;
+import java.util.List;
+
 /** A search script with the fields of one leaf. Not thread-safe. */
 public final class LeafScript {
   private final SearchScript script;
@@ -28,18 +29,23 @@ public final class LeafScript {
   }
 
   /** Compiles {@code request} for an index, or throws a 400. */
-  public static SearchScript compileScript(ScriptRequest request, Mapping mapping, FeatureVersion version) {
+  public static SearchScript compileScript(
+      ScriptRequest request, Mapping mapping, FeatureVersion version) {
     version.checkSupports(FeatureVersion.V4, "a script in a search");
-    SearchScript script = new SearchScript(request, mapping, CurrentTask::pollPreemption); CurrentTask.reserveMemory(script.estimateMemoryBytes()); return script;
+    SearchScript script = new SearchScript(request, mapping, CurrentTask::pollPreemption);
+    CurrentTask.reserveMemory(script.estimateMemoryBytes());
+    return script;
   }
 
   static ScriptField openField(FieldMapping field, LeafContext context) {
-    return field.type().hasColumn() ? new ColumnScriptField(field, context.getLeaf().getColumn(field.name())) : new KeywordScriptField(KeywordOrdinals.loadTermIds(context, field.name()));
+    return field.type().hasColumn()
+        ? new ColumnScriptField(field, context.getLeaf().getColumn(field.name()))
+        : new KeywordScriptField(KeywordOrdinals.loadTermIds(context, field.name()));
   }
 
   /**
-   * Returns the results for {@code documents}, with NaN where {@link #interpretNumber} must be called.
-   * The array is valid until the task's next call.
+   * Returns the results for {@code documents}, with NaN where {@link #interpretNumber} must be
+   * called. The array is valid until the task's next call.
    */
   public double[] evaluateBatch(int[] documents, int count, float[] scores) {
     evaluator.evaluateBatch(fields, documents, count, scores, results);

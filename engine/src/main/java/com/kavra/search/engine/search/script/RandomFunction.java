@@ -1,23 +1,24 @@
 package com.kavra.search.engine.search.script;
 
-import org.jspecify.annotations.Nullable;
-import com.kavra.search.model.mapping.IndexSchema;
 import com.dynatrace.hash4j.hashing.Hasher64;
-import com.kavra.search.model.DocumentIds;
-import com.kavra.search.model.mapping.FieldMapping;
-import java.util.List;
-import com.kavra.search.engine.io.Prefetch;
-import com.kavra.search.model.ErrorType;
-import java.time.Instant;
-import com.kavra.search.model.script.ScriptField;
-import com.kavra.search.model.query.DocumentFunction;
-import com.kavra.search.engine.search.cache.LeafContext;
-import com.kavra.search.engine.Leaf;
-import com.kavra.search.model.FeatureVersion;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.model.DocumentIds;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.query.DocumentFunction;
+import com.kavra.search.model.script.ScriptField;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The {@code random_score} function: a hash of the seed and of a document's id or value. It depends on
- * nothing else, so every replica and every release must compute the same.
+ * The {@code random_score} function: a hash of the seed and of a document's id or value. It depends
+ * on nothing else, so every replica and every release must compute the same.
  */
 record RandomFunction(long seed, @Nullable FieldMapping field) implements ComputedFunction {
   /** With the precision of a float, no result is rounded up to 1. */
@@ -25,13 +26,18 @@ record RandomFunction(long seed, @Nullable FieldMapping field) implements Comput
 
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
-  static RandomFunction compile(DocumentFunction.RandomScore function, IndexSchema schema, long nowMillis) {
+  static RandomFunction compile(
+      DocumentFunction.RandomScore function, IndexSchema schema, long nowMillis) {
     schema.featureVersion().checkSupports(FeatureVersion.V4, "[random_score]");
-    FieldMapping field = function.field() == null ? null : schema.mapping().findField(function.field());
+    FieldMapping field =
+        function.field() == null ? null : schema.mapping().findField(function.field());
     if (function.field() != null && (field == null || !field.hasDocValues())) {
-      throw ErrorType.INVALID_QUERY.createException("[random_score] needs a field with doc values, but [%s] is %s", function.field(), field == null ? "not mapped" : field.type());
+      throw ErrorType.INVALID_QUERY.createException(
+          "[random_score] needs a field with doc values, but [%s] is %s",
+          function.field(), field == null ? "not mapped" : field.type());
     }
-    return new RandomFunction(function.seed() == null ? nowMillis : DocumentIds.computeHash(function.seed()), field);
+    return new RandomFunction(
+        function.seed() == null ? nowMillis : DocumentIds.computeHash(function.seed()), field);
   }
 
   @Override
@@ -42,34 +48,49 @@ record RandomFunction(long seed, @Nullable FieldMapping field) implements Comput
     return new Evaluator() {
       @Override
       public double[] computeResults(int[] documents, int count, float[] scores) {
-        if (values == null) { prefetchTieKeys(leaf, documents, count); }
+        if (values == null) {
+          prefetchTieKeys(leaf, documents, count);
+        }
         for (int i = 0; i < count; i++) {
-          long key = values == null ? leaf.getTieKey(documents[i]) : hashFirstValue(values.listValues(documents[i]));
-          results[i] = (double) (HASHER.hashLongLongToLong(seed, key) >>> (Long.SIZE - RESULT_BIT_COUNT)) / (1 << RESULT_BIT_COUNT);
+          long key =
+              values == null
+                  ? leaf.getTieKey(documents[i])
+                  : hashFirstValue(values.listValues(documents[i]));
+          results[i] =
+              (double) (HASHER.hashLongLongToLong(seed, key) >>> (Long.SIZE - RESULT_BIT_COUNT))
+                  / (1 << RESULT_BIT_COUNT);
         }
         return results;
       }
 
       @Override
-      public double getMaxResult() { return 1; }
+      public double getMaxResult() {
+        return 1;
+      }
     };
   }
 
   @Override
-  public boolean readsScore() { return false; }
+  public boolean readsScore() {
+    return false;
+  }
 
   private static void prefetchTieKeys(Leaf leaf, int[] documents, int count) {
     long sum = 0;
-    for (int i = 0; i < count; i++) { sum += leaf.touchTieKey(documents[i]); }
+    for (int i = 0; i < count; i++) {
+      sum += leaf.touchTieKey(documents[i]);
+    }
     Prefetch.consume(sum);
   }
 
   private static long hashFirstValue(List<Object> values) {
-    return values.isEmpty() ? Long.MIN_VALUE : switch (values.getFirst()) {
-      case Long number -> number;
-      case Double number -> Double.doubleToLongBits(number);
-      case Instant date -> date.toEpochMilli();
-      case Object value -> DocumentIds.computeHash(value.toString());
-    };
+    return values.isEmpty()
+        ? Long.MIN_VALUE
+        : switch (values.getFirst()) {
+          case Long number -> number;
+          case Double number -> Double.doubleToLongBits(number);
+          case Instant date -> date.toEpochMilli();
+          case Object value -> DocumentIds.computeHash(value.toString());
+        };
   }
 }

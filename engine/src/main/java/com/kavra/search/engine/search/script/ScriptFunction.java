@@ -1,8 +1,9 @@
 package com.kavra.search.engine.search.script;
 
+import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.script.SearchScript;
-import com.kavra.search.engine.search.cache.LeafContext;
+
 /** The {@code script_score} function. */
 public record ScriptFunction(SearchScript script) implements ComputedFunction {
   @Override
@@ -21,16 +22,21 @@ public record ScriptFunction(SearchScript script) implements ComputedFunction {
       }
 
       @Override
-      public double getMaxResult() { return Double.POSITIVE_INFINITY; }
+      public double getMaxResult() {
+        return Double.POSITIVE_INFINITY;
+      }
     };
   }
 
   @Override
-  public boolean readsScore() { return script.readsScore(); }
+  public boolean readsScore() {
+    return script.readsScore();
+  }
 
   private static double checkScore(double score) {
     if (!(score >= 0)) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException("[script_score] must produce a score of at least 0, got [%s]", score);
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "[script_score] must produce a score of at least 0, got [%s]", score);
     }
     return score;
   }

@@ -1,25 +1,34 @@
 package com.kavra.search.engine.search.script;
 
 import com.kavra.search.engine.batch.Scratch;
-import java.util.Map;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.model.script.SearchScript;
 import com.kavra.search.model.script.VectorEvaluator;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.HashMap;
-import com.kavra.search.model.script.SearchScript;
-import com.kavra.search.engine.search.cache.LeafContext;
-/** The arrays with which one task evaluates functions, shared by its leaves. Confined to the task. */
+import java.util.Map;
+
+/**
+ * The arrays with which one task evaluates functions, shared by its leaves. Confined to the task.
+ */
 final class TaskBuffers {
   private final double[] results = new double[Scratch.BATCH_SIZE];
   private final Map<SearchScript, VectorEvaluator> evaluators = new HashMap<>();
 
-  static TaskBuffers getForTask(LeafContext context) { return context.getTaskValue(TaskBuffers.class, TaskBuffers::new); }
+  static TaskBuffers getForTask(LeafContext context) {
+    return context.getTaskValue(TaskBuffers.class, TaskBuffers::new);
+  }
 
-  double[] getResults() { return results; }
+  double[] getResults() {
+    return results;
+  }
 
   VectorEvaluator getEvaluator(SearchScript script) {
-    return evaluators.computeIfAbsent(script, _ -> {
-      CurrentTask.reserveMemory(VectorEvaluator.estimateMemoryBytes(script));
-      return new VectorEvaluator(script, CurrentTask::pollPreemption);
-    });
+    return evaluators.computeIfAbsent(
+        script,
+        _ -> {
+          CurrentTask.reserveMemory(VectorEvaluator.estimateMemoryBytes(script));
+          return new VectorEvaluator(script, CurrentTask::pollPreemption);
+        });
   }
 }

@@ -1,33 +1,35 @@
 package com.kavra.search.engine.search.similar;
 
-import com.kavra.search.model.mapping.IndexSchema;
-import com.kavra.search.model.mapping.ObjectMapping;
-import org.apache.lucene.util.BytesRef;
-import com.kavra.search.model.mapping.NestedLevels;
-import java.util.LinkedHashMap;
-import com.kavra.search.model.ErrorType;
-import com.google.common.collect.Iterables;
-import com.kavra.search.engine.analysis.IndexAnalyzers;
-import com.google.common.collect.Multiset;
-import java.util.Map;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.kavra.search.scheduler.CurrentTask;
-import com.kavra.search.model.mapping.FieldMapping;
-import java.util.Set;
-import java.util.Objects;
-import java.util.HashSet;
-import com.kavra.search.model.mapping.FieldType;
-import com.google.common.collect.HashMultiset;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.kavra.search.model.query.MoreLikeThis;
-import com.kavra.search.model.codec.JsonCursor;
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
-import com.kavra.search.model.mapping.Mapping;
-import java.util.ArrayList;
 import com.kavra.search.engine.analysis.Token;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.model.mapping.ObjectMapping;
+import com.kavra.search.model.query.MoreLikeThis;
+import com.kavra.search.scheduler.CurrentTask;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
 /** Counts the terms of the examples of one {@code more_like_this} query in one index. */
 final class ExampleTerms {
   private static final long TERM_BYTES = 96;
@@ -37,8 +39,13 @@ final class ExampleTerms {
   private final Function<MoreLikeThis.Reference, List<byte[]>> sourceFinder;
   private final List<FieldMapping> fields;
 
-  ExampleTerms(MoreLikeThis query, IndexSchema schema, Function<MoreLikeThis.Reference, List<byte[]>> sourceFinder) {
-    this.query = query; this.schema = schema; this.sourceFinder = sourceFinder;
+  ExampleTerms(
+      MoreLikeThis query,
+      IndexSchema schema,
+      Function<MoreLikeThis.Reference, List<byte[]>> sourceFinder) {
+    this.query = query;
+    this.schema = schema;
+    this.sourceFinder = sourceFinder;
     fields = resolveFields(query, schema.mapping());
   }
 
@@ -47,7 +54,13 @@ final class ExampleTerms {
     Map<FieldMapping, Multiset<String>> termsByField = new LinkedHashMap<>();
     for (FieldMapping field : fields) {
       Multiset<String> terms = HashMultiset.create();
-      for (MoreLikeThis.Example example : examples) { addTerms(field, listValues(example, field), example instanceof MoreLikeThis.Text ? query.analyzer() : null, terms); }
+      for (MoreLikeThis.Example example : examples) {
+        addTerms(
+            field,
+            listValues(example, field),
+            example instanceof MoreLikeThis.Text ? query.analyzer() : null,
+            terms);
+      }
       termsByField.put(field, terms);
     }
     return termsByField;
@@ -55,9 +68,13 @@ final class ExampleTerms {
 
   private List<String> listValues(MoreLikeThis.Example example, FieldMapping field) {
     return switch (example) {
-      case MoreLikeThis.Text _ when query.fields().isEmpty() -> throw ErrorType.INVALID_QUERY.createException("[more_like_this] requires [fields] for a text");
-      case MoreLikeThis.Text(String text) -> field.equals(fields.getFirst()) ? List.of(text) : List.of();
-      case MoreLikeThis.Artificial(String json) -> extractValues(List.of(json.getBytes(UTF_8)), field);
+      case MoreLikeThis.Text _ when query.fields().isEmpty() ->
+          throw ErrorType.INVALID_QUERY.createException(
+              "[more_like_this] requires [fields] for a text");
+      case MoreLikeThis.Text(String text) ->
+          field.equals(fields.getFirst()) ? List.of(text) : List.of();
+      case MoreLikeThis.Artificial(String json) ->
+          extractValues(List.of(json.getBytes(UTF_8)), field);
       case MoreLikeThis.Reference reference -> extractValues(sourceFinder.apply(reference), field);
     };
   }
@@ -66,7 +83,9 @@ final class ExampleTerms {
   private List<String> extractValues(List<byte[]> sources, FieldMapping field) {
     Set<String> paths = new HashSet<>(Set.of(field.getSourcePath()));
     for (FieldMapping other : schema.mapping().getVisibleFields()) {
-      if (other.options().getCopyTargets().contains(field.getSourcePath())) { paths.add(other.getSourcePath()); }
+      if (other.options().getCopyTargets().contains(field.getSourcePath())) {
+        paths.add(other.getSourcePath());
+      }
     }
     List<String> values = new ArrayList<>();
     for (byte[] source : sources) {
@@ -77,7 +96,8 @@ final class ExampleTerms {
   }
 
   @CanIgnoreReturnValue
-  private static List<String> collectValues(JsonCursor cursor, String path, Set<String> paths, List<String> values) {
+  private static List<String> collectValues(
+      JsonCursor cursor, String path, Set<String> paths, List<String> values) {
     CurrentTask.pollPreemption();
     if (cursor.isArray()) {
       cursor.readArray(() -> collectValues(cursor, path, paths, values));
@@ -93,9 +113,16 @@ final class ExampleTerms {
     return values;
   }
 
-  private void addTerms(FieldMapping field, List<String> values, @Nullable String analyzerName, Multiset<String> terms) {
+  private void addTerms(
+      FieldMapping field,
+      List<String> values,
+      @Nullable String analyzerName,
+      Multiset<String> terms) {
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
-    TextAnalyzer analyzer = analyzerName == null ? analyzers.getIndexAnalyzer(field) : analyzers.getAnalyzer(analyzerName);
+    TextAnalyzer analyzer =
+        analyzerName == null
+            ? analyzers.getIndexAnalyzer(field)
+            : analyzers.getAnalyzer(analyzerName);
     for (Token token : analyzer.listTokens(values)) {
       // As in the index, an unpaired surrogate becomes U+FFFD.
       String term = new BytesRef(token.term()).utf8ToString();
@@ -107,12 +134,25 @@ final class ExampleTerms {
 
   private static List<FieldMapping> resolveFields(MoreLikeThis query, Mapping mapping) {
     if (query.fields().isEmpty()) {
-      return mapping.getVisibleFields().stream().filter(field -> field.type() == FieldType.TEXT && field.isIndexed() && mapping.getLevels().getLevel(field).equals(NestedLevels.ROOT)).toList();
+      return mapping.getVisibleFields().stream()
+          .filter(
+              field ->
+                  field.type() == FieldType.TEXT
+                      && field.isIndexed()
+                      && mapping.getLevels().getLevel(field).equals(NestedLevels.ROOT))
+          .toList();
     }
-    List<FieldMapping> fields = query.fields().stream().map(mapping::findField).filter(Objects::nonNull).distinct().toList();
+    List<FieldMapping> fields =
+        query.fields().stream()
+            .map(mapping::findField)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     for (FieldMapping field : fields) {
       if (!field.type().hasTerms() && query.failsOnUnsupportedField()) {
-        throw ErrorType.INVALID_QUERY.createException("[more_like_this] needs text or keyword fields, but [%s] is %s", field.name(), field.type());
+        throw ErrorType.INVALID_QUERY.createException(
+            "[more_like_this] needs text or keyword fields, but [%s] is %s",
+            field.name(), field.type());
       }
     }
     return fields.stream().filter(field -> field.type().hasTerms() && field.isIndexed()).toList();

@@ -1,24 +1,28 @@
 package com.kavra.search.engine.search.similar;
 
-import com.kavra.search.model.mapping.IndexSchema;
-import java.util.Comparator;
-import tools.jackson.databind.node.ObjectNode;
-import com.kavra.search.model.codec.Json;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
-import java.util.Map;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.kavra.search.model.mapping.FieldMapping;
-import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.query.MoreLikeThis;
-import java.util.function.Function;
-import tools.jackson.databind.node.ArrayNode;
 import java.util.ArrayList;
-/** Turns a {@code more_like_this} query into a {@code bool} of its terms with the highest tf-idf. */
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Turns a {@code more_like_this} query into a {@code bool} of its terms with the highest tf-idf.
+ */
 public final class TermSelector {
   /** The most terms of one field whose frequencies are counted on the shards. */
   private static final int MAX_CANDIDATE_COUNT = 2048;
@@ -27,7 +31,8 @@ public final class TermSelector {
   private static final double KEYWORD_SATURATION = 1 / 2.2;
 
   /** Terms of one field. The statistics have its document count, and then their frequencies. */
-  private record Candidates(boolean isText, FieldMapping field, List<Multiset.Entry<String>> terms, int firstKeyIndex) {}
+  private record Candidates(
+      boolean isText, FieldMapping field, List<Multiset.Entry<String>> terms, int firstKeyIndex) {}
 
   private record ScoredTerm(String term, float score, long documentFrequency) {}
 
@@ -37,33 +42,51 @@ public final class TermSelector {
   private final List<StatisticsKey> keys = new ArrayList<>();
 
   /** Analyzes the examples. {@code sourceFinder} returns the documents that a reference denotes. */
-  public TermSelector(MoreLikeThis.Clause clause, IndexSchema schema, Function<MoreLikeThis.Reference, List<byte[]>> sourceFinder) {
+  public TermSelector(
+      MoreLikeThis.Clause clause,
+      IndexSchema schema,
+      Function<MoreLikeThis.Reference, List<byte[]>> sourceFinder) {
     query = clause.query();
     name = clause.name();
     ExampleTerms examples = new ExampleTerms(query, schema, sourceFinder);
     Map<FieldMapping, Multiset<String>> excluded = examples.countTerms(query.unlike());
-    query.like().stream().collect(Collectors.partitioningBy(MoreLikeThis.Text.class::isInstance)).forEach((isText, group) ->
-      examples.countTerms(group).forEach((field, terms) -> {
-        terms.removeAll(requireNonNull(excluded.get(field)));
-        addCandidates(isText, field, terms);
-      }));
+    query.like().stream()
+        .collect(Collectors.partitioningBy(MoreLikeThis.Text.class::isInstance))
+        .forEach(
+            (isText, group) ->
+                examples
+                    .countTerms(group)
+                    .forEach(
+                        (field, terms) -> {
+                          terms.removeAll(requireNonNull(excluded.get(field)));
+                          addCandidates(isText, field, terms);
+                        }));
   }
 
   /** Returns the statistics that {@link #createQuery} needs. */
-  public List<StatisticsKey> getKeys() { return keys; }
+  public List<StatisticsKey> getKeys() {
+    return keys;
+  }
 
   /** Returns the JSON of the equivalent query, given the values of {@link #getKeys}. */
   public ObjectNode createQuery(long[] statistics) {
     ObjectNode result = Json.MAPPER.createObjectNode();
     ObjectNode bool = result.putObject("bool").put("boost", query.boost());
-    if (name != null) { bool.put("_name", name); }
+    if (name != null) {
+      bool.put("_name", name);
+    }
     ArrayNode groups = bool.putArray("should");
     // As in OpenSearch, a hit must resemble either the documents or the texts.
-    for (List<Candidates> group : candidates.stream().collect(Collectors.partitioningBy(Candidates::isText)).values()) {
+    for (List<Candidates> group :
+        candidates.stream().collect(Collectors.partitioningBy(Candidates::isText)).values()) {
       ArrayNode clauses = result.arrayNode();
       group.forEach(field -> addClauses(field, statistics, clauses));
       if (!clauses.isEmpty()) {
-        groups.addObject().putObject("bool").put("minimum_should_match", query.minimumShouldMatch()).set("should", clauses);
+        groups
+            .addObject()
+            .putObject("bool")
+            .put("minimum_should_match", query.minimumShouldMatch())
+            .set("should", clauses);
       }
     }
     if (groups.isEmpty()) {
@@ -72,20 +95,29 @@ public final class TermSelector {
       bool.setAll((ObjectNode) groups.get(0).get("bool"));
     }
     if (!query.includesExamples()) {
-      Iterables.filter(query.like(), MoreLikeThis.Reference.class).forEach(reference -> bool.withArray("/must_not/ids/values").add(reference.id()));
+      Iterables.filter(query.like(), MoreLikeThis.Reference.class)
+          .forEach(reference -> bool.withArray("/must_not/ids/values").add(reference.id()));
     }
     return result;
   }
 
   private void addCandidates(boolean isText, FieldMapping field, Multiset<String> allTerms) {
-    List<Multiset.Entry<String>> terms = allTerms.entrySet().stream()
-        .filter(entry -> entry.getCount() >= query.limits().minTermFrequency())
-        .sorted(Comparator.<Multiset.Entry<String>>comparingInt(entry -> -entry.getCount()).thenComparing(Multiset.Entry::getElement))
-        .limit(MAX_CANDIDATE_COUNT).toList();
+    List<Multiset.Entry<String>> terms =
+        allTerms.entrySet().stream()
+            .filter(entry -> entry.getCount() >= query.limits().minTermFrequency())
+            .sorted(
+                Comparator.<Multiset.Entry<String>>comparingInt(entry -> -entry.getCount())
+                    .thenComparing(Multiset.Entry::getElement))
+            .limit(MAX_CANDIDATE_COUNT)
+            .toList();
     if (!terms.isEmpty()) {
       candidates.add(new Candidates(isText, field, terms, keys.size()));
       keys.add(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field.name(), ""));
-      terms.forEach(entry -> keys.add(new StatisticsKey(StatisticsKey.Kind.EXACT_FREQUENCY, field.name(), entry.getElement())));
+      terms.forEach(
+          entry ->
+              keys.add(
+                  new StatisticsKey(
+                      StatisticsKey.Kind.EXACT_FREQUENCY, field.name(), entry.getElement())));
     }
   }
 
@@ -93,12 +125,24 @@ public final class TermSelector {
     long documentCount = statistics[source.firstKeyIndex()];
     List<ScoredTerm> terms = selectTerms(source, statistics);
     for (ScoredTerm term : terms) {
-      double boost = query.boostTerms() == 0 ? 1 : (double) query.boostTerms() * term.score() / terms.getLast().score();
+      double boost =
+          query.boostTerms() == 0
+              ? 1
+              : (double) query.boostTerms() * term.score() / terms.getLast().score();
       if (source.field().type() == FieldType.KEYWORD) {
         // A term query on a keyword has a constant score, but a rare value must count for more.
-        boost *= KEYWORD_SATURATION * StrictMath.log1p((Math.max(0, documentCount - term.documentFrequency()) + 0.5) / (term.documentFrequency() + 0.5));
+        boost *=
+            KEYWORD_SATURATION
+                * StrictMath.log1p(
+                    (Math.max(0, documentCount - term.documentFrequency()) + 0.5)
+                        / (term.documentFrequency() + 0.5));
       }
-      clauses.addObject().putObject("term").putObject(source.field().name()).put("value", term.term()).put("boost", (float) Math.min(boost, Float.MAX_VALUE));
+      clauses
+          .addObject()
+          .putObject("term")
+          .putObject(source.field().name())
+          .put("value", term.term())
+          .put("boost", (float) Math.min(boost, Float.MAX_VALUE));
     }
   }
 
@@ -108,12 +152,22 @@ public final class TermSelector {
     List<ScoredTerm> terms = new ArrayList<>();
     for (int i = 0; i < source.terms().size(); i++) {
       long frequency = statistics[source.firstKeyIndex() + 1 + i];
-      if (frequency >= Math.max(1, limits.minDocumentFrequency()) && frequency <= limits.maxDocumentFrequency()) {
+      if (frequency >= Math.max(1, limits.minDocumentFrequency())
+          && frequency <= limits.maxDocumentFrequency()) {
         Multiset.Entry<String> entry = source.terms().get(i);
-        float idf = (float) (1 + StrictMath.log((Math.max(documentCount, frequency) + 1.0) / (frequency + 1.0)));
+        float idf =
+            (float)
+                (1
+                    + StrictMath.log(
+                        (Math.max(documentCount, frequency) + 1.0) / (frequency + 1.0)));
         terms.add(new ScoredTerm(entry.getElement(), entry.getCount() * idf, frequency));
       }
     }
-    return terms.stream().sorted(Comparator.<ScoredTerm>comparingDouble(term -> -term.score()).thenComparing(ScoredTerm::term)).limit(limits.maxTermCount()).toList();
+    return terms.stream()
+        .sorted(
+            Comparator.<ScoredTerm>comparingDouble(term -> -term.score())
+                .thenComparing(ScoredTerm::term))
+        .limit(limits.maxTermCount())
+        .toList();
   }
 }

@@ -61,8 +61,12 @@ public record SortPlan(
           SortValue value = column.parseValue(request.searchAfter().get(columns.size()));
           searchAfter.add(widenMissingValue(value, key, compiler.getMapping(), isWidenedInPart));
         }
-        if (column instanceof ScriptSortColumn scripted) { needsScores |= scripted.script().readsScore(); column = searchAfter.isEmpty() ? scripted : scripted.withSearchAfter(searchAfter.getLast()); }
-columns.add(column);
+        if (column instanceof ScriptSortColumn scripted) {
+          needsScores |= scripted.script().readsScore();
+          column =
+              searchAfter.isEmpty() ? scripted : scripted.withSearchAfter(searchAfter.getLast());
+        }
+        columns.add(column);
       } catch (IllegalArgumentException e) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "invalid [search_after] or [missing] value for sort key [%s]: %s, got %s",
@@ -135,7 +139,7 @@ columns.add(column);
       case SortKey.Doc doc -> new TieKeyColumn(doc.descending());
       case SortKey.ShardDoc doc -> new ShardDocColumn(doc.descending(), /* snapshotOrdinal= */ 0);
       case SortKey.Script script -> ScriptSortColumn.compile(script, compiler);
-case SortKey.Distance distance -> DistanceSortColumn.compile(distance, compiler);
+      case SortKey.Distance distance -> DistanceSortColumn.compile(distance, compiler);
       case SortKey.Field id when id.field().equals("_id") -> new IdColumn(id.descending());
       case SortKey.Field fieldKey -> {
         FieldMapping field = resolveField(fieldKey, compiler.getMapping());

@@ -192,7 +192,7 @@ final class OperationApplier {
         store,
         meter,
         partition.getPartitionOrdinal(),
-        write.withScriptResult(result),
+        write.withScriptResult(result, update.maxNestedCount()),
         current,
         timestampMillis);
   }
@@ -429,7 +429,10 @@ final class OperationApplier {
   /** Release 0.1.0 had no limit on the values of a document, and may have acknowledged this one. */
   private ParsedDocument parseSource(byte[] json, WriteBudget budget) {
     if (write.isScriptResult) {
-      return ScriptResolver.parseResult(store.getMapping(), json, budget.entryVersion());
+      ParsedDocument result =
+          ScriptResolver.parseResult(store.getMapping(), json, budget.entryVersion());
+      result.checkNestedCount(write.maxNestedCount);
+      return result;
     }
     try {
       return DocumentParser.parseLogged(store.getMapping(), json, budget.entryVersion());

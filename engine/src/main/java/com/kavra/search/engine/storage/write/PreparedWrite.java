@@ -31,6 +31,9 @@ final class PreparedWrite {
   /** Whether the source comes from a script, so that no coordinator has mapped its fields. */
   boolean isScriptResult;
 
+  /** For the result of a script, the most nested objects that it may have. */
+  int maxNestedCount;
+
   PreparedWrite(WriteOperation operation) {
     this(operation, DocumentKey.of(operation.id()));
   }
@@ -41,10 +44,11 @@ final class PreparedWrite {
   }
 
   /** Returns an unprepared write of {@code replacement} to the same id. */
-  PreparedWrite withScriptResult(WriteOperation replacement) {
+  PreparedWrite withScriptResult(WriteOperation replacement, int maxNestedCount) {
     PreparedWrite write = new PreparedWrite(replacement, key);
     write.hasPreviousEpoch = hasPreviousEpoch;
     write.isScriptResult = true;
+    write.maxNestedCount = maxNestedCount;
     return write;
   }
 

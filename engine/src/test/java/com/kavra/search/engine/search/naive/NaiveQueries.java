@@ -1,20 +1,19 @@
 package com.kavra.search.engine.search.naive;
 
-import com.kavra.search.model.query.DocumentFunction;
-import java.nio.ByteOrder;
 import com.kavra.search.model.DocumentIds;
-import com.kavra.search.model.query.MoreLikeThis;
-import java.nio.ByteBuffer;
-import com.kavra.search.model.script.ScriptRequest;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.BoostedField;
+import com.kavra.search.model.query.DocumentFunction;
 import com.kavra.search.model.query.MatchOptions;
 import com.kavra.search.model.query.MinimumShouldMatch;
 import com.kavra.search.model.query.MultiMatchType;
 import com.kavra.search.model.query.Operator;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.script.ScriptRequest;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -61,7 +60,8 @@ final class NaiveQueries {
           SearchQuery.Fuzzy _,
           SearchQuery.Nested _,
           SearchQuery.QueryString _,
-          SearchQuery.Similar _, SearchQuery.Regexp _ ->
+          SearchQuery.Similar _,
+          SearchQuery.Regexp _ ->
           throw new UnsupportedOperationException("not modelled: " + query);
       case SearchQuery.Match match ->
           compileWords(List.of(match.field()), List.of(boost), match.text(), match.options(), 0);
@@ -330,7 +330,9 @@ final class NaiveQueries {
               .filter(i -> filters.get(i).matches(document))
               .mapToObj(query.functions()::get)
               .toList();
-      var values = functions.stream().mapToDouble(function -> evaluateFunction(function, document, innerScore));
+      var values =
+          functions.stream()
+              .mapToDouble(function -> evaluateFunction(function, document, innerScore));
       double result =
           switch (query.scoreMode()) {
             case MULTIPLY -> values.reduce(1, (left, right) -> left * right);
@@ -362,10 +364,20 @@ final class NaiveQueries {
   }
 
   private double evaluateFunction(ScoreFunction function, NaiveDocument document, float score) {
-if (function.documentFunction() instanceof DocumentFunction.ScriptScore(ScriptRequest script)) { return NaiveScript.evaluateScript(script, mapping, document, score) * function.weight(); }
-if (function.documentFunction() instanceof DocumentFunction.RandomScore random) {
-byte[] input = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN).putLong(DocumentIds.computeHash(random.seed())).putLong(DocumentIds.computeHash(document.getId())).array();
-return (double) (DocumentIds.computeHash(input, 0, input.length) >>> 40) * 0x1p-24 * function.weight(); }
+    if (function.documentFunction() instanceof DocumentFunction.ScriptScore(ScriptRequest script)) {
+      return NaiveScript.evaluateScript(script, mapping, document, score) * function.weight();
+    }
+    if (function.documentFunction() instanceof DocumentFunction.RandomScore random) {
+      byte[] input =
+          ByteBuffer.allocate(16)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .putLong(DocumentIds.computeHash(random.seed()))
+              .putLong(DocumentIds.computeHash(document.getId()))
+              .array();
+      return (double) (DocumentIds.computeHash(input, 0, input.length) >>> 40)
+          * 0x1p-24
+          * function.weight();
+    }
     ScoreFunction.FieldValueFactor factor =
         (ScoreFunction.FieldValueFactor) function.valueFunction();
     if (factor == null) {

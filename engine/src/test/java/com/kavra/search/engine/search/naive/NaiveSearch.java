@@ -79,7 +79,13 @@ public final class NaiveSearch {
     boolean showsScore =
         request.trackScores()
             || request.sort().isEmpty()
-            || request.sort().stream().anyMatch(key -> key instanceof SortKey.Score || (key instanceof SortKey.Script script && NaiveScript.fromRequest(script.script()) == NaiveScript.SCORE_AND_PRICE));
+            || request.sort().stream()
+                .anyMatch(
+                    key ->
+                        key instanceof SortKey.Score
+                            || (key instanceof SortKey.Script script
+                                && NaiveScript.fromRequest(script.script())
+                                    == NaiveScript.SCORE_AND_PRICE));
     List<SortValue> values = new ArrayList<>();
     for (SortKey key : request.sort()) {
       values.add(
@@ -87,8 +93,10 @@ public final class NaiveSearch {
             case SortKey.Score _ -> new SortValue.OfFloat(score);
             case SortKey.Doc _ ->
                 new SortValue.OfLong(DocumentIds.computeHash(document.getId()) >> 11);
-            case SortKey.Script script -> new SortValue.OfDouble(NaiveScript.evaluateScript(script.script(), mapping, document, score));
-case SortKey.ShardDoc _ ->
+            case SortKey.Script script ->
+                new SortValue.OfDouble(
+                    NaiveScript.evaluateScript(script.script(), mapping, document, score));
+            case SortKey.ShardDoc _ ->
                 throw new UnsupportedOperationException("[_shard_doc] depends on the leaves");
             case SortKey.Distance _ ->
                 throw new UnsupportedOperationException("not modelled: " + key);

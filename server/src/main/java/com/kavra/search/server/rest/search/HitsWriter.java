@@ -102,7 +102,12 @@ record HitsWriter(
       }
       json.writeEndArray();
     }
-    writeFields(hit); if (!document.matchedQueries().isEmpty()) { json.writeArrayPropertyStart("matched_queries"); document.matchedQueries().forEach(json::writeString); json.writeEndArray(); }
+    writeFields(hit);
+    if (!document.matchedQueries().isEmpty()) {
+      json.writeArrayPropertyStart("matched_queries");
+      document.matchedQueries().forEach(json::writeString);
+      json.writeEndArray();
+    }
     if (!hit.innerHits().isEmpty() || !document.nested().innerHits().isEmpty()) {
       writeAllInnerHits(hit);
     }
