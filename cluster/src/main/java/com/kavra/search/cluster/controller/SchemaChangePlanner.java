@@ -4,6 +4,7 @@ import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.metadata.DefinitionLimits;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
+import com.kavra.search.engine.analysis.ComponentVersions;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.SynonymSizes;
 import com.kavra.search.model.ErrorType;
@@ -475,7 +476,7 @@ final class SchemaChangePlanner {
   }
 
   private void putIndex(IndexMetadata index) {
-    IndexAnalyzers.checkSupported(index.schema(), map.getFeatureVersion());
+    ComponentVersions.checkSupported(index.schema(), map.getFeatureVersion());
     updatedIndices.put(index.id(), index);
     affectedNames.add(index.name());
   }

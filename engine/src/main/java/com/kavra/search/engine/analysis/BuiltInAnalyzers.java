@@ -33,7 +33,9 @@ final class BuiltInAnalyzers {
           "stop",
           "pattern",
           "fingerprint",
-          "snowball");
+          "snowball",
+          "icu_analyzer",
+          "kuromoji");
   private static final Map<String, TextAnalyzer> INSTANCES = new ConcurrentHashMap<>();
 
   private BuiltInAnalyzers() {}
@@ -49,9 +51,14 @@ final class BuiltInAnalyzers {
 
   static TextAnalyzer createAnalyzer(ComponentParameters parameters) {
     boolean isPlainStandard = parameters.definition().equals(Definition.ofType("standard"));
+    Analyzer analyzer =
+        switch (parameters.getType()) {
+          case "icu_analyzer" -> IcuComponents.createAnalyzer(parameters);
+          case "kuromoji" -> KuromojiComponents.createAnalyzer(parameters);
+          default -> createLuceneAnalyzer(parameters);
+        };
     return new TextAnalyzer(
-        createLuceneAnalyzer(parameters),
-        isPlainStandard ? TextAnalyzer.Kind.PLAIN_STANDARD : TextAnalyzer.Kind.GENERAL);
+        analyzer, isPlainStandard ? TextAnalyzer.Kind.PLAIN_STANDARD : TextAnalyzer.Kind.GENERAL);
   }
 
   private static Analyzer createLuceneAnalyzer(ComponentParameters parameters) {

@@ -20,6 +20,8 @@ final class CharFilters {
           arguments
               .passRules("mappings", "mapping", "\"%s\" => \"%s\"")
               .createCharFilter("mapping");
+      case "icu_normalizer" -> IcuComponents.createCharFilter(parameters);
+      case "kuromoji_iteration_mark" -> KuromojiComponents.createCharFilter(parameters);
       case "pattern_replace" -> PatternComponents.createCharFilter(parameters);
       default -> throw parameters.createError("unsupported type [" + parameters.getType() + "]");
     };

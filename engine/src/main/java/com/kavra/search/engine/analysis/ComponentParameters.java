@@ -33,6 +33,16 @@ record ComponentParameters(String description, Definition definition) {
     return definition.getValue(name, defaultValue);
   }
 
+  /** Returns one of {@code choices}, by default the first, or throws a 400. */
+  String getChoice(String name, String... choices) {
+    String value = getString(name, choices[0]);
+    if (!List.of(choices).contains(value)) {
+      throw createError(
+          "[%s] must be one of %s, got [%s]".formatted(name, List.of(choices), value));
+    }
+    return value;
+  }
+
   List<String> getStrings(String name) {
     return definition.getValues(name);
   }

@@ -109,6 +109,15 @@ final class FactoryArguments implements ResourceLoader {
         });
   }
 
+  /** Like {@link #passList(String, String)}, for a file in which leading spaces count. */
+  FactoryArguments passLines(String name, String luceneName) {
+    if (!parameters.getStrings(name).isEmpty()) {
+      resources.put(name, String.join("\n", parameters.getStrings(name)));
+      setArgument(luceneName, name);
+    }
+    return acceptNames(name);
+  }
+
   private FactoryArguments passList(
       String name, String luceneName, UnaryOperator<String> lineFormat) {
     if (parameters.hasParameter(name)) {

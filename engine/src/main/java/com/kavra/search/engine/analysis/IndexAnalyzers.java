@@ -6,16 +6,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
-import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.HashMap;
 import java.util.List;
@@ -115,28 +112,6 @@ public final class IndexAnalyzers {
     }
   }
 
-  /** Throws a 400 if {@code schema} uses a built-in analyzer that {@code version} lacks. */
-  public static void checkSupported(IndexSchema schema, FeatureVersion version) {
-    String type = "snowball";
-    Map<String, Definition> custom = schema.analysis().analyzers();
-    Mapping mapping = schema.mapping();
-    boolean isNamed =
-        Streams.stream(
-                Iterables.concat(
-                    mapping.getVisibleFields(), mapping.getOptions().listSampleFields()))
-            .map(FieldMapping::options)
-            .anyMatch(
-                options ->
-                    type.equals(options.getAnalyzer())
-                        || type.equals(options.getSearchAnalyzer())
-                        || type.equals(options.getSearchQuoteAnalyzer()));
-    if ((isNamed && !custom.containsKey(type))
-        || custom.values().stream()
-            .anyMatch(definition -> definition.getValue("type", "").equals(type))) {
-      version.checkSupports(FeatureVersion.V4, "analyzer [snowball]");
-    }
-  }
-
   /** Like {@link #validate}, and throws a 400 if a field's values would be indexed differently. */
   public static void validateChange(
       Mapping mapping, AnalysisSettings current, AnalysisSettings changed) {
@@ -175,7 +150,8 @@ public final class IndexAnalyzers {
   public TextAnalyzer getIndexAnalyzer(FieldMapping field) {
     String name = field.options().getNormalizer();
     if (name == null) {
-      return getAnalyzer(field.type() == FieldType.TEXT ? field.getAnalyzerName() : "keyword");
+      return getAnalyzer(field.type() == FieldType.TEXT ? field.getAnalyzerName() : "keyword")
+          .adaptToField(field);
     }
     return requireDefined(normalizers.get(name), "normalizer", name);
   }
@@ -198,17 +174,18 @@ public final class IndexAnalyzers {
       return getIndexAnalyzer(field);
     }
     TextAnalyzer defaultAnalyzer = findDefaultAnalyzer(field, "default_search");
-    return defaultAnalyzer != null ? defaultAnalyzer : getAnalyzer(field.getSearchAnalyzerName());
+    return (defaultAnalyzer != null ? defaultAnalyzer : getAnalyzer(field.getSearchAnalyzerName()))
+        .adaptToField(field);
   }
 
   /** Returns the analyzer for a phrase on {@code field}. */
   public TextAnalyzer getPhraseAnalyzer(FieldMapping field) {
     String name = field.options().getSearchQuoteAnalyzer();
     if (name != null) {
-      return getAnalyzer(name);
+      return getAnalyzer(name).adaptToField(field);
     }
     TextAnalyzer defaultAnalyzer = findDefaultAnalyzer(field, "default_search_quoted");
-    return defaultAnalyzer != null ? defaultAnalyzer : getSearchAnalyzer(field);
+    return defaultAnalyzer != null ? defaultAnalyzer.adaptToField(field) : getSearchAnalyzer(field);
   }
 
   /** Returns the index's analyzer {@code name}, if {@code field} is text and names no analyzer. */

@@ -2,6 +2,7 @@ package com.kavra.search.engine.analysis;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.document.FieldValue;
+import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.scheduler.CurrentTask;
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -42,6 +45,7 @@ public final class TextAnalyzer {
   private final Analyzer analyzer;
 
   private final Kind kind;
+  private final Map<Integer, TextAnalyzer> variantsByShingleSize = new ConcurrentHashMap<>();
 
   /** The analyzers that need special treatment. */
   enum Kind {
@@ -167,6 +171,18 @@ public final class TextAnalyzer {
     QueryBuilder builder = new BoundedQueryBuilder(analyzer, streams);
     builder.setEnableGraphQueries(kind != Kind.SHINGLES);
     return builder;
+  }
+
+  /**
+   * Returns this analyzer, with shingles if {@code field} is a sub-field of {@code
+   * search_as_you_type}.
+   */
+  TextAnalyzer adaptToField(FieldMapping field) {
+    int size = field.options().getShingleSize();
+    return size == 1
+        ? this
+        : variantsByShingleSize.computeIfAbsent(
+            size, _ -> new TextAnalyzer(new ShingleAnalyzer(analyzer, size), Kind.SHINGLES));
   }
 
   Analyzer getLuceneAnalyzer() {

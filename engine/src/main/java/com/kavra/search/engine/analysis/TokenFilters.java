@@ -35,7 +35,7 @@ final class TokenFilters {
   private static final Pattern NORMALIZING_TYPE =
       Pattern.compile(
           "\\w+_normalization|asciifolding|cjk_width|decimal_digit|elision|lowercase|pattern_replace"
-              + "|scandinavian_folding|trim|truncate|uppercase");
+              + "|scandinavian_folding|trim|truncate|uppercase|icu_normalizer|icu_folding");
 
   /** The types that put several tokens at one position. */
   private static final Pattern STACKING_TYPE =
@@ -106,6 +106,13 @@ final class TokenFilters {
       case "dictionary_decompounder" -> createDecompounder(parameters, hasVersion3Rules);
       case "synonym", "synonym_graph" -> SynonymFilters.createFilter(parameters, precedingChain);
       case "ngram" -> GramFilter.createFilter(parameters);
+      case "icu_normalizer", "icu_folding" -> IcuComponents.createFilter(parameters);
+      case "kuromoji_baseform",
+          "kuromoji_part_of_speech",
+          "kuromoji_readingform",
+          "kuromoji_stemmer",
+          "ja_stop" ->
+          KuromojiComponents.createFilter(parameters);
       case "pattern_capture" -> PatternComponents.createCaptureFilter(parameters);
       case "keyword_marker" ->
           parameters.hasParameter("keywords_pattern")

@@ -51,6 +51,8 @@ final class Tokenizers {
         IntPredicate isSeparator = parseCharacterClasses(parameters, "tokenize_on_chars");
         yield () -> CharTokenizer.fromSeparatorCharPredicate(isSeparator);
       }
+      case "icu_tokenizer" -> IcuComponents.createTokenizer(parameters);
+      case "kuromoji_tokenizer" -> KuromojiComponents.createTokenizer(parameters);
       case "ngram", "edge_ngram" -> createGramTokenizer(parameters);
       default -> throw parameters.createError("unsupported type [" + type + "]");
     };

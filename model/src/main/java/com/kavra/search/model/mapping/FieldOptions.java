@@ -21,6 +21,9 @@ public final class FieldOptions {
   /** A float field for ranking. Its parameters have this as their {@code type}. */
   static final String RANK_FEATURE_TYPE = "rank_feature";
 
+  /** A text field with sub-fields of shingles. Its parameters have this as their {@code type}. */
+  static final String SEARCH_AS_YOU_TYPE = "search_as_you_type";
+
   /** Stored with the parameters, but neither accepted from clients nor shown to them. */
   private static final String INFERRED = "inferred";
 
@@ -32,6 +35,9 @@ public final class FieldOptions {
 
   /** Hidden likewise. Set when {@code coerce} becomes false on an existing field. */
   private static final String FORMERLY_COERCED = "formerly_coerced";
+
+  /** Hidden likewise. Marks a sub-field that {@link #SEARCH_AS_YOU_TYPE} implies. */
+  private static final String SHINGLE_SIZE = "shingle_size";
 
   /** The values that parameters which cannot be updated have if they are not given. */
   private static final ObjectNode IMPLICIT_PARAMETERS =
@@ -70,7 +76,7 @@ public final class FieldOptions {
     normalizer = findParameter("normalizer", JsonNode::asString);
     copyTargets = parameters.path("copy_to").valueStream().map(JsonNode::asString).toList();
     positionGap = parameters.path("position_increment_gap").asInt(DEFAULT_POSITION_GAP);
-    isRankFeature = parameters.has("type");
+    isRankFeature = RANK_FEATURE_TYPE.equals(findParameter("type", JsonNode::asString));
     coerces = getBoolean("coerce", true);
     isInferred = parameters.has(INFERRED);
     requiresSafeIntegers = parameters.has(SAFE_INTEGERS);
@@ -175,6 +181,21 @@ public final class FieldOptions {
   /** Returns whether the field was mapped as {@code rank_feature}, whose values are positive. */
   public boolean isRankFeature() {
     return isRankFeature;
+  }
+
+  boolean isSearchAsYouType() {
+    return SEARCH_AS_YOU_TYPE.equals(findParameter("type", JsonNode::asString));
+  }
+
+  /** Returns the number of words in each term. */
+  public int getShingleSize() {
+    return parameters.has(SHINGLE_SIZE) ? parameters.get(SHINGLE_SIZE).asInt() : 1;
+  }
+
+  /** Returns the options of this field's sub-field for shingles of {@code size} words. */
+  FieldOptions withShingleSize(int size) {
+    return new FieldOptions(
+        parameters.deepCopy().put(SHINGLE_SIZE, size).without(List.of("copy_to", "store")));
   }
 
   /** For a rank feature, whether a higher value lowers the score. */

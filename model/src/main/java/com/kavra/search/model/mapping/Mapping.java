@@ -108,6 +108,8 @@ public final class Mapping {
     for (FieldMapping field : Iterables.concat(fields, options.listSampleFields())) {
       if (field.type() == FieldType.GEO_POINT) {
         version.checkSupports(FeatureVersion.V4, "field type [geo_point]");
+      } else if (field.options().isSearchAsYouType()) {
+        version.checkSupports(FeatureVersion.V4, "field type [search_as_you_type]");
       }
     }
   }

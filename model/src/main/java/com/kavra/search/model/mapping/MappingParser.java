@@ -1,5 +1,6 @@
 package com.kavra.search.model.mapping;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.kavra.search.model.ErrorType;
@@ -19,6 +20,9 @@ public final class MappingParser {
   static final Set<String> OBJECT_PARAMETERS = Set.of("type", "properties", "dynamic", "enabled");
   private static final Set<String> NESTED_PARAMETERS =
       Set.of("include_in_parent", "include_in_root");
+
+  private static final Set<String> SHINGLE_PARAMETERS = Set.of("max_shingle_size", "doc_values");
+  private static final int DEFAULT_MAX_SHINGLE_SIZE = 3;
 
   private final MappingBuilder builder = new MappingBuilder(Mapping.EMPTY);
 
@@ -98,12 +102,15 @@ public final class MappingParser {
               parentName));
       return;
     }
-    FieldType type = parseType(name, definition.path("type").asString(""));
+    String typeName = definition.path("type").asString("");
+    boolean hasShingles = typeName.equals(FieldOptions.SEARCH_AS_YOU_TYPE);
+    FieldType type = hasShingles ? FieldType.TEXT : parseType(name, typeName);
     checkParameters(
         name,
         definition,
         key ->
             key.equals("type")
+                || (hasShingles && SHINGLE_PARAMETERS.contains(key))
                 || (key.equals("fields")
                     ? parentName == null && type != FieldType.GEO_POINT
                     : FieldParameter.find(key, type) != null));
@@ -114,6 +121,13 @@ public final class MappingParser {
         parameters.set(
             key, parseParameter(name, definition, key, value -> parameter.parseValue(value, type)));
       }
+    }
+    int maxShingleSize = hasShingles ? parseMaxShingleSize(name, definition) : 1;
+    if (hasShingles) {
+      parameters
+          .put("type", typeName)
+          .put("doc_values", false)
+          .put("max_shingle_size", maxShingleSize);
     }
     FieldOptions options = new FieldOptions(parameters).withWeekDates();
     Double scalingFactor = options.getScalingFactor();
@@ -133,9 +147,31 @@ public final class MappingParser {
       parseParameter(name, parameters, "null_value", value -> field.encodeValue(value.asString()));
     }
     builder.addField(field);
+    for (int size = 2; size <= maxShingleSize; size++) {
+      builder.addField(
+          new FieldMapping(
+              0,
+              name + "._" + size + "gram",
+              type,
+              options.withShingleSize(size),
+              field.getSourcePath()));
+    }
     for (Map.Entry<String, JsonNode> multiField : getMembers(name, definition, "fields")) {
       parseField(name + "." + multiField.getKey(), multiField.getValue(), name);
     }
+  }
+
+  private static int parseMaxShingleSize(String name, JsonNode definition) {
+    return requireNonNullElse(
+        parseParameter(
+            name,
+            definition,
+            "max_shingle_size",
+            value -> {
+              checkArgument(value.asInt() >= 2 && value.asInt() <= 4, "expected 2 to 4");
+              return value.asInt();
+            }),
+        DEFAULT_MAX_SHINGLE_SIZE);
   }
 
   private static ObjectMapping.Nesting parseNesting(String path, JsonNode definition) {

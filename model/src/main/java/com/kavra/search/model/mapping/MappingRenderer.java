@@ -17,6 +17,9 @@ public final class MappingRenderer {
     Map<String, String> multiFieldParents = new HashMap<>();
     mapping.getObjects().forEach(object -> definitions.put(object.path(), renderObject(object)));
     for (FieldMapping field : mapping.getVisibleFields()) {
+      if (field.options().getShingleSize() > 1) {
+        continue;
+      }
       definitions.put(field.name(), renderField(field));
       if (field.parentName() != null) {
         multiFieldParents.put(field.name(), field.parentName());

@@ -2,8 +2,6 @@ package com.kavra.search.engine.search.similar;
 
 import static java.util.Objects.requireNonNull;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.kavra.search.engine.search.plan.StatisticsKey;
@@ -119,7 +117,9 @@ public final class TermSelector {
           entry ->
               keys.add(
                   new StatisticsKey(
-                      StatisticsKey.Kind.EXACT_FREQUENCY, field.name(), requireNonNull(entry.getElement()))));
+                      StatisticsKey.Kind.EXACT_FREQUENCY,
+                      field.name(),
+                      requireNonNull(entry.getElement()))));
     }
   }
 
@@ -162,7 +162,8 @@ public final class TermSelector {
                 (1
                     + StrictMath.log(
                         (Math.max(documentCount, frequency) + 1.0) / (frequency + 1.0)));
-        terms.add(new ScoredTerm(requireNonNull(entry.getElement()), entry.getCount() * idf, frequency));
+        terms.add(
+            new ScoredTerm(requireNonNull(entry.getElement()), entry.getCount() * idf, frequency));
       }
     }
     return terms.stream()
