@@ -110,7 +110,9 @@ public final class FunctionScorer extends Scorer {
   }
 
   private void applyFunctions(int[] documents, int count, float[] scores, Scratch scratch) {
-    applyFilter(hitFilter, documents, count, scores, scratch);
+    if (hitFilter != Matcher.ALL) {
+      applyFilter(hitFilter, documents, count, scores, scratch);
+    }
     functions.applyFunctions(documents, count, scores, scratch);
   }
 

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.score;
 
+import com.google.common.primitives.Floats;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.model.ErrorType;
@@ -19,6 +20,9 @@ public record FunctionSet(List<LeafFunction> functions, SearchQuery.FunctionScor
 
   /** Replaces each query score other than {@link Scorer#NO_MATCH} by the final score. */
   void applyFunctions(int[] documents, int count, float[] scores, Scratch scratch) {
+    if (tryApplyOnlyFunction(documents, count, scores)) {
+      return;
+    }
     double[] results = new double[count];
     double[] weightSums = new double[count];
     long[] inputs = scratch.borrowLongs();
@@ -113,6 +117,25 @@ public record FunctionSet(List<LeafFunction> functions, SearchQuery.FunctionScor
     }
     // The absolute value turns -0 into 0.
     return (float) Math.min(Math.abs(combined), Float.MAX_VALUE);
+  }
+
+  /** Handles one computed function that applies to the whole batch, which needs no compaction. */
+  private boolean tryApplyOnlyFunction(int[] documents, int count, float[] scores) {
+    if (functions.size() != 1 || definition.scoreMode() != ScoreFunction.ScoreMode.MULTIPLY) {
+      return false;
+    }
+    LeafFunction function = functions.getFirst();
+    if (function.computed() == null
+        || function.filter() != Matcher.ALL
+        || Floats.asList(scores).subList(0, count).contains(Scorer.NO_MATCH)) {
+      return false;
+    }
+    double[] results = function.computed().computeResults(documents, count, scores);
+    float weight = function.definition().weight();
+    for (int i = 0; i < count; i++) {
+      scores[i] = combineWithQuery(scores[i], results[i] * weight);
+    }
+    return true;
   }
 
   private double combineFunctions(double result, double value) {

@@ -1,0 +1,123 @@
+package com.kavra.search.acceptance.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.client.RestResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Ranking features in combination with moves, aliases and paging. JSON arguments use single quotes.
+ */
+final class RankingIT {
+  private static final String SIMILAR =
+      "'query':{'more_like_this':{'like':{'_id':'0'},'min_term_freq':1,'_name':'similar'}}";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.start(directory, 3);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void seedGivesOneOrderOnEveryNodeAndPage() {
+    createIndex("random");
+    String search =
+        "{'from':%d,'size':%d,'query':{'function_score':{'random_score':{'seed':%d,'field':'_seq_no'}}}}";
+    List<String> expected = listIds(postJson(0, "/random/_search", search.formatted(0, 60, 7)));
+    List<String> paged = new ArrayList<>();
+    Random random = new Random(1);
+    int moveCount = 0;
+    for (int page = 0; page < 12; page++) {
+      moveCount += cluster.tryStartRandomMove("random", random) ? 1 : 0;
+      postJson(0, "/random/_doc/" + page, "{'title':'changed'}").requireSuccess();
+      paged.addAll(
+          listIds(postJson(page % 3, "/random/_search", search.formatted(5 * page, 5, 7))));
+    }
+
+    assertThat(moveCount).isPositive();
+    assertThat(paged)
+        .hasSize(60)
+        .isEqualTo(expected)
+        .isNotEqualTo(listIds(postJson(0, "/random/_search", search.formatted(0, 60, 8))));
+  }
+
+  @Test
+  void aliasFilterRestrictsTheHitsButNotTheExample() {
+    createIndex("filtered");
+    RestResponse response = postJson(1, "/filtered-expensive/_search", "{" + SIMILAR + "}");
+
+    assertThat(listIds(response)).containsExactlyInAnyOrder("48", "54");
+    assertThat(response.parseJson().at("/hits/hits/0/matched_queries/0").asString())
+        .isEqualTo("similar");
+  }
+
+  @Test
+  void pointInTimeKeepsItsVersionOfTheExample() {
+    createIndex("pinned");
+    String id =
+        postJson(0, "/pinned/_search/point_in_time?keep_alive=1m", "")
+            .requireSuccess()
+            .get("pit_id")
+            .asString();
+    postJson(0, "/pinned/_doc/0", "{'title':'changed'}").requireSuccess();
+
+    assertThat(listIds(postJson(1, "/_search", "{'pit':{'id':'" + id + "'}," + SIMILAR + "}")))
+        .hasSize(9);
+    assertThat(listIds(postJson(1, "/pinned/_search", "{" + SIMILAR + "}"))).isEmpty();
+  }
+
+  @Test
+  void requestsWithSeveralPagesRefuseMoreLikeThis() {
+    createIndex("paged");
+    for (String endpoint : List.of("_search?scroll=1m", "_delete_by_query")) {
+      assertThat(postJson(2, "/paged/" + endpoint, "{" + SIMILAR + "}").body())
+          .contains("does not support [more_like_this]");
+    }
+  }
+
+  private static void createIndex(String name) {
+    cluster
+        .getClient(0)
+        .put(
+            "/" + name,
+            "{'settings':{'number_of_shards':3},'aliases':{'%s-expensive':{'filter':{'range':{'price':{'gt':45}}}}}}"
+                .formatted(name)
+                .replace('\'', '"'))
+        .requireSuccess();
+    postJson(
+            0,
+            "/" + name + "/_bulk",
+            IntStream.range(0, 60)
+                .mapToObj(
+                    id ->
+                        "{'index':{'_id':'%d'}}\n{'title':'kind%d','price':%d}\n"
+                            .formatted(id, id % 6, id))
+                .collect(Collectors.joining()))
+        .requireSuccess();
+  }
+
+  private static List<String> listIds(RestResponse response) {
+    return response.requireSuccess().findValuesAsString("_id");
+  }
+
+  private static RestResponse postJson(int nodeIndex, String path, String json) {
+    return cluster.getClient(nodeIndex).post(path, json.replace('\'', '"'));
+  }
+}
