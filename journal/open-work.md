@@ -85,7 +85,7 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 - By-query jobs, `_reindex`, `_tasks` and live reindexing.
 - S3 with instance roles, and against a remote service; administrators that are limited to indices; a run on Kubernetes.
-- `random_score`, `script_score`, `more_like_this`, named queries, `search_as_you_type`, and the ICU and Kuromoji analyzers.
+- The `script` query, `script_fields`, decay functions in scripts, `icu_transform`, ICU collation and `kuromoji_number`.
 - One memory account.
 - `kavra bench features` with new values, beside OpenSearch.
 - The run on 40 machines.

@@ -49,7 +49,8 @@ record NamedPlans(Map<String, QueryPlan> plansByName) {
     compiler.getFeatureVersion().checkSupports(FeatureVersion.V4, "[_name] in a query");
     Map<String, QueryPlan> plans = new LinkedHashMap<>();
     for (NamedQuery named : queries) {
-      if (!(named.query() instanceof SearchQuery.MatchNone)) {
+      if (named.level().equals(compiler.getLevel())
+          && !(named.query() instanceof SearchQuery.MatchNone)) {
         plans.put(named.name(), compiler.createRepeatCompiler().compileFilter(named.query()));
       }
     }

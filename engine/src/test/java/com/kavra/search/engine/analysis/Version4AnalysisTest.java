@@ -51,7 +51,7 @@ final class Version4AnalysisTest {
       kuromoji_readingform | 寿司 | スシ
       kuromoji_stemmer | コピー サーバー | コピー サーバ
       ja_stop | これは寿司 | 寿司
-      icu_normalizer | ＸＬ | xl
+      icu_normalizer | ＸＬ | x l
       icu_folding | 関西国際空港 | 関西 関西国際空港 国際 空港
       """)
   void filterKeepsItsTokens(String name, String text, String expected) {

@@ -74,7 +74,7 @@ public final class QueryParser {
       throw createError("[%s] malformed query, unexpected field [%s] beside it", type, extraField);
     }
     if (currentName != null) {
-      namedQueries.add(new NamedQuery(currentName, query));
+      namedQueries.add(new NamedQuery(currentName, query, /* level= */ ""));
     }
     if (query instanceof SearchQuery.Similar(MoreLikeThis similar)) {
       addMoreLikeThis(
@@ -232,6 +232,13 @@ public final class QueryParser {
             scoreMode,
             ignoresUnmapped,
             boost);
+    namedQueries
+        .subList(outerNameCount, namedQueries.size())
+        .replaceAll(
+            named ->
+                named.level().isEmpty()
+                    ? new NamedQuery(named.name(), named.query(), nested.path())
+                    : named);
     if (innerHitsJson != null) {
       siblings.add(
           new InnerHitsClause(nested, innerHitsJson, innerHits, listNamedQueries(outerNameCount)));

@@ -214,7 +214,7 @@ public final class SearchRequestParser {
       namedQueries.add(
           HIT_QUERY_KEYS.contains(key)
               ? named
-              : new NamedQuery(named.name(), new SearchQuery.MatchNone(1)));
+              : new NamedQuery(named.name(), new SearchQuery.MatchNone(1), named.level()));
     }
   }
 
