@@ -57,3 +57,8 @@ about 60 on 32 cores, so only the ratios mean much.
 | named | 34.48, 24.14, 25.12 | 9.9, 5.32, 6.53 |
 | `more_like_this` by id | 23.12, 28.18, 40.1 | 13.14, 13.97, 12.7 |
 | `more_like_this` by text | 47.81, 55.23, 43.97 | 10.39, 9.45, 9.13 |
+| `search_as_you_type`, from a later run | 5.42, 5.89, 5.56 | 3.87, 4.21, 4.22 |
+
+The two searches of all listings had the lowest ratios of the first run, and a third of the profile was the marking and compaction of batches.
+With one unfiltered function applied directly, the random score took 43.7, 41.2 and 40.3 ms beside OpenSearch's 117, 104 and 110, and the
+script 43.5, 41.5 and 42.1 beside 181, 156 and 165. The old and new builds were not alternated. `search_as_you_type` was not profiled.

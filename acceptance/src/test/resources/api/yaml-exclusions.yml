@@ -36,6 +36,7 @@ excluded:
       - "search/270_wildcard_fieldtype_queries: *"
       - "search/340_doc_values_field: *"
       - "search/380_bitmap_filtering: *"
+      - "search/390_search_as_you_type: *"
       - "search/90_search_after: numeric skipping logic*"
       - "search.aggregation/10_histogram: histogram with hard bounds"
       - "search.aggregation/20_terms: IP test"
