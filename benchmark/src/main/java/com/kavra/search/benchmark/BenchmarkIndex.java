@@ -105,6 +105,7 @@ final class BenchmarkIndex {
           "index.number_of_replicas", Integer.toString(Math.min(nodeCount, MAX_COPY_COUNT) - 1));
     }
     settings.putAll(options.indexSettings);
+    settings.values().removeIf(String::isEmpty);
     client.fetchBody(
         "PUT",
         path,

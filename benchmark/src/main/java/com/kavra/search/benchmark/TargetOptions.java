@@ -92,7 +92,8 @@ final class TargetOptions {
   @Option(
       names = "--index-setting",
       paramLabel = "KEY=VALUE",
-      description = "A setting of the new index, such as index.number_of_shards=3.")
+      description =
+          "A setting of the new index, such as index.number_of_shards=3. An empty value leaves it unset.")
   Map<String, String> indexSettings = new LinkedHashMap<>();
 
   @Option(names = "--listings", paramLabel = "N", description = "Listings to load.")
