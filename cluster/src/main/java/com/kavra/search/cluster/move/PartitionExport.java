@@ -137,6 +137,9 @@ final class PartitionExport {
    * record that imports this export once a majority is ready and no replica still makes progress.
    */
   CompletableFuture<Optional<ShardCommand.Import>> pollVoters() {
+    if (!mayUpload) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
     return context
         .shardClient()
         .getLeaderDirectory()
@@ -220,9 +223,6 @@ final class PartitionExport {
   }
 
   private CompletableFuture<Progress> pollReplica(NodeId replica) {
-    if (!mayUpload) {
-      return CompletableFuture.completedFuture(Progress.WAITING);
-    }
     StageMessage.Request request = new StageMessage.Request(target.shardId(), id);
     return context
         .transport()
@@ -264,8 +264,7 @@ final class PartitionExport {
     for (int i = 0; i < replicas.size(); i++) {
       NodeId replica = replicas.get(i);
       StageMessage.State state = replies.get(i).state();
-      boolean isStalled =
-          mayUpload && recordProgress(replica, replies.get(i), nowNanos).isStalled(nowNanos);
+      boolean isStalled = recordProgress(replica, replies.get(i), nowNanos).isStalled(nowNanos);
       isDownloading |= replies.get(i).isDownloading() && !isStalled;
       if (state == StageMessage.State.OUT_OF_SPACE) {
         replicasWithoutSpace.add(replica);

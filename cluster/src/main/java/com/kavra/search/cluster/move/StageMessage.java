@@ -23,7 +23,6 @@ final class StageMessage {
   }
 
   record Progress(State state, long copiedBytes, long totalBytes) {
-    static final Progress WAITING = new Progress(State.RUNNING, 0, 0);
     static final Progress FAILING = new Progress(State.FAILING, 0, 0);
 
     boolean isDownloading() {
