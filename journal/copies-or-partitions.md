@@ -38,17 +38,52 @@ controllers, and true cost exponents from 0.2 to 0.9. No run returns to an earli
 
 The probable cause is the model, which counted only worker time for searches. Workers did take 2.3 times as long, near the assumed square root of four.
 But the rest of a search, without its updates, also grew, by about 120 µs for each sub-request. The model now adds that, and
-`IndexLoadTest` holds it to this run. A small disk, shared by 12 nodes, is the other possible cause. **The corrected planner was not measured at this size.**
+`IndexLoadTest` holds it to this run. A small disk, shared by 12 nodes, is the other possible cause.
 
 A writer thread took 13 µs an update in a small, overloaded run. With that figure the old model chooses three or four groups for the run above, and the new one
 keeps one. In the small run itself, with three updates a search, the new one chose three. The factor of 3 from writer time to the whole cost of a write
 is an estimate from the storage benchmark.
+
+## The corrected planner
+
+One run on the same machine, with fixed steps of 10 s in place of the rate search. The planner chose 12 copies.
+
+| Nodes | Updates a second | Searches a second | Search / write p99, ms | CPU of a search, µs |
+|---|---|---|---|---|
+| 3, alone on the machine | Two a search | 10,000 | 21 / 22 | 519 |
+| | | 12,000 offered | 164 / 67 | 511 |
+| 12 | Two a search | 16,000 | 21 / 45 | 1,097 |
+| | | 20,000 | 35 / 47 | 1,045 |
+| | | 24,000 offered | 1,319 / 144 | 1,146 |
+| | | 18,000 for 38 s, during large merges | 117 / 85 | 1,253 |
+| 12 | 20,000 | 32,000 | 34 / 33 | 660 |
+| | | 38,000 offered | 578 / 47 | 657 |
+
+| Percent of a core, at 18,000 a second | Workers | HTTP | Transport | Writer and helpers | Merges |
+|---|---|---|---|---|---|
+| The three voters | 40 to 54 | 19 to 20 | 19 to 22 | 24 to 26 | 37 to 40 |
+| Three of the search replicas | 36 to 59 | 18 to 19 | 10 | 23 to 24 | 43 to 47 |
+
+- **The read barrier and the leader's fan-out were wrong suspects.** A voter's transport took no more than with 3 nodes at 8,000 a second. The generator used under 3 of its 8 cores.
+- **The limit is the updates.** The two rows that held give 24u + s = 1,045 and 7.5u + s = 660, so an update costs u = 23 µs on each copy, with its effect on searches, and a search s = 485.
+- All six sampled nodes merged at once. Their dead shares differ, but at this update rate by less than a merge takes. Staggering them was not tried.
+- A profile of one follower under 36,000 updates a second was flat. Its largest entries were `UndoLog.revertBlock`, 4%, and `ValueBuckets.advanceSearch`, 1%.
 
 ## What copies can give
 
 A copy takes about 20 µs an update ([search-replicas.md](search-replicas.md#results)). With two updates a search, 12 copies add 360 µs to the 600 of three.
 So by estimate one cluster reaches about 60% of four independent ones that each apply a quarter of the updates, and no number of groups does much better.
 Reaching 90% needs under 4 µs an update on a search replica, which means shipping segments. With a fixed update rate, as at full size, this limit does not arise.
+
+## Corrections of the planner
+
+| Problem | Change |
+|---|---|
+| From 24 to 48 nodes, the one shard lost 8 of its 24 copies at once, while it still had every search | The source of a move keeps a copy whose node could hold that replica twice. Keeping every copy was rejected: a split for lack of space would then block its own moves. |
+| The synthetic searches of a warm-up became the week's peak | A window that overlaps them reports no searches. The warm-up of a joining node still counts; it runs only beside real traffic. |
+| A small index on large nodes was spread although clients searched it | One core of searches now prevents that. |
+| Two fault runs reported "few searches" | None. The one that was checked sent under 100 reads a second, so the reason was true. |
+| Exports that waited for their upload polled the target for its leader | They send nothing. In a simulated growth from 10 to 40 nodes, those requests fell from 52,500 to 7,200; polls of moves and nodes rose by 12,000, cause unknown. |
 
 ## A node that is too small for its copy
 
@@ -65,3 +100,6 @@ the planner 348. The updates of one poll are now applied as one. The mean node's
 
 Still growing faster than the nodes: the controller sends every join to every node; its idle time grows 2.3 times for each doubling, cause unknown;
 and under traffic each coordinator connects to every node that it searches.
+
+A profile of the control threads from 125 to 1,000 nodes had no dominant cost: applying map updates on all nodes was 45%, and the planner 11%.
+That is about 30 ms a node for the whole growth, so nothing was changed.
