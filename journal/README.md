@@ -112,6 +112,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Nested fields](nested.md)
 - [Templates, alias options and the wrapper query](templates-and-alias-options.md)
 - [Update scripts](update-scripts.md)
+- [By-query jobs and live reindexing](jobs.md)
 - [Points in a column](geo-points.md)
 - [Composite and percentiles aggregations](composite-and-percentiles.md)
 - [What the importer may infer](importer.md)

@@ -22,7 +22,6 @@ import com.kavra.search.model.job.JobCounter;
 import com.kavra.search.model.job.JobCursor;
 import com.kavra.search.model.job.JobIndex;
 import com.kavra.search.model.job.JobPlan;
-import com.kavra.search.model.job.JobState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,7 +39,12 @@ import java.util.stream.Stream;
  */
 final class JobWriter {
   /** The write coordinator admits a request of this size on the smallest heap. */
-  private static final int MAX_REQUEST_BYTES = 2 << 20;
+  private static final int MAX_BATCH_REQUEST_BYTES = 2 << 20;
+
+  /** Below the size from which the write coordinator paces any request. */
+  private static final int MAX_ORDINARY_REQUEST_BYTES = 96 << 10;
+
+  private static final int WRITE_OVERHEAD_BYTES = 256;
 
   /** A write that lacks its index and tag. */
   record Write(String id, WriteAction action, WriteCondition condition) {
@@ -122,23 +126,28 @@ final class JobWriter {
   }
 
   /** Passes the final outcome of each of {@code writes} to {@code listener}. */
-  CompletableFuture<Void> writeAll(List<Write> writes, BiConsumer<Write, WriteOutcome> listener) {
+  CompletableFuture<Void> writeAll(
+      List<Write> writes, boolean isBatchWork, BiConsumer<Write, WriteOutcome> listener) {
     Deque<Write> remaining = new ArrayDeque<>(writes);
+    int maxRequestBytes = isBatchWork ? MAX_BATCH_REQUEST_BYTES : MAX_ORDINARY_REQUEST_BYTES;
     return context.repeatUntil(
         remaining::isEmpty,
         () -> {
           List<Write> request = new ArrayList<>();
-          for (long byteCount = 0; byteCount < MAX_REQUEST_BYTES && !remaining.isEmpty(); ) {
+          for (long byteCount = 0; byteCount < maxRequestBytes && !remaining.isEmpty(); ) {
             request.add(remaining.remove());
-            byteCount += request.getLast().getSizeBytes();
+            byteCount += WRITE_OVERHEAD_BYTES + request.getLast().getSizeBytes();
           }
           uncertainIds.clear();
-          return sendWithRetries(request, listener, new RetryPolicy(attempt));
+          return sendWithRetries(request, isBatchWork, listener, new RetryPolicy(attempt));
         });
   }
 
   private CompletableFuture<Void> sendWithRetries(
-      List<Write> writes, BiConsumer<Write, WriteOutcome> listener, RetryPolicy policy) {
+      List<Write> writes,
+      boolean isBatchWork,
+      BiConsumer<Write, WriteOutcome> listener,
+      RetryPolicy policy) {
     attempt.checkCurrent();
     Duration timeout = Duration.ofMillis(attempt.plan.request().timeoutMillis());
     return (attempt.isRegistered() && !areShardsOpen ? openShards() : CompletableFuture.allOf())
@@ -146,11 +155,7 @@ final class JobWriter {
             _ ->
                 context
                     .writer()
-                    .write(
-                        createRequests(writes),
-                        timeout,
-                        attempt.isRegistered()
-                            && attempt.getLatestState().cutover() == JobState.Cutover.NOT_STARTED))
+                    .write(createRequests(writes), timeout, attempt.isRegistered() && isBatchWork))
         .thenComposeAsync(
             outcomes -> {
               List<Write> repeated = new ArrayList<>();
@@ -171,7 +176,7 @@ final class JobWriter {
               attempt.incrementCount(JobCounter.BULK_RETRIES);
               return policy
                   .awaitBackoff()
-                  .thenCompose(_ -> sendWithRetries(repeated, listener, policy));
+                  .thenCompose(_ -> sendWithRetries(repeated, isBatchWork, listener, policy));
             },
             context.executor());
   }

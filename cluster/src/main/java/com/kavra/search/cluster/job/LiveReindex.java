@@ -148,6 +148,7 @@ final class LiveReindex {
             ids ->
                 copyDocuments(
                         ids,
+                        /* isBatchWork= */ true,
                         isCopying ? LiveReindex::createCopy : LiveReindex::createDeletionIfMissing)
                     .thenCompose(
                         _ -> {
@@ -204,8 +205,11 @@ final class LiveReindex {
         ids.add(revision.id());
       }
     }
+    // Changes arrive as ordinary writes, so at the rate of batch writes the job might never catch
+    // up.
     return copyDocuments(
         List.copyOf(ids),
+        /* isBatchWork= */ false,
         document -> {
           Long version = tombstoneVersions.get(document.id());
           return document instanceof GetResult.Missing && version != null
@@ -218,7 +222,9 @@ final class LiveReindex {
    * Reads {@code ids} by GET, which also returns what the mapping excludes from {@code _source}.
    */
   private CompletableFuture<Void> copyDocuments(
-      List<String> ids, Function<GetResult, Optional<JobWriter.Write>> writeFactory) {
+      List<String> ids,
+      boolean isBatchWork,
+      Function<GetResult, Optional<JobWriter.Write>> writeFactory) {
     Deque<String> remaining = new ArrayDeque<>(ids);
     return context.repeatUntil(
         () -> remaining.isEmpty() || attempt.shouldStop(),
@@ -239,7 +245,8 @@ final class LiveReindex {
                                   documents.stream()
                                       .map(writeFactory)
                                       .flatMap(Optional::stream)
-                                      .toList());
+                                      .toList(),
+                                  isBatchWork);
                             })));
   }
 
@@ -262,11 +269,13 @@ final class LiveReindex {
   /**
    * An id that is created again after its tombstone has expired has a lower version than its copy.
    */
-  private CompletableFuture<Void> writeDocuments(List<JobWriter.Write> writes) {
+  private CompletableFuture<Void> writeDocuments(
+      List<JobWriter.Write> writes, boolean isBatchWork) {
     List<JobWriter.Write> unversioned = new ArrayList<>();
     return writer
         .writeAll(
             writes,
+            isBatchWork,
             (write, outcome) -> {
               switch (outcome) {
                 case WriteOutcome.Success success ->
@@ -281,7 +290,10 @@ final class LiveReindex {
               }
             })
         .thenCompose(
-            _ -> unversioned.isEmpty() ? completedFuture(null) : writeDocuments(unversioned));
+            _ ->
+                unversioned.isEmpty()
+                    ? completedFuture(null)
+                    : writeDocuments(unversioned, isBatchWork));
   }
 
   private CompletableFuture<Void> runCutover() {

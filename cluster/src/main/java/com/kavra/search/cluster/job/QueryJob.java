@@ -159,7 +159,9 @@ final class QueryJob {
             addWrite(remaining.remove(), writer.getIndex(), writes);
           }
           return writer.writeAll(
-              writes, (write, outcome) -> recordOutcome(writer.getIndex(), write.id(), outcome));
+              writes,
+              /* isBatchWork= */ true,
+              (write, outcome) -> recordOutcome(writer.getIndex(), write.id(), outcome));
         });
   }
 
