@@ -60,3 +60,6 @@ Beside 1,000 searches and 2,000 updates a second, in three alternating rounds of
 | Live reindex of the searched index, with paced changes | 100, 600, 2,100 | 42, 45, 15 | 62, 72, 28 |
 
 No request failed and no answer was wrong. The rounds differ more than the rows do, so this shows neither that a job keeps the p99 nor that it harms it.
+
+With changes as ordinary writes, one live reindex copied 4,100 documents a second alone, and then finished under that traffic. It followed about 2,000 changes a second.
+The swap came 0.48 s after the fence. The slowest write took 647 ms and the slowest search 241 ms, no request failed, and the benchmark's checks found no wrong answer.
