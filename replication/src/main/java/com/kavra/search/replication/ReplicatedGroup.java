@@ -100,8 +100,17 @@ public interface ReplicatedGroup<R> {
   CompletableFuture<Void> forceSoleVoter(
       long changeNumber, List<byte[]> commands, List<NodeId> checkpointPeers, long peerCommitIndex);
 
-  /** On the leader, makes the voter {@code target} the leader. */
+  /** On the leader, makes the voter {@code target} the leader, if that is fit to lead. */
   CompletableFuture<Void> transferLeadership(NodeId target);
+
+  /**
+   * Like {@link #transferLeadership}, but during an upgrade also refuses a {@code target} that has
+   * just led or started.
+   */
+  CompletableFuture<Void> rebalanceLeadership(NodeId target);
+
+  /** On the leader, makes another voter the leader, preferably one that is fit to lead. */
+  CompletableFuture<Void> resignLeadership();
 
   /**
    * Writes a checkpoint that covers everything applied so far, and truncates the log. The group

@@ -2,13 +2,14 @@ package com.kavra.search.cluster.health;
 
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 
 /**
  * The {@link NodeCondition} of this node, and its effects. A node that is not healthy fails its
- * readiness probes, asks for no sub-requests, and makes health yellow. The controller moves shard
- * leaderships off it, and a slow or stopping node also hands them over itself. Thread-safe. See
- * journal/node-health.md.
+ * readiness probes, asks for no sub-requests and no leaderships, and makes health yellow. The
+ * controller moves shard leaderships off it, and a slow or stopping node also hands them over
+ * itself. Thread-safe. See journal/node-health.md.
  */
 public final class NodeHealth {
 
@@ -16,6 +17,7 @@ public final class NodeHealth {
 
   private final SerialExecutor executor;
   private final DoubleConsumer setServingShare;
+  private final Consumer<Boolean> setFitToLead;
   private final Runnable transferLeaderships;
   private volatile boolean isSlow;
   private volatile boolean isStopping;
@@ -29,9 +31,13 @@ public final class NodeHealth {
    * @param transferLeaderships runs on {@code executor}
    */
   public NodeHealth(
-      SerialExecutor executor, DoubleConsumer setServingShare, Runnable transferLeaderships) {
+      SerialExecutor executor,
+      DoubleConsumer setServingShare,
+      Consumer<Boolean> setFitToLead,
+      Runnable transferLeaderships) {
     this.executor = executor;
     this.setServingShare = setServingShare;
+    this.setFitToLead = setFitToLead;
     this.transferLeaderships = transferLeaderships;
   }
 
@@ -56,7 +62,7 @@ public final class NodeHealth {
 
   public void beginWarmUp() {
     rampStep = 0;
-    updateServingShare();
+    applyCondition();
   }
 
   /** Raises the node's share of the sub-requests to all of it within {@code rampDuration}. */
@@ -67,13 +73,13 @@ public final class NodeHealth {
 
   public void beginStop() {
     isStopping = true;
-    updateServingShare();
+    applyCondition();
     executor.execute(transferLeaderships);
   }
 
   void setSlow(boolean isNowSlow) {
     isSlow = isNowSlow;
-    updateServingShare();
+    applyCondition();
     if (isNowSlow) {
       executor.execute(transferLeaderships);
     }
@@ -81,13 +87,14 @@ public final class NodeHealth {
 
   private void runRampStep(int step, Duration stepDuration) {
     rampStep = step;
-    updateServingShare();
+    applyCondition();
     if (step < RAMP_STEP_COUNT) {
       executor.schedule(stepDuration, () -> runRampStep(step + 1, stepDuration));
     }
   }
 
-  private synchronized void updateServingShare() {
+  private synchronized void applyCondition() {
     setServingShare.accept(isSlow || isStopping ? 0 : (double) rampStep / RAMP_STEP_COUNT);
+    setFitToLead.accept(getCondition() == NodeCondition.HEALTHY);
   }
 }

@@ -37,6 +37,9 @@ import com.kavra.search.cluster.snapshot.repository.RepositoryFactory;
 import com.kavra.search.cluster.snapshot.repository.RepositoryRoots;
 import com.kavra.search.cluster.snapshot.store.S3Clients;
 import com.kavra.search.cluster.write.WriteCoordinator;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.group.ReplicationService;
@@ -48,6 +51,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,15 +113,8 @@ public final class ClusterNode {
 
     LocalClusterMap localMap =
         new LocalClusterMap(directory.getInitialMap(), environment.executor());
-    replication.setFeatureVersion(localMap.getMap().getFeatureVersion());
-    localMap.addListener(map -> replication.setFeatureVersion(map.getFeatureVersion()));
-    localMap.addListener(
-        map ->
-            replication
-                .getFileTransfer()
-                .shareRateLimit(
-                    SearchReplicaPlanner.countCopyingNodesOnHost(
-                        map, environment.getLocalNodeId())));
+    updateReplication(localMap.getMap());
+    localMap.addListener(this::updateReplication);
     MetadataReplica metadataReplica = new MetadataReplica(environment, replication, localMap);
     seedCheck = new SeedCheck(environment, localMap, settings.seeds());
     mapSource = new MapExchange(environment, localMap, metadataReplica, seedCheck);
@@ -167,7 +164,10 @@ public final class ClusterNode {
     warmUpSource = new WarmUpSource(environment, mapSource, shardService, searchService);
     health =
         new NodeHealth(
-            environment.executor(), searchService::setServingShare, this::transferLeaderships);
+            environment.executor(),
+            searchService::setServingShare,
+            replication::setNodeHealthy,
+            this::transferLeaderships);
     slowNodeDetector = new SlowNodeDetector(environment, mapSource, health);
     MoveService.start(
         shardService,
@@ -348,8 +348,21 @@ public final class ClusterNode {
         .thenRun(s3Clients::close);
   }
 
+  private void updateReplication(ClusterMap map) {
+    replication.setFeatureVersion(map.getFeatureVersion());
+    replication
+        .getFileTransfer()
+        .shareRateLimit(
+            SearchReplicaPlanner.countCopyingNodesOnHost(map, environment.getLocalNodeId()));
+    replication.setSupersededNodes(
+        map.getNodes().stream()
+            .filter(node -> node.state() == NodeState.SUPERSEDED)
+            .map(NodeInfo::id)
+            .collect(Collectors.toSet()));
+  }
+
   private CompletableFuture<Void> transferLeaderships() {
-    return replicas.transferLeadership(mapSource.getMap());
+    return replicas.resignLeaderships(mapSource.getMap());
   }
 
   /** Completes when {@code step} has succeeded, has failed, or has run for {@code timeout}. */

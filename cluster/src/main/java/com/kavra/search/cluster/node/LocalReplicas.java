@@ -23,7 +23,6 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.ShardInfo;
-import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
@@ -32,7 +31,6 @@ import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -199,18 +197,12 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   /** Asks the most advanced follower of each group that this node leads to take over. */
-  CompletableFuture<Void> transferLeadership(ClusterMap map) {
+  CompletableFuture<Void> resignLeaderships(ClusterMap map) {
     List<CompletableFuture<Void>> transfers = new ArrayList<>();
     for (GroupId groupId : findHostedGroups(map, environment.getLocalNodeId()).keySet()) {
       ReplicatedGroup<?> group = findGroup(groupId);
       if (group != null && group.getStatus().isLeader()) {
-        group.getFollowerProgress().stream()
-            .filter(
-                follower ->
-                    group.getStatus().voters().contains(follower.node())
-                        && map.isReachable(follower.node()))
-            .max(Comparator.comparingLong(FollowerProgress::appliedIndex))
-            .ifPresent(follower -> transfers.add(group.transferLeadership(follower.node())));
+        transfers.add(group.resignLeadership());
       }
     }
     return CompletableFuture.allOf(transfers.toArray(CompletableFuture[]::new));

@@ -181,7 +181,7 @@ public final class ShardService {
                 request.shardId(),
                 group ->
                     group
-                        .transferLeadership(request.target())
+                        .rebalanceLeadership(request.target())
                         .thenApply(_ -> new CommandResult.Done())));
     transport.register(
         ShardMessages.GET_LEADER, (_, shardId) -> completedFuture(getLeaderView(shardId)));

@@ -4,9 +4,11 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Computes the quorum-applied index (I2) from the followers' reports.
@@ -19,7 +21,11 @@ import java.util.TreeMap;
 final class AcknowledgementTracker {
   private static final long LIVENESS_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
 
-  private record Report(FollowerProgress progress, long receivedNanos) {}
+  /** Followers report every tick, and no restart is as short as two. */
+  private static final long MAX_REPORT_GAP_NANOS = 2 * GroupReplica.TICK_INTERVAL.toNanos();
+
+  /** {@code firstReceivedNanos} is the time of the first report after the last gap. */
+  private record Report(FollowerProgress progress, long firstReceivedNanos, long receivedNanos) {}
 
   private final NodeId localNode;
   private final Map<NodeId, Report> reports = new TreeMap<>();
@@ -30,7 +36,21 @@ final class AcknowledgementTracker {
   }
 
   void recordProgress(FollowerProgress progress, long nowNanos) {
-    reports.put(progress.node(), new Report(progress, nowNanos));
+    long firstReceivedNanos = nowNanos - getReportingNanos(progress.node(), nowNanos);
+    reports.put(progress.node(), new Report(progress, firstReceivedNanos, nowNanos));
+  }
+
+  /** Returns for how long {@code follower} has reported without a gap. */
+  long getReportingNanos(NodeId follower, long nowNanos) {
+    Report report = reports.get(follower);
+    return report == null || nowNanos - report.receivedNanos > MAX_REPORT_GAP_NANOS
+        ? 0
+        : nowNanos - report.firstReceivedNanos;
+  }
+
+  /** Returns {@code followers}, starting with the one that has applied most. */
+  List<NodeId> sortByProgress(Stream<NodeId> followers) {
+    return followers.sorted(Comparator.comparingLong(this::getReportedIndex).reversed()).toList();
   }
 
   /** Forgets the followers that have stopped reporting. */

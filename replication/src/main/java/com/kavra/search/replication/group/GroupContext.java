@@ -9,6 +9,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What every part of one replica needs from its node. */
@@ -21,7 +22,8 @@ record GroupContext(
     FileTransfer fileTransfer,
     ApplyBudget applyBudget,
     ReplicationSettings settings,
-    Supplier<FeatureVersion> featureVersion) {
+    Supplier<FeatureVersion> featureVersion,
+    Predicate<NodeId> isSuperseded) {
 
   NodeId getLocalNode() {
     return transport.getLocalNodeId();

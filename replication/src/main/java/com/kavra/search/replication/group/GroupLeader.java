@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.OutcomeUnknownException;
@@ -7,10 +8,11 @@ import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.RefusedException.Reason;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.log.ReplicatedLog;
-import java.util.Comparator;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What a replica does during one term as leader: appends commands, acknowledges them when they are
@@ -19,9 +21,13 @@ import java.util.function.Predicate;
  * <p>Confined to the group's executor.
  */
 final class GroupLeader<R> {
+  /** Covers the stop of a node of feature version 3, and its warm-up. */
+  private static final long LEGACY_TRANSFER_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final GroupContext context;
   private final ReplicatedLog log;
   private final long term;
+  private final long startNanos;
   private final AppliedLog appliedLog;
   private final AcknowledgementTracker tracker;
   private final PendingAppends<R> pendingAppends = new PendingAppends<>();
@@ -39,6 +45,7 @@ final class GroupLeader<R> {
     this.context = context;
     this.log = log;
     this.term = term;
+    this.startNanos = context.getMonotonicNanos();
     this.appliedLog = appliedLog;
     this.tracker = tracker;
     this.voterChanger = new VoterChanger(context, log, term, tracker, this::advance);
@@ -82,6 +89,29 @@ final class GroupLeader<R> {
         voterChanger.requestVoters(changeNumber, target, appliedLog);
     advance();
     return future;
+  }
+
+  /**
+   * A node of feature version 3 reports itself fit to lead while it stops or warms up. So until the
+   * upgrade is finalized, {@code target} must have followed this leader for a while.
+   */
+  CompletableFuture<Void> rebalanceLeadership(NodeId target) {
+    long nowNanos = context.getMonotonicNanos();
+    if (!context.featureVersion().get().isAtLeast(FeatureVersion.V4)
+        && !target.equals(context.getLocalNode())
+        && Math.min(nowNanos - startNanos, tracker.getReportingNanos(target, nowNanos))
+            < LEGACY_TRANSFER_DELAY_NANOS) {
+      throw new RefusedException(
+          Reason.BUSY,
+          null,
+          "node %s may be stopping or warming up, and cannot lead %s yet"
+              .formatted(target, context.groupId()));
+    }
+    return log.transferLeadership(target);
+  }
+
+  CompletableFuture<Void> resignLeadership() {
+    return log.resignLeadership(tracker.sortByProgress(appliedLog.getVoters().current().stream()));
   }
 
   /** Records the result of a command that this leader appended. */
@@ -144,12 +174,12 @@ final class GroupLeader<R> {
 
   /** Lets the eligible follower that has applied most take over. */
   private void yieldLeadership(Predicate<FollowerProgress> isEligible) {
-    tracker.getFollowerProgress().stream()
-        .filter(isEligible)
-        .filter(progress -> appliedLog.streamKnownVoters(log).anyMatch(progress.node()::equals))
-        .filter(progress -> progress.appliedIndex() >= appliedLog.getIndex())
-        .max(Comparator.comparingLong(FollowerProgress::appliedIndex))
-        .ifPresent(progress -> log.transferLeadership(progress.node()));
+    Stream<NodeId> candidates =
+        tracker.getFollowerProgress().stream()
+            .filter(isEligible)
+            .filter(progress -> progress.appliedIndex() >= appliedLog.getIndex())
+            .map(FollowerProgress::node);
+    var _ = log.resignLeadership(tracker.sortByProgress(candidates));
   }
 
   /** Fails everything that is pending. */

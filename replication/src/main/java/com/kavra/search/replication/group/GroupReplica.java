@@ -205,8 +205,23 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   @Override
   public CompletableFuture<Void> transferLeadership(NodeId target) {
+    return runTransfer(_ -> log.transferLeadership(target));
+  }
+
+  @Override
+  public CompletableFuture<Void> rebalanceLeadership(NodeId target) {
+    return runTransfer(leader -> leader.rebalanceLeadership(target));
+  }
+
+  @Override
+  public CompletableFuture<Void> resignLeadership() {
+    return runTransfer(GroupLeader::resignLeadership);
+  }
+
+  private CompletableFuture<Void> runTransfer(
+      Function<GroupLeader<R>, CompletableFuture<Void>> transfer) {
     return leadership.callLeader(
-        _ -> log.transferLeadership(target).whenCompleteAsync((_, _) -> {}, context.executor()));
+        leader -> transfer.apply(leader).whenCompleteAsync((_, _) -> {}, context.executor()));
   }
 
   @Override

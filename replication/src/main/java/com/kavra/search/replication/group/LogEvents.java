@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogEvents implements LogListener {
   private final SerialExecutor executor;
+  private final BooleanSupplier isNodeHealthy;
   private final AtomicBoolean isApplyScheduled = new AtomicBoolean();
 
   /** Set on the executor. */
@@ -26,8 +28,9 @@ final class LogEvents implements LogListener {
   // Confined to the executor.
   private final List<Consumer<GroupReplica<?>>> earlyEvents = new ArrayList<>();
 
-  LogEvents(SerialExecutor executor) {
+  LogEvents(SerialExecutor executor, BooleanSupplier isNodeHealthy) {
     this.executor = executor;
+    this.isNodeHealthy = isNodeHealthy;
   }
 
   /** Starts {@code openedReplica} and delivers the events so far. Called on the executor. */
@@ -74,6 +77,11 @@ final class LogEvents implements LogListener {
   @Override
   public CompletableFuture<Void> awaitEventsHandled() {
     return CompletableFuture.runAsync(() -> {}, executor);
+  }
+
+  @Override
+  public boolean isNodeHealthy() {
+    return isNodeHealthy.getAsBoolean();
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -53,6 +54,8 @@ public final class ReplicationService {
   private final ApplyBudget applyBudget;
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
+  private volatile Set<NodeId> supersededNodes = Set.of();
+  private volatile boolean isNodeHealthy = true;
 
   /** {@code uncommittedFiles} is set if the entry at the minimum index may be uncommitted. */
   private record RestoreRequirement(
@@ -103,6 +106,16 @@ public final class ReplicationService {
     logFactory.setFeatureVersion(version);
   }
 
+  /** Sets the nodes that the cluster will never readmit. */
+  public void setSupersededNodes(Set<NodeId> nodes) {
+    supersededNodes = nodes;
+  }
+
+  /** See {@link LogListener#isNodeHealthy}. */
+  public void setNodeHealthy(boolean isHealthy) {
+    isNodeHealthy = isHealthy;
+  }
+
   public DurableIndexes getDurableIndexes() {
     return durableIndexes;
   }
@@ -129,11 +142,12 @@ public final class ReplicationService {
             fileTransfer,
             applyBudget,
             settings,
-            () -> featureVersion);
+            () -> featureVersion,
+            node -> supersededNodes.contains(node));
     return executor.submit(
         () -> {
           GroupCheckpoint checkpoint = GroupCheckpoint.decode(config.checkpointState());
-          LogEvents events = new LogEvents(executor);
+          LogEvents events = new LogEvents(executor, () -> isNodeHealthy);
           CompletableFuture<ReplicatedGroup<R>> result = new CompletableFuture<>();
           logFactory
               .openLog(
@@ -217,7 +231,8 @@ public final class ReplicationService {
             fileTransfer,
             applyBudget,
             settings,
-            () -> featureVersion);
+            () -> featureVersion,
+            node -> supersededNodes.contains(node));
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
     return planRestore(context, stateMachine, peers, /* endIndex= */ Long.MAX_VALUE)

@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.OutcomeUnknownException;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * a new leader resumes where the last one stopped:
  *
  * <ol>
+ *   <li>Remove each superseded node from the log. Beside a new node it would raise the majority, so
+ *       that the loss of the new node would stop the group.
  *   <li>Add each new node to the log, which first lets it catch up.
  *   <li>Append {@link GroupRecord.Voters}, once every new node has applied its own addition, and a
  *       majority of the new voters everything that preceded the request.
@@ -100,7 +103,7 @@ final class VoterChanger {
         && haveSameNodes(request.voters, target)) {
       return request.future.copy();
     }
-    if (isLogBusy && applied.getLogVoters().containsAll(target)) {
+    if (isLogBusy && findMissingVoter(target, applied).isEmpty()) {
       log.abandonJoiner();
     }
     failRequest(new OutcomeUnknownException("replaced by a request for voters " + target));
@@ -147,9 +150,13 @@ final class VoterChanger {
         logVoters.stream()
             .filter(node -> !target.contains(node) && !current.contains(node))
             .filter(node -> request != null || isRemovalDue(node, applied.getVoters()))
-            .min(Comparator.comparing(context.getLocalNode()::equals));
-    Optional<NodeId> missing =
-        target.stream().filter(node -> !logVoters.contains(node)).findFirst();
+            .min(Comparator.comparing(context.getLocalNode()::equals))
+            .or(
+                () ->
+                    logVoters.stream()
+                        .filter(node -> !target.contains(node) && isSuperseded(node))
+                        .findFirst());
+    Optional<NodeId> missing = findMissingVoter(target, applied);
     if (obsolete.isPresent() && obsolete.get().equals(context.getLocalNode())) {
       transferLeadership(current);
     } else if (obsolete.isPresent()) {
@@ -165,6 +172,21 @@ final class VoterChanger {
       request = null;
       future.complete(current);
     }
+  }
+
+  /** Returns a node of {@code target} to add to the log. A superseded voter is not added back. */
+  private Optional<NodeId> findMissingVoter(List<NodeId> target, AppliedLog applied) {
+    return target.stream()
+        .filter(node -> !applied.getLogVoters().contains(node))
+        .filter(node -> !(applied.getVoters().current().contains(node) && isSuperseded(node)))
+        .findFirst();
+  }
+
+  /** A leader of feature version 3 would try forever to add a superseded voter back to the log. */
+  private boolean isSuperseded(NodeId node) {
+    return context.isSuperseded().test(node)
+        && !node.equals(context.getLocalNode())
+        && context.featureVersion().get().isAtLeast(FeatureVersion.V4);
   }
 
   private boolean isRemovalDue(NodeId node, VoterState voters) {
@@ -209,11 +231,11 @@ final class VoterChanger {
   }
 
   private void transferLeadership(List<NodeId> voters) {
-    NodeId successor =
-        voters.stream().max(Comparator.comparingLong(tracker::getReportedIndex)).orElseThrow();
-    awaitLogOperation(log.transferLeadership(successor));
+    List<NodeId> candidates = tracker.sortByProgress(voters.stream());
+    awaitLogOperation(log.resignLeadership(candidates));
     failRequest(
-        new RefusedException(Reason.NOT_LEADER, successor, "the leader is no longer a voter"));
+        new RefusedException(
+            Reason.NOT_LEADER, candidates.getFirst(), "the leader is no longer a voter"));
   }
 
   private void changeLogVoters(List<NodeId> logVoters, AppliedLog applied) {

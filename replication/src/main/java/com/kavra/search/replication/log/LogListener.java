@@ -31,6 +31,14 @@ public interface LogListener {
   /** Completes when every earlier event has been handled. */
   CompletableFuture<Void> awaitEventsHandled();
 
+  /**
+   * Returns false while the node is cold, slow or stopping. The member then reports itself unfit to
+   * lead.
+   */
+  default boolean isNodeHealthy() {
+    return true;
+  }
+
   /** The log has stopped permanently, for example after a failed write or fsync. */
   void onFailure(Throwable cause);
 }

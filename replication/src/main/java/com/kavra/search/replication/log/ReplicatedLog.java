@@ -65,7 +65,14 @@ public interface ReplicatedLog {
   /** Makes a running {@link #changeVoters} fail soon, unless its new node counts already. */
   void abandonJoiner();
 
+  /** On the leader, hands over to {@code target}. Fails unless that reports itself fit to lead. */
   CompletableFuture<Void> transferLeadership(NodeId target);
+
+  /**
+   * On a leader that cannot continue, hands over to the first of {@code candidates} that is fit to
+   * lead, or else to the first that responds and has its disk reserve.
+   */
+  CompletableFuture<Void> resignLeadership(List<NodeId> candidates);
 
   /** Returns the index of the first entry that has not been discarded. */
   long getFirstIndex();

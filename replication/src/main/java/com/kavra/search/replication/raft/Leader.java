@@ -17,6 +17,8 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -234,18 +236,44 @@ final class Leader implements Role {
     return startTransfer(replicator, nowNanos);
   }
 
+  /** See {@code ReplicatedLog#resignLeadership}. */
+  CompletableFuture<Void> resignLeadership(List<NodeId> candidates) {
+    long nowNanos = context.getMonotonicNanos();
+    Replicator successor =
+        findSuccessor(
+                candidates.stream().map(replicators::get).filter(Objects::nonNull).toList(),
+                /* mustResign= */ true,
+                nowNanos)
+            .orElseThrow(
+                () ->
+                    createRefusal(
+                        Reason.BUSY, "cannot hand over to any of " + candidates + " now"));
+    return startTransfer(successor, nowNanos);
+  }
+
   private void transferLeadershipIfImpaired(long nowNanos) {
     String impairment = findImpairment(nowNanos);
     if (impairment == null) {
       return;
     }
-    replicators.values().stream()
-        .filter(replicator -> canTransferLeadershipTo(replicator, nowNanos))
-        .max(Comparator.comparingLong(Replicator::getMatchIndex))
+    List<Replicator> candidates =
+        replicators.values().stream()
+            .sorted(Comparator.comparingLong(Replicator::getMatchIndex).reversed())
+            .toList();
+    findSuccessor(candidates, store.isDiskAlmostFull() || member.isHung(), nowNanos)
         .ifPresent(
             replicator ->
                 startTransfer(replicator, nowNanos)
                     .thenRun(() -> member.recordLeadershipTransfer(impairment)));
+  }
+
+  private Optional<Replicator> findSuccessor(
+      List<Replicator> candidates, boolean mustResign, long nowNanos) {
+    return Stream.concat(
+            candidates.stream().filter(Replicator::isFitToLead),
+            candidates.stream().filter(candidate -> mustResign && candidate.canLead()))
+        .filter(candidate -> canStartTransferTo(candidate, nowNanos))
+        .findFirst();
   }
 
   private boolean canHandOver() {
@@ -440,12 +468,15 @@ final class Leader implements Role {
             < context.getElectionTimeoutNanos();
   }
 
-  /** A joiner that still copies is no obstacle: the next leader is asked to add it. */
   private boolean canTransferLeadershipTo(Replicator replicator, long nowNanos) {
+    return replicator.isFitToLead() && canStartTransferTo(replicator, nowNanos);
+  }
+
+  /** A joiner that still copies is no obstacle: the next leader is asked to add it. */
+  private boolean canStartTransferTo(Replicator replicator, long nowNanos) {
     return (voterChange == null || !voterChange.voters.equals(member.getVoters()))
         && member.getVoters().contains(replicator.getFollower())
         && transfer == null
-        && replicator.isFitToLead()
         && nowNanos - replicator.getLastResponseNanos() < context.getElectionTimeoutNanos() / 2;
   }
 

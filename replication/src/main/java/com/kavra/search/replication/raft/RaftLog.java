@@ -142,6 +142,11 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<Void> resignLeadership(List<NodeId> candidates) {
+    return callLeader(leader -> leader.resignLeadership(candidates));
+  }
+
+  @Override
   public boolean lacksSpaceToJoin() {
     synchronized (store) {
       return store.getDiskSpace() != DiskSpace.SUFFICIENT;

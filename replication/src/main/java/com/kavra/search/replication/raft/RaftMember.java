@@ -173,9 +173,11 @@ final class RaftMember implements LogStore.Listener {
         && getVoters().contains(context.getLocalNode());
   }
 
-  /** Returns whether a leader may hand over to this member. */
+  /** Returns whether a leader that could continue may hand over to this member. */
   boolean isFitToLead() {
-    return !store.isDiskAlmostFull() && !stallDetector.hasStalledRecently();
+    return !store.isDiskAlmostFull()
+        && !stallDetector.hasStalledRecently()
+        && listener.isNodeHealthy();
   }
 
   Leader requireLeader() {

@@ -132,6 +132,11 @@ final class Replicator {
     return isAdmitted && !isProbing && nextIndex > metadata.getLastIndex();
   }
 
+  /** Unlike {@link #isFitToLead}, holds for a node that is cold, slow or has stalled recently. */
+  boolean canLead() {
+    return isAdmitted && diskSpace == DiskSpace.SUFFICIENT;
+  }
+
   boolean isFitToLead() {
     return isFitToLead;
   }

@@ -145,6 +145,8 @@ final class NodeInstance implements Closeable {
             random);
     clusterNode = ClusterNode.start(resources, config.settings(), directory);
     closer.register(this::stopClusterNode);
+    // Before its replicas open, or they would accept leaderships.
+    clusterNode.getHealth().beginWarmUp();
     clusterNode.getMapSource().addListener(updateCompatibility);
     // Covers a map that arrived before the listener was added.
     clusterNode

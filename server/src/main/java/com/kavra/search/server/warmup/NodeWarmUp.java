@@ -68,7 +68,7 @@ public final class NodeWarmUp implements Closeable {
   private final Semaphore mapChanges = new Semaphore(0);
   private final Thread thread;
 
-  /** Starts the warm-up that follows a start. */
+  /** Starts the warm-up that follows a start. The caller has marked {@code node} as cold. */
   public NodeWarmUp(ClusterNode node, Router router, Scheduler scheduler, Path dataDirectory) {
     this.node = node;
     this.source = node.getWarmUpSource();
@@ -77,7 +77,6 @@ public final class NodeWarmUp implements Closeable {
     this.scheduler = scheduler;
     storedSearches = new StoredSearches(dataDirectory);
     node.getMapSource().addListener(_ -> mapChanges.release());
-    health.beginWarmUp();
     thread = Thread.ofPlatform().name("kavra-warm-up").daemon().start(this::runUntilClosed);
   }
 

@@ -55,6 +55,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public CompletableFuture<Void> resignLeadership(List<NodeId> candidates) {
+    return log.resignLeadership(candidates);
+  }
+
+  @Override
   public void truncate(LogCheckpoint checkpoint, long firstRetainedIndex) {
     log.truncate(checkpoint, firstRetainedIndex);
   }

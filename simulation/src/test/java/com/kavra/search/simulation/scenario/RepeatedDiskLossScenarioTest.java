@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node loses its disk twice, and the other two voters have no fault. */
 final class RepeatedDiskLossScenarioTest {
@@ -15,7 +14,6 @@ final class RepeatedDiskLossScenarioTest {
   private record Repair(SingleShardScenario scenario, SimulatedNode emptiedNode) {}
 
   @Test
-  @ExpectedToFail("the new voter is added before the lost one leaves, so two of four voters remain")
   void shardSurvivesASecondLossDuringTheRepair() {
     int repairMillis = measureRepairMillis();
     for (int remainingMillis = 1; remainingMillis <= FINAL_STEPS_MILLIS; remainingMillis++) {
