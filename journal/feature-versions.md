@@ -75,4 +75,14 @@ Each phase meets the limit as a whole. Most missed windows follow the start of a
 A complete run on a busy machine, with 200,000 listings and 1,000 searches a second, had no failed request or wrong answer, and six windows with such a wait. The logs show two causes.
 Three times, a stopping node of 0.3.0 transferred a leadership, got it back from the controller within 0.3 s, and exited, so its group waited for an election.
 Twice, a controller of 0.3.0 made a rolled-back node the leader 1.5 s after its start. The sixth is unexplained. Nodes of this release also accepted leaderships from such a controller while they were
-cold or stopping. Untried: they could refuse, and a leader could refuse to return a leadership that it has just received.
+cold or stopping. They [now refuse](node-health.md#who-may-receive-a-leadership).
+
+## One failed write
+
+One of five runs of `RollingUpgradeIT` failed a single-item bulk request, before the test printed errors. The shard's log dates it. Its last
+write has the time 36.190 s. At 36.223 s, at the request of a controller of 0.3.0, the leadership passed to a node of this release that
+finished opening that replica only at 36.280 s. The next write is in no log, and the test went on within 4 s, so it was refused and did not time out.
+
+The error was not found. The logs exclude a full disk, and the workload is too small to fill a send queue or a write buffer. Nine more runs of that
+code passed. So did over 90,000 writes to 12 shards during 17 restarts of one node under a controller of 0.3.0.
+The transfer itself [no longer happens](node-health.md#who-may-receive-a-leadership).

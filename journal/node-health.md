@@ -50,4 +50,33 @@ The old build detected none. In the run with stalls, 0.9% of the searches also f
 search p99 of 283, 25, 18 and 20 ms in those windows, and took 5.0, 3.1, 2.3 and 2.7 s to make health yellow. In the one run with a safepoint log, the spike
 coincided with collections of 200 ms on both healthy nodes.
 
-Once, a node left without an injected fault, at a measured loss of 43% of its CPU. Nothing checks that the other nodes have the capacity for its traffic.
+Once, a node left without an injected fault, at a measured loss of 43% of its CPU. Nothing checks that the other nodes have the capacity for its traffic. An untried rule: leave only if the peers' spare
+CPU exceeds what this node still gets. Their use already rises before it leaves, so that rule could keep a stalled node in service.
+
+On an idle machine, all three scenarios [held in three runs](../docs/operations/node-health.md#measured), with no failed request. Directly after a
+bulk load, the same faults failed up to 66% of the searches: the other two nodes were still compiling and merging, at 100% of their CPU.
+
+## Who may receive a leadership
+
+During a roll, leaderships went back to nodes that were stopping or had just started, and writes waited a second.
+
+| Option | Outcome |
+|---|---|
+| The target ignores `TakeOver` | Rejected: the leader has stopped appending by then, and waits 800 ms. |
+| The target clears `isFitToLead` in its append responses | Chosen. The flag existed for full and stalled disks, so no message changes, and leaders of 0.3.0 honour it. |
+| A leader refuses a target that has followed it for under 30 s | Chosen for targets of 0.3.0, so only until finalization. At first it covered every transfer, which also delayed those that a move needs. |
+
+One flag cannot tell a cold node from a broken one. A sole voter that moves to a cold node would wait for the warm-up, which waits for the move.
+So a leader that cannot continue calls `resignLeadership`, which falls back to an unfit follower. It replaced three separate choices of a successor.
+
+Raft's stall detector stays separate from `NodeHealth`. It concerns one group's writer, and must work with two voters and without a comparison
+with peers or a limit on exclusions. The controller's rule for failing disks stays too: it replaces replicas, and a condition only steers traffic.
+
+A write that met a transfer waited for the coordinator's next tick, up to 100 ms, and missed the limit in that window. The first probes for the leader now follow after 6, 9 and 14 ms.
+
+## A second disk loss during a repair
+
+A repair added the new voter before it removed the lost one, and the loss of the new one then left two of four. A superseded voter never
+returns, so removing it first costs no availability. It stays a voter for acknowledgements until the change is decided.
+Removing every silent voter first was rejected: it may return, and the group would have two voters for the whole copy.
+The first version never abandoned a joiner that lacked disk space, because the old voters were no longer all in the log. `VoterChangeScenarioTest` caught that.

@@ -86,3 +86,24 @@ A longer warm-up would lengthen the outage.
 
 In a rolling restart of three one-core nodes, the write p99 was 134, 241 and 125 ms in the windows in which a node became ready. The warm-up now
 updates random ids, pinned to the index so that it cannot create one. Those windows then had 155, 65 and 28 ms, in one run each.
+
+## On an idle machine
+
+[The docs](../docs/operations/node-health.md#measured) have the set-up and the current figures.
+
+**Rolling restart.** At first 8 to 13 windows of 48 missed, and 0.18 to 0.38% of the searches failed. Health turned green in the second in which a node
+became ready. The wait for an idle compiler had run during the ramp, when `/_ready` still kept the clients away, so the next node stopped while this one
+spent 40% of a core compiling. The wait now starts after the ramp, and takes 8 to 24 s. Then 0 to 3 windows missed, and nothing failed. That run also had
+faster probes for a new leader, a warmer start and a quieter host, so the gain is not this change's alone. In the remaining misses, two nodes use 80 to 95% of their cores.
+
+**All nodes cold.** A saturated node gave its compilers 30 to 50% of a core, and stayed saturated. One run each, side by side:
+
+| Optimizing compiler | Ramp: failed searches, % | Holds from, s | Crash: failed searches after 30 s, % | Holds from, s after the kill |
+|---|---|---|---|---|
+| Nice 5 from the start | 5.7 | 45 | 18 | 50 |
+| Nice 0 (chosen, until the node is warm) | 1.1 | 50 | 3.2 | 50 |
+| Nice 0, two threads | 0.15 | 50 | 1.0 | 40 |
+
+The measured variants never lowered the priority. Two threads are the JVM's default from 4 cores on, and a fixed `CICompilerCount` would lower it on large nodes.
+Three earlier runs at nice 5 failed 82 to 87% of the ramp's searches and 29 to 34% after the crash, and needed about 110 s to recover from the ramp. Their host
+was contended, and their load a quarter slower; the difference was not traced further. After a crash, no node is ready for 21 s. Untried: the JVM's AOT cache on dedicated nodes.

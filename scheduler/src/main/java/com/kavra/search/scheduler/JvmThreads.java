@@ -26,15 +26,28 @@ public final class JvmThreads {
     if (!KernelPriority.isSupported()) {
       return;
     }
-    // After a node's first flush or scan, this compiler would take half of four cores from the
-    // search workers for seconds. Below their priority, a saturated node would never warm up. See
-    // journal/scheduler.md.
-    listThreadIds("C2 Compiler").forEach(KernelPriority.SEARCH::applyToThread);
+
     // The kernel often wakes two collector threads on one core, and a pause ends before it moves
     // either. See journal/pauses.md.
     List<Integer> collectorIds = listThreadIds("GC Thread#");
     if (collectorIds.size() > 1) {
       assignDisjointCpus(collectorIds);
+    }
+  }
+
+  /**
+   * Gives the optimizing compiler the priority of searches, which cannot be undone. After a warm
+   * node's first flush or scan, it would take half of four cores from them for seconds. A saturated
+   * cold node recovers sooner without this. See journal/restart-warm-up.md.
+   */
+  public static void lowerCompilerPriority() {
+    if (!KernelPriority.isSupported()) {
+      return;
+    }
+    try {
+      listThreadIds("C2 Compiler").forEach(KernelPriority.SEARCH::applyToThread);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot lower the priority of the compiler's threads", e);
     }
   }
 

@@ -39,7 +39,8 @@ final class ShardChannel {
 
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
   static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-  private static final long MIN_PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MIN_PROBE_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   /** A paused leader never answers, so after this long the replicas are asked for a new one. */
   private static final long STALL_THRESHOLD_NANOS = Duration.ofMillis(500).toNanos();
@@ -68,6 +69,7 @@ final class ShardChannel {
   private long nextSequenceNumber;
   private long lastSessionUseNanos;
   private long lastProbeNanos;
+  private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
 
   /** The last batch that returns sources. */
   private long sourceBatchSequenceNumber = -1;
@@ -84,6 +86,7 @@ final class ShardChannel {
   private boolean isFlushScheduled;
   private boolean isTickScheduled;
   private boolean isSourceMemoryPollScheduled;
+  private boolean isProbeScheduled;
 
   /** Receives the groups that need routing or validation next. */
   interface Listener {
@@ -259,6 +262,7 @@ final class ShardChannel {
   }
 
   private void handleResult(OutstandingBatch batch, BatchResult result) {
+    probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
     outstanding.remove(batch.batch.sequenceNumber());
     switch (result.status()) {
       case APPLIED ->
@@ -351,10 +355,12 @@ final class ShardChannel {
 
   private void probeLeader() {
     long nowNanos = executor.getMonotonicNanos();
-    if (nowNanos - lastProbeNanos < MIN_PROBE_INTERVAL_NANOS) {
+    if (nowNanos - lastProbeNanos < probeIntervalNanos) {
+      scheduleEarlyProbe();
       return;
     }
     lastProbeNanos = nowNanos;
+    probeIntervalNanos = Math.min(probeIntervalNanos * 3 / 2, MAX_PROBE_INTERVAL_NANOS);
 
     var _ =
         leaderDirectory
@@ -370,9 +376,25 @@ final class ShardChannel {
                     flushQueue();
                   } else {
                     var _ = context.mapSource().refreshMap();
+                    scheduleEarlyProbe();
                   }
                 },
                 executor);
+  }
+
+  /** A leadership transfer is much shorter than a tick, so the first probes do not wait for one. */
+  private void scheduleEarlyProbe() {
+    if (!isProbeScheduled && probeIntervalNanos < MAX_PROBE_INTERVAL_NANOS) {
+      isProbeScheduled = true;
+      executor.schedule(
+          Duration.ofNanos(probeIntervalNanos),
+          () -> {
+            isProbeScheduled = false;
+            if (!queue.isEmpty() || !outstanding.isEmpty()) {
+              probeLeader();
+            }
+          });
+    }
   }
 
   /** Repeats the batches whose last attempt failed, or went to a node that no longer leads. */

@@ -1,5 +1,6 @@
 package com.kavra.search.server.warmup;
 
+import com.kavra.search.scheduler.JvmThreads;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -68,6 +69,10 @@ public final class NodeWarmUp implements Closeable {
   private final Semaphore mapChanges = new Semaphore(0);
   private final Thread thread;
 
+// Confined to the thread.
+private final CompilerActivity compilerActivity = new CompilerActivity();
+private boolean hasLoweredCompilerPriority;
+
   /** Starts the warm-up that follows a start. The caller has marked {@code node} as cold. */
   public NodeWarmUp(ClusterNode node, Router router, Scheduler scheduler, Path dataDirectory) {
     this.node = node;
@@ -102,6 +107,7 @@ public final class NodeWarmUp implements Closeable {
       while (true) {
         var _ = mapChanges.tryAcquire(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         mapChanges.drainPermits();
+if (compilerActivity.pollIdleWindow() && node.getSearchService().getReplay().hasServedManySearches()) { lowerCompilerPriority(); }
         if (sinceStore.elapsed().compareTo(STORE_INTERVAL) >= 0) {
           sinceStore.reset().start();
           storeRecentSearches();
@@ -122,7 +128,9 @@ public final class NodeWarmUp implements Closeable {
     }
   }
 
-  private void storeRecentSearches() {
+  private void lowerCompilerPriority() { if (!hasLoweredCompilerPriority) { hasLoweredCompilerPriority = true; JvmThreads.lowerCompilerPriority(); } }
+
+private void storeRecentSearches() {
     SearchSample sample = node.getSearchService().getReplay().createSample(Integer.MAX_VALUE);
     if (sample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND
         && node.getMapSource().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
@@ -142,6 +150,9 @@ public final class NodeWarmUp implements Closeable {
     SearchSample peerSample = source.fetchPeerSample(WarmUpRunner.SAMPLE_SIZE).join();
     boolean isClusterBusy = peerSample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND;
     Duration rampDuration = Duration.ZERO;
+if (isClusterBusy) {
+ // The peers serve the clients until this node is warm.
+ lowerCompilerPriority(); }
     if (source.isReplacingFormerMember()) {
       // Copies can take long, or need a recovery that the operator requests through this node.
       startupCompletion.countDown();
@@ -160,7 +171,9 @@ public final class NodeWarmUp implements Closeable {
       startupCompletion.countDown();
     }
     if (isClusterBusy) {
-      // Clients reach code that the warm-up cannot, such as that of successful writes.
+      // Clients reach code that the warm-up cannot, such as that of successful writes. Those that
+      // follow /_ready arrive after the ramp.
+      Thread.sleep(rampDuration);
       waitUntil(new CompilerActivity()::pollIdleWindow, MAX_COMPILATION_WAIT);
       health.setCompiling(false);
     }
