@@ -77,6 +77,10 @@ Three times, a stopping node of 0.3.0 transferred a leadership, got it back from
 Twice, a controller of 0.3.0 made a rolled-back node the leader 1.5 s after its start. The sixth is unexplained. Nodes of this release also accepted leaderships from such a controller while they were
 cold or stopping. They [now refuse](node-health.md#who-may-receive-a-leadership).
 
+A run with that change reached the finalization, with no wrong answer and no failed write. Its six shared cores were overloaded before the first restart, and 19 to 37%
+of each phase's searches failed, nearly all with 429, so it says nothing about latency. No node of this release received a leadership while it stopped, or before it opened HTTP. Nodes of 0.3.0 did five times:
+four times from 0.3.0, and once from a new node that returned another shard than the one it had just received. That rule now covers all groups of a node.
+
 ## One failed write
 
 One of five runs of `RollingUpgradeIT` failed a single-item bulk request, before the test printed errors. The shard's log dates it. Its last

@@ -7,11 +7,11 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - A first bulk load is [a quarter slower](cost-of-fixes.md). The warm-up explains most of its CPU, but not its rate: bisect. The main job takes up to 5% more CPU on a small index.
 - [Batch writes](admission.md#open) beside searches get too little capacity. Their 16 slots are shared by all indices, and one large document counts as a batch.
 - [Some searches of real titles](search-indexes-on-real-titles.md#speed), above all phrases with `collapse`. Only four of the 52 slower shapes were profiled.
-- With a stalled node, one run refused 0.9% of searches. A node once left service with no injected fault, and nothing checks that the others can carry its traffic.
+- [Cold nodes of 2 cores](restart-warm-up.md#on-an-idle-machine) miss 50 ms after a load or a crash, and in a few windows of a restart. Larger nodes are unmeasured.
+- A node once left service with no injected fault, and nothing checks that the others can carry its traffic.
 
 ## Lost data, wrong answers and crashes
 
-- A shard stays red with two intact voters if a replacement loses its disk during a voter change (`RepeatedDiskLossScenarioTest`). Untried: removing a superseded voter first.
 - A recovery without its import's files once counted no document, and passed nine repeats. A clash of ports is suspected, and not proven.
 - Pages can repeat or skip a hit when a shard is emptied (`VersionSwitchTest`). The fix changes checkpoints and exports.
 - A stalled alias swap or mapping change still blocks healthy shards.
@@ -48,9 +48,8 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - **P4 is missed** beside a [flood of sloppy phrases](fault-testing.md), as in 0.3.0. The cause is unknown.
 - [Storefront](storefront.md) p99 jumps from 39 ms at 2,500 requests a second to 569 ms at 3,000, with 2 of 12 cores idle.
 - No scenario holds 50 ms in every window. Sale bursts queue for up to 1.7 s, and at ten times its peak a node answers a third of that peak.
-- The cold and slow scenarios have not run on a quiet machine.
 - A flood with the shape of cheap searches gets those refused.
-- Raft's transfer from a stalled leader and the controller's rule for failing disks are still separate from `NodeHealth`. `WriteShedder` remains.
+- `WriteShedder` remains.
 - One key can take all of a node's points in time, and no metric counts them.
 
 ## Growth
@@ -89,5 +88,4 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - One memory account.
 - `kavra bench features` with new values, beside OpenSearch.
 - The run on 40 machines.
-- Splitting the package `replication/group`.
 - Shortening the docs to 120 KB, a newcomer's walk through them, and the soak.

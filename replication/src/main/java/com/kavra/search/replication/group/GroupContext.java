@@ -9,10 +9,15 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** What every part of one replica needs from its node. */
+/**
+ * What every part of one replica needs from its node.
+ *
+ * @param lastLeadershipStartNanos when the node last became the leader of any group
+ */
 record GroupContext(
     GroupId groupId,
     Path directory,
@@ -23,7 +28,8 @@ record GroupContext(
     ApplyBudget applyBudget,
     ReplicationSettings settings,
     Supplier<FeatureVersion> featureVersion,
-    Predicate<NodeId> isSuperseded) {
+    Predicate<NodeId> isSuperseded,
+    AtomicLong lastLeadershipStartNanos) {
 
   NodeId getLocalNode() {
     return transport.getLocalNodeId();

@@ -27,7 +27,7 @@ final class GroupLeader<R> {
   private final GroupContext context;
   private final ReplicatedLog log;
   private final long term;
-  private final long startNanos;
+
   private final AppliedLog appliedLog;
   private final AcknowledgementTracker tracker;
   private final PendingAppends<R> pendingAppends = new PendingAppends<>();
@@ -45,7 +45,7 @@ final class GroupLeader<R> {
     this.context = context;
     this.log = log;
     this.term = term;
-    this.startNanos = context.getMonotonicNanos();
+    context.lastLeadershipStartNanos().set(context.getMonotonicNanos());
     this.appliedLog = appliedLog;
     this.tracker = tracker;
     this.voterChanger = new VoterChanger(context, log, term, tracker, this::advance);
@@ -93,13 +93,16 @@ final class GroupLeader<R> {
 
   /**
    * A node of feature version 3 reports itself fit to lead while it stops or warms up. So until the
-   * upgrade is finalized, {@code target} must have followed this leader for a while.
+   * upgrade is finalized, {@code target} must have followed this leader for a while. And this node
+   * must not have just received a leadership, for which the controller may send another back.
    */
   CompletableFuture<Void> rebalanceLeadership(NodeId target) {
     long nowNanos = context.getMonotonicNanos();
     if (!context.featureVersion().get().isAtLeast(FeatureVersion.V4)
         && !target.equals(context.getLocalNode())
-        && Math.min(nowNanos - startNanos, tracker.getReportingNanos(target, nowNanos))
+        && Math.min(
+                nowNanos - context.lastLeadershipStartNanos().get(),
+                tracker.getReportingNanos(target, nowNanos))
             < LEGACY_TRANSFER_DELAY_NANOS) {
       throw new RefusedException(
           Reason.BUSY,

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -53,6 +54,7 @@ public final class ReplicationService {
   private final DurableIndexes durableIndexes = new DurableIndexes();
   private final ApplyBudget applyBudget;
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
+  private final AtomicLong lastLeadershipStartNanos = new AtomicLong();
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
   private volatile Set<NodeId> supersededNodes = Set.of();
   private volatile boolean isNodeHealthy = true;
@@ -143,7 +145,8 @@ public final class ReplicationService {
             applyBudget,
             settings,
             () -> featureVersion,
-            node -> supersededNodes.contains(node));
+            node -> supersededNodes.contains(node),
+            lastLeadershipStartNanos);
     return executor.submit(
         () -> {
           GroupCheckpoint checkpoint = GroupCheckpoint.decode(config.checkpointState());
@@ -232,7 +235,8 @@ public final class ReplicationService {
             applyBudget,
             settings,
             () -> featureVersion,
-            node -> supersededNodes.contains(node));
+            node -> supersededNodes.contains(node),
+            lastLeadershipStartNanos);
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
     return planRestore(context, stateMachine, peers, /* endIndex= */ Long.MAX_VALUE)

@@ -1,6 +1,5 @@
 package com.kavra.search.server.warmup;
 
-import com.kavra.search.scheduler.JvmThreads;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -11,6 +10,7 @@ import com.kavra.search.cluster.node.WarmUpSource;
 import com.kavra.search.cluster.search.query.SearchSample;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.scheduler.JvmThreads;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Router;
@@ -69,9 +69,9 @@ public final class NodeWarmUp implements Closeable {
   private final Semaphore mapChanges = new Semaphore(0);
   private final Thread thread;
 
-// Confined to the thread.
-private final CompilerActivity compilerActivity = new CompilerActivity();
-private boolean hasLoweredCompilerPriority;
+  // Confined to the thread.
+  private final CompilerActivity compilerActivity = new CompilerActivity();
+  private boolean hasLoweredCompilerPriority;
 
   /** Starts the warm-up that follows a start. The caller has marked {@code node} as cold. */
   public NodeWarmUp(ClusterNode node, Router router, Scheduler scheduler, Path dataDirectory) {
@@ -107,7 +107,10 @@ private boolean hasLoweredCompilerPriority;
       while (true) {
         var _ = mapChanges.tryAcquire(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         mapChanges.drainPermits();
-if (compilerActivity.pollIdleWindow() && node.getSearchService().getReplay().hasServedManySearches()) { lowerCompilerPriority(); }
+        if (compilerActivity.pollIdleWindow()
+            && node.getSearchService().getReplay().hasServedManySearches()) {
+          lowerCompilerPriority();
+        }
         if (sinceStore.elapsed().compareTo(STORE_INTERVAL) >= 0) {
           sinceStore.reset().start();
           storeRecentSearches();
@@ -128,9 +131,14 @@ if (compilerActivity.pollIdleWindow() && node.getSearchService().getReplay().has
     }
   }
 
-  private void lowerCompilerPriority() { if (!hasLoweredCompilerPriority) { hasLoweredCompilerPriority = true; JvmThreads.lowerCompilerPriority(); } }
+  private void lowerCompilerPriority() {
+    if (!hasLoweredCompilerPriority) {
+      hasLoweredCompilerPriority = true;
+      JvmThreads.lowerCompilerPriority();
+    }
+  }
 
-private void storeRecentSearches() {
+  private void storeRecentSearches() {
     SearchSample sample = node.getSearchService().getReplay().createSample(Integer.MAX_VALUE);
     if (sample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND
         && node.getMapSource().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
@@ -150,9 +158,10 @@ private void storeRecentSearches() {
     SearchSample peerSample = source.fetchPeerSample(WarmUpRunner.SAMPLE_SIZE).join();
     boolean isClusterBusy = peerSample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND;
     Duration rampDuration = Duration.ZERO;
-if (isClusterBusy) {
- // The peers serve the clients until this node is warm.
- lowerCompilerPriority(); }
+    if (isClusterBusy) {
+      // The peers serve the clients until this node is warm.
+      lowerCompilerPriority();
+    }
     if (source.isReplacingFormerMember()) {
       // Copies can take long, or need a recovery that the operator requests through this node.
       startupCompletion.countDown();

@@ -2,9 +2,12 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -68,6 +71,28 @@ final class LeadershipTransferScenarioTest {
     assertThat(tryTransferTo(leader)).isFalse();
     runSeconds(31);
     assertThat(tryTransferTo(leader)).isTrue();
+  }
+
+  @Test
+  void newLeaderKeepsItsOtherLeadershipsDuringAnUpgrade() {
+    startCluster(FeatureVersion.V3);
+    cluster.createIndex(1, 1);
+    runSeconds(40);
+    ShardId shardId = Iterables.getOnlyElement(cluster.getNewestMap().getShards()).id();
+    SimulatedNode shardLeader = cluster.findLeader(shardId).orElseThrow();
+    SimulatedNode target = Iterables.find(followers, node -> !node.equals(shardLeader));
+    assertThat(tryTransferTo(target)).isTrue();
+    runSeconds(31);
+    assertThat(tryTransferTo(shardLeader)).isTrue();
+
+    var transfer =
+        shardLeader
+            .getClusterNode()
+            .findGroup(ShardService.toGroupId(shardId))
+            .rebalanceLeadership(target.getId());
+    runSeconds(1);
+
+    assertThat(transfer.exceptionNow()).hasMessageContaining("may be stopping");
   }
 
   @Test
