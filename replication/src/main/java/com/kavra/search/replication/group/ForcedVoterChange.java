@@ -1,6 +1,9 @@
 package com.kavra.search.replication.group;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.replication.group.state.AppliedLog;
+import com.kavra.search.replication.group.state.GroupContext;
+import com.kavra.search.replication.group.state.GroupRecord;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.ReplicatedLog;
 import java.time.Duration;

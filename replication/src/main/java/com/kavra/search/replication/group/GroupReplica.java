@@ -12,13 +12,31 @@ import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.StateMachine;
-import com.kavra.search.replication.group.GroupMessages.CheckpointOffer;
-import com.kavra.search.replication.group.GroupMessages.ProgressReport;
+import com.kavra.search.replication.group.barrier.BarrierRoundScheduler;
+import com.kavra.search.replication.group.barrier.LeaderlessBarrier;
+import com.kavra.search.replication.group.barrier.ReadBarrier;
+import com.kavra.search.replication.group.barrier.ReadIndexBarrier;
+import com.kavra.search.replication.group.checkpoint.CheckpointFallback;
+import com.kavra.search.replication.group.checkpoint.CheckpointInstaller;
+import com.kavra.search.replication.group.checkpoint.CheckpointScheduler;
+import com.kavra.search.replication.group.leader.GroupLeader;
+import com.kavra.search.replication.group.leader.Leadership;
+import com.kavra.search.replication.group.state.AppliedLog;
+import com.kavra.search.replication.group.state.BacklogPolicy;
+import com.kavra.search.replication.group.state.CommittedCommands;
+import com.kavra.search.replication.group.state.ElectionId;
+import com.kavra.search.replication.group.state.GroupCheckpoint;
+import com.kavra.search.replication.group.state.GroupContext;
+import com.kavra.search.replication.group.state.GroupMessages;
+import com.kavra.search.replication.group.state.GroupMessages.CheckpointOffer;
+import com.kavra.search.replication.group.state.GroupMessages.ProgressReport;
+import com.kavra.search.replication.group.state.GroupRecord;
+import com.kavra.search.replication.group.state.PublishedState;
+import com.kavra.search.replication.group.state.VoterState;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogListener;
 import com.kavra.search.replication.log.ReplicatedLog;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +60,6 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   private static final int MAX_PREFETCHED_ENTRY_BYTES = 128 << 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
-  static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
   /** After this many bytes, the replica publishes and lets other tasks run. */
   private static final int MAX_APPLY_RUN_BYTES = 128 << 10;
@@ -371,7 +388,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       // The checkpoint may cover the whole log, in which case no entry follows to publish it.
       stateMachine.publish(appliedLog.getIndex());
       stateMachine.onStatusChanged(status);
-      context.executor().schedule(TICK_INTERVAL, this::runTick);
+      context.executor().schedule(GroupContext.TICK_INTERVAL, this::runTick);
     }
   }
 
@@ -593,7 +610,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       stopAfterFailure(e);
       return;
     }
-    context.executor().schedule(TICK_INTERVAL, this::runTick);
+    context.executor().schedule(GroupContext.TICK_INTERVAL, this::runTick);
     leadership.reportProgress(backlogPolicy, this::isRunning);
     backlogPolicy.probeDiskIfBacklogged();
     log.setUnflushedBytes(stateMachine.getUnflushedBytes());

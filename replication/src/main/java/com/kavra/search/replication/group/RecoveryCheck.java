@@ -1,5 +1,7 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.replication.group.state.AppliedLog;
+import com.kavra.search.replication.group.state.GroupContext;
 import com.kavra.search.replication.log.ReplicatedLog;
 import java.time.Duration;
 

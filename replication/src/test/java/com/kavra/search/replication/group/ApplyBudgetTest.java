@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
+import com.kavra.search.replication.group.state.ApplyBudget;
 import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.Closeable;
 import java.io.IOException;

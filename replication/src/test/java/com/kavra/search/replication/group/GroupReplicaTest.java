@@ -12,6 +12,7 @@ import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.ReplicationSettings.ReadBarrierMode;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.group.SimulatedGroup.Node;
+import com.kavra.search.replication.group.state.GroupMessages;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import java.io.IOException;

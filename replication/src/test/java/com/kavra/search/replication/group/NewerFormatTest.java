@@ -3,6 +3,8 @@ package com.kavra.search.replication.group;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.replication.UnsupportedFormatException;
+import com.kavra.search.replication.group.state.GroupCheckpoint;
+import com.kavra.search.replication.group.state.GroupRecord;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -6,7 +6,7 @@ import java.util.List;
 enum DeliberateBug {
   ACKNOWLEDGE_BEFORE_QUORUM_APPLIED(
       new Edit(
-          "replication.group.GroupLeader",
+          "replication.group.leader.GroupLeader",
           "pendingAppends.acknowledge(quorumAppliedIndex)",
           "pendingAppends.acknowledge(appliedLog.getIndex())")),
   SKIP_THE_READ_BARRIER(
@@ -18,7 +18,7 @@ enum DeliberateBug {
       new Edit("replication.group.GroupReplica", "return state.isRecovered() &&", "return")),
   JOIN_A_BARRIER_ROUND_THAT_WAS_SENT(
       new Edit(
-          "replication.group.LeaderlessBarrier",
+          "replication.group.barrier.LeaderlessBarrier",
           "unsentWaiterCount++;",
           "if (!rounds.isEmpty()) { return rounds.getLast().getFuture(); }")),
   USE_A_BARRIER_FROM_BEFORE_THE_SEARCH(

@@ -1,0 +1,209 @@
+package com.kavra.search.replication.group.barrier;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.group.state.GroupMessages;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the read barrier rounds of all groups of a node, and sends one message to each peer for
+ * them. A lightly loaded barrier starts its round at once, on the reader's thread. While the node
+ * has a queue of reads, rounds are spaced by about its delay: that leaves no worker idle, and more
+ * reads share a round when CPU is scarce. See journal/read-barrier.md.
+ *
+ * <p>Thread-safe. Barriers are called, and messages sent, outside the lock.
+ */
+public final class BarrierRoundScheduler {
+  private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int HEDGE_MULTIPLE_OF_MEDIAN = 4;
+  private static final int MEDIAN_STEP_DIVISOR = 32;
+  private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
+
+  private static final long MIN_ANSWER_NANOS = 250_000;
+
+  /** A request for one peer's applied index, on behalf of one round. */
+  record Question(LeaderlessBarrier barrier, BarrierRound round, NodeId peer) {}
+
+  private final Transport transport;
+  private final SerialExecutor timerExecutor;
+  private final LongSupplier readQueueDelayNanos;
+  private final long maxIntervalNanos;
+
+  // Guarded by this.
+  private List<LeaderlessBarrier> waitingBarriers = new ArrayList<>();
+  private Set<LeaderlessBarrier> activeBarriers = new LinkedHashSet<>();
+  private long lastStartNanos;
+  private boolean isStartScheduled;
+  private SerialExecutor.@Nullable ScheduledTask scheduledCheck;
+  private long activationCount;
+
+  /** Racing updates may be lost, which only slows adaptation. */
+  private volatile long medianAnswerNanos = MIN_ANSWER_NANOS;
+
+  public BarrierRoundScheduler(
+      Transport transport,
+      SerialExecutor timerExecutor,
+      LongSupplier readQueueDelayNanos,
+      Duration maxInterval) {
+    this.transport = transport;
+    this.timerExecutor = timerExecutor;
+    this.readQueueDelayNanos = readQueueDelayNanos;
+    this.maxIntervalNanos = maxInterval.toNanos();
+    this.lastStartNanos = timerExecutor.getMonotonicNanos() - maxIntervalNanos;
+  }
+
+  /** Calls {@link LeaderlessBarrier#startRound}, now or within the round interval. */
+  void requestRound(LeaderlessBarrier barrier, boolean isUnderLoad, boolean isLearner) {
+    synchronized (this) {
+      waitingBarriers.add(barrier);
+      if (isStartScheduled) {
+        return;
+      }
+      long intervalNanos = isLearner ? computeLearnerIntervalNanos() : computeIntervalNanos();
+      long delayNanos = lastStartNanos + intervalNanos - timerExecutor.getMonotonicNanos();
+      if (isUnderLoad && delayNanos > 0) {
+        isStartScheduled = true;
+        timerExecutor.schedule(Duration.ofNanos(delayNanos), this::startRounds);
+        return;
+      }
+    }
+    startRounds();
+  }
+
+  /** Slow answers, as from peers that poll, space the rounds by nearly a round trip. */
+  private long computeIntervalNanos() {
+    long intervalNanos =
+        Math.max(
+            INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(),
+            medianAnswerNanos - MIN_ANSWER_NANOS / 2);
+    return Math.min(intervalNanos, maxIntervalNanos);
+  }
+
+  /** The few voters answer the rounds of every learner, so learners space theirs further apart. */
+  private long computeLearnerIntervalNanos() {
+    return maxIntervalNanos + Math.min(medianAnswerNanos, 2 * maxIntervalNanos);
+  }
+
+  private void startRounds() {
+    long nowNanos = timerExecutor.getMonotonicNanos();
+    List<LeaderlessBarrier> barriers;
+    synchronized (this) {
+      barriers = waitingBarriers;
+      waitingBarriers = new ArrayList<>();
+      isStartScheduled = false;
+      lastStartNanos = nowNanos;
+    }
+    List<Question> questions = new ArrayList<>();
+    barriers.forEach(barrier -> barrier.startRound(nowNanos, questions));
+    scheduleCheck(barriers);
+    sendQuestions(questions);
+  }
+
+  private synchronized void scheduleCheck(List<LeaderlessBarrier> barriers) {
+    activeBarriers.addAll(barriers);
+    activationCount++;
+    if (scheduledCheck == null && !activeBarriers.isEmpty()) {
+      scheduledCheck =
+          timerExecutor.schedule(Duration.ofNanos(computeHedgeDelayNanos()), this::checkRounds);
+    }
+  }
+
+  /** Spares a lightly loaded node a wake-up for each round, which costs as much as a message. */
+  private void cancelCheckIfIdle() {
+    List<LeaderlessBarrier> barriers;
+    long observedActivationCount;
+    synchronized (this) {
+      barriers = new ArrayList<>(activeBarriers);
+      observedActivationCount = activationCount;
+    }
+    for (LeaderlessBarrier barrier : barriers) {
+      if (barrier.needsCheck()) {
+        return;
+      }
+    }
+    synchronized (this) {
+      // A round that started meanwhile has either changed the count or will schedule a new check.
+      if (scheduledCheck != null && activationCount == observedActivationCount) {
+        scheduledCheck.cancel();
+        scheduledCheck = null;
+        activeBarriers.clear();
+      }
+    }
+  }
+
+  private void checkRounds() {
+    List<LeaderlessBarrier> barriers;
+    synchronized (this) {
+      barriers = new ArrayList<>(activeBarriers);
+      activeBarriers = new LinkedHashSet<>();
+      scheduledCheck = null;
+    }
+    long nowNanos = timerExecutor.getMonotonicNanos();
+    List<Question> questions = new ArrayList<>();
+    barriers.removeIf(
+        barrier -> !barrier.checkRounds(nowNanos, computeHedgeDelayNanos(), questions));
+    scheduleCheck(barriers);
+    sendQuestions(questions);
+  }
+
+  /** Follows the median, so that a slow network does not make every round hedge. */
+  private long computeHedgeDelayNanos() {
+    return Math.max(HEDGE_MULTIPLE_OF_MEDIAN * medianAnswerNanos, MIN_HEDGE_DELAY_NANOS);
+  }
+
+  private void recordAnswerTime(long answerNanos) {
+    long currentNanos = medianAnswerNanos;
+    long stepNanos = Long.signum(answerNanos - currentNanos) * (currentNanos / MEDIAN_STEP_DIVISOR);
+    medianAnswerNanos =
+        Math.clamp(
+            currentNanos + stepNanos,
+            MIN_ANSWER_NANOS,
+            MAX_HEDGE_DELAY_NANOS / HEDGE_MULTIPLE_OF_MEDIAN);
+  }
+
+  private void sendQuestions(List<Question> questions) {
+    Map<NodeId, List<Question>> questionsByPeer = new LinkedHashMap<>();
+    for (Question question : questions) {
+      questionsByPeer.computeIfAbsent(question.peer(), _ -> new ArrayList<>()).add(question);
+    }
+    questionsByPeer.forEach(this::sendToPeer);
+  }
+
+  /**
+   * The transport pairs the response with this request, so an answer cannot reach a later round.
+   */
+  private void sendToPeer(NodeId peer, List<Question> questions) {
+    List<GroupId> groupIds = new ArrayList<>(questions.size());
+    questions.forEach(question -> groupIds.add(question.barrier().getGroupId()));
+    long sendNanos = timerExecutor.getMonotonicNanos();
+    transport
+        .send(peer, GroupMessages.APPLIED_INDEXES, groupIds, LeaderlessBarrier.TIMEOUT)
+        .whenComplete(
+            (indexes, failure) -> {
+              if (failure == null) {
+                recordAnswerTime(timerExecutor.getMonotonicNanos() - sendNanos);
+              }
+              List<Question> furtherQuestions = new ArrayList<>();
+              for (int i = 0; i < questions.size(); i++) {
+                long index = failure == null ? indexes[i] : GroupMessages.NO_INDEX;
+                questions.get(i).barrier().recordAnswer(questions.get(i), index, furtherQuestions);
+              }
+              if (furtherQuestions.isEmpty()) {
+                cancelCheckIfIdle();
+              } else {
+                sendQuestions(furtherQuestions);
+              }
+            });
+  }
+}

@@ -1,0 +1,235 @@
+package com.kavra.search.replication.group.barrier;
+
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.ReadBarrierException;
+import com.kavra.search.replication.group.barrier.BarrierRoundScheduler.Question;
+import com.kavra.search.replication.group.state.GroupMessages;
+import com.kavra.search.replication.group.state.PublishedState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a reader once this replica has applied as much as a majority of the voters reported after
+ * the reader arrived. Every acknowledged entry was applied by a majority (I2), and two majorities
+ * share a voter, so the replica then has every acknowledged entry (I5).
+ *
+ * <p>A reader never joins a round that was already sent. A round asks just enough peers, and the
+ * rest only if those fail or are slow. It starts again if the voters change while it waits.
+ *
+ * <p>Thread-safe. Futures are completed, and messages sent, outside the lock.
+ */
+public final class LeaderlessBarrier implements ReadBarrier {
+  static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** With this many rounds unfinished, new readers gather in one that starts when there is room. */
+  private static final int MAX_ROUND_COUNT = 16;
+
+  /** A replica that has been behind a peer for this long, applying nothing, names that peer. */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Readers that accumulate on a replica this far behind a peer fail, and use another replica. */
+  private static final int MAX_LAG_ENTRY_COUNT = 32;
+
+  private static final CompletableFuture<Void> PASSED = CompletableFuture.completedFuture(null);
+
+  private final GroupId groupId;
+  private final NodeId localNode;
+  private final Supplier<PublishedState> publishedState;
+  private final ObjLongConsumer<NodeId> entryRequester;
+  private final BarrierRoundScheduler scheduler;
+
+  // Guarded by this.
+  private final List<BarrierRound> rounds = new ArrayList<>();
+  private @Nullable CompletableFuture<Void> unsentFuture;
+  private int unsentWaiterCount;
+  private int lastWaiterCount;
+  private boolean isStartDeferred;
+  private @Nullable NodeId preferredPeer;
+  private long stalledIndex = -1;
+  private long stalledSinceNanos;
+
+  /** {@code entryRequester} is given a peer that stays ahead of this replica, and its index. */
+  public LeaderlessBarrier(
+      GroupId groupId,
+      NodeId localNode,
+      Supplier<PublishedState> publishedState,
+      ObjLongConsumer<NodeId> entryRequester,
+      BarrierRoundScheduler scheduler) {
+    this.entryRequester = entryRequester;
+    this.groupId = groupId;
+    this.localNode = localNode;
+    this.publishedState = publishedState;
+    this.scheduler = scheduler;
+  }
+
+  GroupId getGroupId() {
+    return groupId;
+  }
+
+  @Override
+  public CompletableFuture<Void> await() {
+    List<NodeId> voters = publishedState.get().voters().current();
+    if (voters.size() == 1 && voters.contains(localNode)) {
+      return PASSED;
+    }
+    CompletableFuture<Void> future;
+    boolean isUnderLoad;
+    boolean isLearner = !voters.contains(localNode);
+    synchronized (this) {
+      unsentWaiterCount++;
+      if (unsentFuture != null) {
+        return unsentFuture;
+      }
+      future = new CompletableFuture<>();
+      unsentFuture = future;
+      isUnderLoad = lastWaiterCount > 1 || rounds.size() > (isLearner ? 0 : 1);
+    }
+    scheduler.requestRound(this, isUnderLoad, isLearner);
+    return future;
+  }
+
+  @Override
+  public void onPublished() {
+    List<BarrierRound> passedRounds = new ArrayList<>();
+    List<BarrierRound> outdatedRounds = new ArrayList<>();
+    synchronized (this) {
+      PublishedState state = publishedState.get();
+      for (Iterator<BarrierRound> iterator = rounds.iterator(); iterator.hasNext(); ) {
+        BarrierRound round = iterator.next();
+        if (round.getVoters().index() != state.voters().index()) {
+          outdatedRounds.add(round);
+          iterator.remove();
+        } else if (round.isSatisfiedBy(state.appliedIndex())) {
+          passedRounds.add(round);
+          iterator.remove();
+        }
+      }
+    }
+    passedRounds.forEach(round -> round.getFuture().complete(null));
+    outdatedRounds.forEach(this::restartRound);
+  }
+
+  /** Closes the unsent round to new waiters, and adds its questions to {@code questions}. */
+  void startRound(long nowNanos, List<Question> questions) {
+    boolean needsNoPeer;
+    synchronized (this) {
+      isStartDeferred = rounds.size() >= MAX_ROUND_COUNT;
+      if (unsentFuture == null || isStartDeferred) {
+        return;
+      }
+      BarrierRound round =
+          new BarrierRound(unsentFuture, publishedState.get().voters(), localNode, nowNanos);
+      unsentFuture = null;
+      lastWaiterCount = unsentWaiterCount;
+      unsentWaiterCount = 0;
+      rounds.add(round);
+      List<NodeId> peers = round.selectFirstPeers(preferredPeer);
+      addQuestions(round, peers, questions);
+      needsNoPeer = peers.isEmpty();
+    }
+    if (needsNoPeer) {
+      onPublished();
+    }
+  }
+
+  /** Records a peer's answer. If it has none, adds questions for the remaining voters. */
+  void recordAnswer(Question question, long appliedIndex, List<Question> questions) {
+    BarrierRound round = question.round();
+    synchronized (this) {
+      if (!rounds.contains(round)) {
+        return;
+      }
+      if (appliedIndex == GroupMessages.NO_INDEX && round.markFirstFailure()) {
+        addQuestions(round, round.selectRemainingPeers(), questions);
+      }
+      round.recordAnswer(question.peer(), appliedIndex);
+      if (appliedIndex != GroupMessages.NO_INDEX) {
+        preferredPeer = question.peer();
+      }
+    }
+    onPublished();
+  }
+
+  /** Returns whether {@link #checkRounds} has anything to look at. */
+  synchronized boolean needsCheck() {
+    return !rounds.isEmpty() || isStartDeferred;
+  }
+
+  /** Fails the rounds that cannot pass, hedges slow ones, and returns whether any is left. */
+  boolean checkRounds(long nowNanos, long hedgeDelayNanos, List<Question> questions) {
+    List<Runnable> actions = new ArrayList<>();
+    boolean hasRounds;
+    boolean hasDeferredRound;
+    synchronized (this) {
+      long appliedIndex = publishedState.get().appliedIndex();
+      boolean isUnderLoad = rounds.size() > 1;
+      for (Iterator<BarrierRound> iterator = rounds.iterator(); iterator.hasNext(); ) {
+        BarrierRound round = iterator.next();
+        long ageNanos = nowNanos - round.getStartNanos();
+        NodeId peerAhead = round.findPeerAhead(appliedIndex);
+        if (ageNanos >= TIMEOUT.toNanos()
+            || (peerAhead != null
+                && (isStalled(appliedIndex, nowNanos)
+                    || (isUnderLoad
+                        && round.getAnswer(peerAhead) - appliedIndex > MAX_LAG_ENTRY_COUNT)))) {
+          iterator.remove();
+          actions.add(() -> round.getFuture().completeExceptionally(createFailure(peerAhead)));
+        } else if (ageNanos >= hedgeDelayNanos) {
+          addQuestions(round, round.selectRemainingPeers(), questions);
+        }
+        if (peerAhead != null) {
+          long peerIndex = round.getAnswer(peerAhead);
+          actions.add(() -> entryRequester.accept(peerAhead, peerIndex));
+        }
+      }
+      hasRounds = !rounds.isEmpty();
+      hasDeferredRound = isStartDeferred;
+    }
+    actions.forEach(Runnable::run);
+    if (hasDeferredRound) {
+      startRound(nowNanos, questions);
+    }
+    return hasRounds || hasDeferredRound;
+  }
+
+  private boolean isStalled(long appliedIndex, long nowNanos) {
+    if (stalledIndex != appliedIndex) {
+      stalledIndex = appliedIndex;
+      stalledSinceNanos = nowNanos;
+    }
+    return nowNanos - stalledSinceNanos >= STALL_TIMEOUT_NANOS;
+  }
+
+  private void addQuestions(BarrierRound round, List<NodeId> peers, List<Question> questions) {
+    for (NodeId peer : peers) {
+      questions.add(new Question(this, round, peer));
+    }
+  }
+
+  private void restartRound(BarrierRound round) {
+    await()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                round.getFuture().complete(null);
+              } else {
+                round.getFuture().completeExceptionally(failure);
+              }
+            });
+  }
+
+  private ReadBarrierException createFailure(@Nullable NodeId peerAhead) {
+    return new ReadBarrierException(
+        peerAhead,
+        peerAhead == null
+            ? "no majority of the voters of " + groupId + " answered the read barrier"
+            : "the replica of " + groupId + " on node " + localNode + " is behind " + peerAhead);
+  }
+}
