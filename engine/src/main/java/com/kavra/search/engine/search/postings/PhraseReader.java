@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.search.terms.SegmentTerm;
+
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.TermPostings;
@@ -69,7 +71,7 @@ final class PhraseReader implements FrequencyReader {
       }
       slots.add(alternatives);
     }
-    Matcher slotMatches = matchSlots(slots, /* isProbedOften= */ phrase.isPrefix(), maxDocument);
+    Matcher slotMatches = matchSlots(phrase, slots, context);
     if (!phrase.isPrefix()) {
       return new PhraseReader(phrase, slots, slotMatches, maxDocument);
     }
@@ -109,11 +111,17 @@ final class PhraseReader implements FrequencyReader {
   }
 
   private static Matcher matchSlots(
-      List<List<TermPostings>> slots, boolean isProbedOften, int maxDocument) {
+      PostingsKey.Phrase phrase, List<List<TermPostings>> slots, LeafContext context) { int maxDocument = context.getLeaf().getMaxDocument();
     Matcher[] slotMatchers = new Matcher[slots.size()];
-    int copyBudget = isProbedOften ? MAX_COPIED_POSTINGS : 0;
+    int copyBudget = phrase.isPrefix() ? MAX_COPIED_POSTINGS : 0;
     for (int slot = 0; slot < slotMatchers.length; slot++) {
-      slotMatchers[slot] = Matcher.NONE;
+      List<String> terms = phrase.slots().get(slot).terms();
+if (terms.size() == 1 && !phrase.isPrefix()) {
+  TermPostings postings = slots.get(slot).getFirst();
+  slotMatchers[slot] = SetMatcher.matchTerm(postings, new SegmentTerm(phrase.field(), terms.getFirst(), postings, context), maxDocument);
+  continue;
+}
+slotMatchers[slot] = Matcher.NONE;
       for (TermPostings postings : slots.get(slot)) {
         DocumentSet documents = postings.getDocuments();
         if (documents.getSize() <= copyBudget) {

@@ -1,5 +1,8 @@
 package com.kavra.search.engine.search.postings;
 
+import com.kavra.search.engine.search.match.Conjunction;
+import com.kavra.search.engine.search.match.Matcher;
+
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.EngineSnapshot;
@@ -71,7 +74,7 @@ public final class TermResolver {
     }
     List<List<TermPostings>> slots = new ArrayList<>();
     List<Postings> terms = new ArrayList<>();
-    int minDocumentCount = Integer.MAX_VALUE;
+    
     for (PhraseSlot slot : phrase.slots()) {
       PostingsKey.SingleTerm term =
           new PostingsKey.SingleTerm(phrase.field(), slot.terms().getFirst());
@@ -79,14 +82,19 @@ public final class TermResolver {
       TermPostings postings = ResidentTerm.resolvePostings(term, stored, context);
       slots.add(List.of(postings));
       terms.add(createPostings(term, postings, context));
-      minDocumentCount = Math.min(minDocumentCount, postings.getDocumentCount());
+      
     }
-    return minDocumentCount <= MAX_CACHED_PHRASE_CANDIDATES && context.isRecurring(phrase)
+    return context.isRecurring(phrase) && estimateCommonCount(terms, context) <= MAX_CACHED_PHRASE_CANDIDATES
         ? context.getValue(phrase)
         : new LazyPhrasePostings(phrase, slots, terms);
   }
 
-  private static Postings createPostings(
+  private static float estimateCommonCount(List<Postings> terms, LeafContext context) {
+ int maxDocument = context.getLeaf().getMaxDocument();
+ return maxDocument * Conjunction.intersect(terms.stream().map(term -> term.matchDocuments(maxDocument)).toArray(Matcher[]::new)).measureDensity();
+}
+
+private static Postings createPostings(
       PostingsKey.SingleTerm key, TermPostings postings, LeafContext context) {
     return new IndexedPostings(
         postings, new SegmentTerm(key.field(), key.term(), postings, context));

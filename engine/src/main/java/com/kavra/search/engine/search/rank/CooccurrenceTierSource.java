@@ -61,8 +61,11 @@ final class CooccurrenceTierSource implements TierSource {
 
   private @Nullable CooccurrenceScan scan;
 
-  /** The remaining documents of the current lead, if it is too rare for an index. */
-  private DocumentSetReader rareDocuments = new DocumentSetReader(DocumentSet.getEmptySet());
+  /** The current lead, if it is too rare for an index. */
+private @Nullable RareLeadScan rareScan;
+
+/** Documents with one term seldom win, so they wait for the threshold that the others give. */
+private final Queue<RareLeadScan> singleMatchScans = new ArrayDeque<>();
 
   private boolean hasGivenUp;
   private boolean isComplete;
@@ -92,9 +95,8 @@ final class CooccurrenceTierSource implements TierSource {
       }
       source.addLeads(sum);
     }
-    for (ScoreSum lead : source.leads) {
-      if (lead.summands().size() > 1 && getLeadTerm(lead).findCooccurrenceIndex() != null) {
-        return source;
+    for (ScoreSum lead : source.leads) { Summand first = lead.summands().getFirst();
+if (lead.summands().size() > 1 && (first.isRequired() ? first.term().findCooccurrenceIndex() != null : first.term().isFieldIndexed())) { return source;
       }
     }
     return null;
@@ -109,27 +111,19 @@ final class CooccurrenceTierSource implements TierSource {
     if (hasGivenUp) {
       return null;
     }
-    if (rareDocuments.hasMore()) {
-      int[] tier = new int[takeTierSize()];
-      return IntBuffer.wrap(tier, 0, rareDocuments.readBatch(tier));
-    }
     float minScore = collector.getMinCompetitiveScore();
-    if (scan != null && (hasCandidate(minScore) || scan.hasMore())) {
-      return takeCandidates(scan, minScore);
-    }
-    openNextLead(minScore);
-    return hasGivenUp || isComplete ? null : IntBuffer.allocate(0);
-  }
+IntBuffer combinations = rareScan == null ? null : rareScan.takeCombinations(minScore);
+if (combinations != null) { return combinations; }
+if (scan != null && (hasCandidate(minScore) || scan.hasMore())) { return takeCandidates(scan, minScore); }
+if (!openNextLead(minScore)) { return takeSingleMatches(minScore); }
+return hasGivenUp ? null : IntBuffer.allocate(0); }
 
   @Override
   public boolean isRankingComplete() {
     return isComplete;
   }
 
-  @Override
-  public boolean isMostlyUncompetitive() {
-    return rareDocuments.hasMore() && collector.getMinCompetitiveScore() > 0;
-  }
+  
 
   /**
    * Queues sums whose first term is a lead, followed by those that its documents can have unless an
@@ -147,27 +141,30 @@ final class CooccurrenceTierSource implements TierSource {
     }
   }
 
-  private void openNextLead(float minScore) {
-    scan = null;
+  private @Nullable IntBuffer takeSingleMatches(float minScore) {
+ for (; !singleMatchScans.isEmpty(); singleMatchScans.remove()) {
+   IntBuffer tier = singleMatchScans.element().takeSingleMatches(minScore);
+   if (tier != null) { return tier; }
+ }
+ isComplete = true;
+ return null;
+}
+
+/** Returns false if no lead remains that can reach {@code minScore}. */
+private boolean openNextLead(float minScore) { scan = null; rareScan = null;
     candidates.clear();
     while (!leads.isEmpty() && leads.element().computeMaxScore() < minScore) {
       leads.remove();
     }
     ScoreSum lead = leads.poll();
     if (lead == null) {
-      isComplete = true;
-      return;
-    }
+      return false; }
     SegmentTerm term = getLeadTerm(lead);
     CooccurrenceIndex index = term.findCooccurrenceIndex();
     if (index != null) {
       scan = new CooccurrenceScan(index, term, lead);
     } else if (term.isRare()) {
-      rareDocuments = new DocumentSetReader(term.getDocuments());
-      tierSize = MIN_CANDIDATE_COUNT;
-    } else {
-      hasGivenUp = true;
-    }
+      rareScan = new RareLeadScan(lead); singleMatchScans.add(rareScan); } else { hasGivenUp = true; } return true;
   }
 
   private IntBuffer takeCandidates(CooccurrenceScan current, float minScore) {

@@ -101,7 +101,10 @@ public final class SegmentTerm {
     return field.equals(other.field) && other.getNumber() < getNumber();
   }
 
-  public @Nullable CooccurrenceIndex findCooccurrenceIndex() {
+  /** Returns whether the frequent terms of this term's field have co-occurrence indexes. */
+public boolean isFieldIndexed() { return context.getLeaf().findCooccurrences(field) != null; }
+
+public @Nullable CooccurrenceIndex findCooccurrenceIndex() {
     int ownNumber = getNumber();
     return cooccurrences == null ? null : cooccurrences.findIndex(ownNumber);
   }
