@@ -13,6 +13,7 @@ import com.kavra.search.benchmark.engine.FeatureBenchCommand;
 import com.kavra.search.benchmark.engine.MergeBenchCommand;
 import com.kavra.search.benchmark.engine.ShardBenchCommand;
 import com.kavra.search.benchmark.engine.StorageBenchCommand;
+import com.kavra.search.benchmark.features.CompareCommand;
 import com.kavra.search.benchmark.group.ProcessGroup;
 import com.kavra.search.benchmark.isolation.ScenarioKind;
 import com.kavra.search.benchmark.isolation.ScenarioResult;
@@ -61,6 +62,7 @@ import picocli.CommandLine.TypeConversionException;
       MergeBenchCommand.class,
       NodeBenchCommand.class,
       FeatureBenchCommand.class,
+      CompareCommand.class,
       StorageBenchCommand.class,
       BacklogBenchCommand.class
     },

@@ -63,7 +63,7 @@ class DifferentialIT {
     target = ApiTarget.open(directory, 6);
     for (RestClient client : List.of(openSearch, target.client())) {
       IcecatIndex.importProducts(client);
-      VariantIndex.loadProducts(client, 1);
+      VariantIndex.loadProducts(client);
     }
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
 import com.kavra.search.cli.KavraCommand;
 import com.kavra.search.client.RestClient;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.ZipInputStream;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Loads the Icecat products, which are not part of the repository, into either system. */
 final class IcecatIndex {
@@ -57,19 +55,6 @@ final class IcecatIndex {
     assertCount(client, PRODUCT_COUNT);
   }
 
-  /**
-   * Adds copies with other ids and prices, until the index has {@code copyCount} of each product.
-   */
-  static void addCopies(RestClient client, int copyCount) throws IOException {
-    List<JsonNode> products = readProducts();
-    for (int copy = 1; copy < copyCount; copy++) {
-      for (List<JsonNode> batch : Lists.partition(products, BULK_SIZE)) {
-        sendBulk(client, NAME, formatCopies(batch, copy));
-      }
-    }
-    assertCount(client, PRODUCT_COUNT * copyCount);
-  }
-
   static List<JsonNode> readProducts() throws IOException {
     List<JsonNode> products = new ArrayList<>();
     for (Path file : listFiles()) {
@@ -99,20 +84,6 @@ final class IcecatIndex {
                 .get("errors")
                 .asBoolean())
         .isFalse();
-  }
-
-  private static String formatCopies(List<JsonNode> products, int copy) {
-    StringBuilder body = new StringBuilder();
-    for (JsonNode product : products) {
-      String id = product.get("id").asString() + "-" + copy;
-      ObjectNode source =
-          ((ObjectNode) product)
-              .deepCopy()
-              .put("id", id)
-              .put("price", product.get("price").asInt() + copy);
-      body.append("{\"index\":{\"_id\":\"").append(id).append("\"}}\n").append(source).append('\n');
-    }
-    return body.toString();
   }
 
   private static void assertCount(RestClient client, int expectedCount) {

@@ -24,21 +24,19 @@ final class VariantIndex {
     return feature.startsWith("nested") ? NAME : IcecatIndex.NAME;
   }
 
-  static void loadProducts(RestClient client, int copyCount) throws IOException {
+  static void loadProducts(RestClient client) throws IOException {
     IcecatIndex.replaceIndex(client, NAME);
     List<JsonNode> products = IcecatIndex.readProducts();
     Random random = new Random(1);
-    for (int copy = 0; copy < copyCount; copy++) {
-      for (List<JsonNode> batch : Lists.partition(products, IcecatIndex.BULK_SIZE)) {
-        StringBuilder body = new StringBuilder();
-        for (JsonNode product : batch) {
-          String id = product.get("id").asString() + "-" + copy;
-          body.append(
-              "{\"index\":{\"_id\":\"%s\"}}\n%s\n"
-                  .formatted(id, createSource(id, product, random)));
-        }
-        IcecatIndex.sendBulk(client, NAME, body.toString());
+
+    for (List<JsonNode> batch : Lists.partition(products, IcecatIndex.BULK_SIZE)) {
+      StringBuilder body = new StringBuilder();
+      for (JsonNode product : batch) {
+        String id = product.get("id").asString();
+        body.append(
+            "{\"index\":{\"_id\":\"%s\"}}\n%s\n".formatted(id, createSource(id, product, random)));
       }
+      IcecatIndex.sendBulk(client, NAME, body.toString());
     }
     client.post("/" + NAME + "/_refresh", "").requireSuccess();
   }

@@ -2,8 +2,8 @@ package com.kavra.search.benchmark.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.kavra.search.benchmark.workload.FeatureSearches;
-import com.kavra.search.benchmark.workload.FeatureSearches.Feature;
+import com.kavra.search.benchmark.workload.FeatureRequests;
+import com.kavra.search.benchmark.workload.FeatureRequests.Feature;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.UpdateGenerator;
 import com.kavra.search.benchmark.workload.UpdateMix;
@@ -40,8 +40,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     showDefaultValues = true,
-    description =
-        "Times fuzzy texts and numeric lookups in one shard engine, with updates in between.")
+    description = "Times each kind of search in one shard engine, with updates in between.")
 public final class FeatureBenchCommand implements Callable<Integer> {
   private static final IndexId INDEX_ID = new IndexId(0);
 
@@ -81,10 +80,10 @@ public final class FeatureBenchCommand implements Callable<Integer> {
     ListingGenerator listings = corpus.createListings();
     UpdateGenerator updates = new UpdateGenerator(listings, UpdateMix.MARKETPLACE, corpus.seed);
     List<Feature> features =
-        new FeatureSearches(listings, corpus.createSearches(), corpus.seed)
-            .listFeatures().stream()
-                .filter(feature -> featurePattern.matcher(feature.name()).find())
-                .toList();
+        FeatureRequests.readFeatures(featurePattern).stream()
+            .filter(Feature::isShardSearch)
+            .toList();
+    FeatureRequests requests = new FeatureRequests(listings, corpus.createSearches(), corpus.seed);
     SnapshotSearcher searcher = new LeafSearcher(SearchCache.createDefault());
     try (EmbeddedShard shard =
         EmbeddedShard.openLoaded(corpus.directory, listings, EmbeddedShard.SETTINGS)) {
@@ -100,7 +99,12 @@ public final class FeatureBenchCommand implements Callable<Integer> {
           shard.applyUpdates(rows.size() * updatesPerSearch, updates::generateUpdate);
           snapshot = shard.createSnapshot();
           for (Row row : rows) {
-            timeSearch(row, searcher, statistics, snapshot);
+            timeSearch(
+                row,
+                requests.generateRequest(row.feature).body().getBytes(UTF_8),
+                searcher,
+                statistics,
+                snapshot);
           }
         }
         printRound(round, snapshot, rows);
@@ -111,8 +115,12 @@ public final class FeatureBenchCommand implements Callable<Integer> {
   }
 
   private void timeSearch(
-      Row row, SnapshotSearcher searcher, CountTable statistics, EngineSnapshot snapshot) {
-    byte[] body = row.feature.bodyGenerator().get().getBytes(UTF_8);
+      Row row,
+      byte[] body,
+      SnapshotSearcher searcher,
+      CountTable statistics,
+      EngineSnapshot snapshot) {
+
     long startNanos = EmbeddedShard.getThreadCpuNanos();
     SearchRequest request = SearchRequestParser.parse(body);
     CompiledSearch search = CompiledSearch.compile(request, INDEX_ID, EmbeddedShard.SCHEMA, 0);
@@ -142,7 +150,7 @@ public final class FeatureBenchCommand implements Callable<Integer> {
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         Locale.ROOT,
-        "Round %d: leaves %s%n%-28s %9s %9s %9s %12s %9s %12s%n",
+        "Round %d: leaves %s%n%-38s %9s %9s %9s %12s %9s %12s%n",
         round,
         snapshot.getLeaves().stream().map(Leaf::getMaxDocument).toList(),
         "CPU microseconds",
@@ -155,7 +163,7 @@ public final class FeatureBenchCommand implements Callable<Integer> {
     for (Row row : rows) {
       output.printf(
           Locale.ROOT,
-          "%-28s %9.0f %9d %9d %12d %9d     %08x%n",
+          "%-38s %9.0f %9d %9d %12d %9d     %08x%n",
           row.feature.name(),
           row.totalNanos.getMean() / 1000,
           row.totalNanos.getValueAtPercentile(50) / 1000,

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.http.ClusterClient;
+import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Update;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +38,14 @@ public final class BulkLoader {
 
   /** Stores the first listing of each row from {@code firstRow} to {@code endRow}, exclusive. */
   public void loadRows(ListingGenerator listings, int firstRow, int endRow) {
+    loadRows(listings, firstRow, endRow, _ -> "");
+  }
+
+  /**
+   * Like {@link #loadRows(ListingGenerator, int, int)}, with {@link Update.Create#extraMembers}.
+   */
+  public void loadRows(
+      ListingGenerator listings, int firstRow, int endRow, Function<Listing, String> extraMembers) {
     // A description is two thirds of a listing, and a request has about 1 MB at any length.
     int batchSize = BATCH_SIZE * 150 / (50 + listings.getCorpus().descriptionPercent());
     sendBatches(
@@ -43,8 +53,8 @@ public final class BulkLoader {
         batch ->
             IntStream.range(firstRow + batch * batchSize, endRow)
                 .limit(batchSize)
-                .<Update>mapToObj(
-                    row -> new Update.Create(listings.generateListing(listings.getNumber(row, 0))))
+                .mapToObj(row -> listings.generateListing(listings.getNumber(row, 0)))
+                .<Update>map(listing -> new Update.Create(listing, extraMembers.apply(listing)))
                 .toList());
   }
 
@@ -77,7 +87,8 @@ public final class BulkLoader {
     }
   }
 
-  private void sendBatch(List<Update> batch) {
+  /** Applies {@code batch} in one request, and retries the items that were refused. */
+  public void sendBatch(List<Update> batch) {
     List<Update> remaining = sendOnce(batch);
     for (int attempt = 1; !remaining.isEmpty(); attempt++) {
       if (attempt == MAX_ATTEMPTS) {

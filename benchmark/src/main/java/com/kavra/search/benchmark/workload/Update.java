@@ -62,8 +62,16 @@ public sealed interface Update {
     }
   }
 
-  /** Stores a whole listing with the {@code index} action. */
-  record Create(Listing listing) implements Update {
+  /**
+   * Stores a whole listing with the {@code index} action.
+   *
+   * @param extraMembers empty, or from {@link ExtraFields#formatMembers}
+   */
+  record Create(Listing listing, String extraMembers) implements Update {
+    public Create(Listing listing) {
+      this(listing, "");
+    }
+
     @Override
     public long number() {
       return listing.number();
@@ -72,7 +80,7 @@ public sealed interface Update {
     @Override
     public void appendBulkLines(StringBuilder body) {
       body.append("{\"index\":{\"_id\":\"").append(getId()).append("\"}}\n");
-      listing.appendJson(body).append('\n');
+      listing.appendJson(body).insert(body.length() - 1, extraMembers).append('\n');
     }
   }
 
