@@ -4,8 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.search.match.Conjunction;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.match.ValueResolver;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -79,6 +87,32 @@ class NumericLookupTest {
       indexedSearchCount += hasIndex() ? 1 : 0;
     }
     assertThat(indexedSearchCount).isGreaterThan(200);
+  }
+
+  @Test
+  void conjunctionKeepsTheLookupThatIsItsRarestClause() {
+    loadDocuments(ColumnKind.DENSE);
+    for (int i = 0; i < 100; i++) {
+      search("{'query': {'term': {'number': %d}}}".formatted(i));
+    }
+    EngineSnapshot snapshot = fixture.createSnapshot();
+    Leaf leaf = snapshot.getLeaves().getFirst();
+    int maxDocument = leaf.getMaxDocument();
+    Supplier<Matcher> lookup =
+        () ->
+            new ValueResolver(100)
+                .matchRange(leaf, leaf.getColumn("number"), new EncodedRange(1234, 1234));
+    Matcher half =
+        SetMatcher.matchSet(
+            DocumentSet.fromSortedArray(
+                IntStream.range(0, maxDocument).toArray(), maxDocument / 2, maxDocument),
+            maxDocument);
+
+    for (Matcher other : List.of(half, lookup.get())) {
+      assertThat(Conjunction.intersect(lookup.get(), other).getDensity())
+          .isLessThanOrEqualTo(lookup.get().getDensity());
+    }
+    snapshot.release();
   }
 
   @Test

@@ -70,11 +70,24 @@ public final class Conjunction extends Matcher {
         insertInProbeOrder(clauses, size++, matcher);
       }
     }
-    float leadDensity = 1;
-    for (Matcher clause : clauses) {
-      leadDensity = Math.min(leadDensity, clause.getDensity());
+    return new Conjunction(adaptToEachOther(clauses));
+  }
+
+  /** Adapts the clauses to the rarest, and then that one to the rarest of the others. */
+  private static Matcher[] adaptToEachOther(Matcher[] clauses) {
+    int lead = 0;
+    for (int i = 1; i < clauses.length; i++) {
+      lead = clauses[i].getDensity() < clauses[lead].getDensity() ? i : lead;
     }
-    return new Conjunction(adaptAllToLead(clauses, leadDensity));
+    float otherDensity = 1;
+    for (int i = 0; i < clauses.length; i++) {
+      if (i != lead) {
+        clauses[i] = clauses[i].adaptToLead(clauses[lead].getDensity());
+        otherDensity = Math.min(otherDensity, clauses[i].getDensity());
+      }
+    }
+    clauses[lead] = clauses[lead].adaptToLead(otherDensity);
+    return clauses;
   }
 
   /** Returns the intersection of those clauses of {@code matcher} that {@code selector} accepts. */

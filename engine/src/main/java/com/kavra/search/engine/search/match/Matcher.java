@@ -100,8 +100,8 @@ public abstract class Matcher {
   }
 
   /**
-   * Returns a matcher of the same documents that is cheaper in a conjunction whose rarest clause
-   * has {@code leadDensity}.
+   * Returns a matcher of the same documents that is cheaper in a conjunction whose rarest other
+   * clause has {@code leadDensity}.
    */
   Matcher adaptToLead(float leadDensity) {
     return this;
