@@ -91,37 +91,43 @@ final class HeapList extends DocumentSet {
     }
     int candidateCount = Compaction.listFlagged(ranks, count, batchIndexes);
     int[] candidates = scratch.borrowInts();
-for (int i = 0; i < candidateCount; i++) { candidates[i] = documents[batchIndexes[i]]; }
-findNearestRanks(candidates, candidateCount, ranks, scratch);
-int memberCount = 0;
-for (int i = 0; i < candidateCount; i++) {
-  int rank = ranks[i];
-  batchIndexes[memberCount] = batchIndexes[i];
-  ranks[memberCount] = rank;
-  memberCount += ((members[rank] ^ candidates[i]) - 1) >>> 31;
-}
-scratch.release(candidates);
-return memberCount; }
-
-/** Like {@link #findNearestRank}. All searches take each step together, so that their cache misses overlap. */
-private void findNearestRanks(int[] documents, int count, int[] ranks, Scratch scratch) {
-  int[] lengths = scratch.borrowInts();
-  int maxLength = 0;
-  for (int i = 0; i < count; i++) {
-    int range = documents[i] >>> rangeShift;
-    ranks[i] = Math.min(rangeRanks[range], getSize() - 1);
-    lengths[i] = rangeRanks[range + 1] - ranks[i];
-    maxLength = Math.max(maxLength, lengths[i]);
-  }
-  for (; maxLength > 1; maxLength -= maxLength >>> 1) {
-    for (int i = 0; i < count; i++) {
-      int half = lengths[i] >>> 1;
-      ranks[i] += half & ~((documents[i] - members[ranks[i] + half]) >> 31);
-      lengths[i] -= half;
+    for (int i = 0; i < candidateCount; i++) {
+      candidates[i] = documents[batchIndexes[i]];
     }
+    findNearestRanks(candidates, candidateCount, ranks, scratch);
+    int memberCount = 0;
+    for (int i = 0; i < candidateCount; i++) {
+      int rank = ranks[i];
+      batchIndexes[memberCount] = batchIndexes[i];
+      ranks[memberCount] = rank;
+      memberCount += ((members[rank] ^ candidates[i]) - 1) >>> 31;
+    }
+    scratch.release(candidates);
+    return memberCount;
   }
-  scratch.release(lengths);
-}
+
+  /**
+   * Like {@link #findNearestRank}. All searches take each step together, so that their cache misses
+   * overlap.
+   */
+  private void findNearestRanks(int[] documents, int count, int[] ranks, Scratch scratch) {
+    int[] lengths = scratch.borrowInts();
+    int maxLength = 0;
+    for (int i = 0; i < count; i++) {
+      int range = documents[i] >>> rangeShift;
+      ranks[i] = Math.min(rangeRanks[range], getSize() - 1);
+      lengths[i] = rangeRanks[range + 1] - ranks[i];
+      maxLength = Math.max(maxLength, lengths[i]);
+    }
+    for (; maxLength > 1; maxLength -= maxLength >>> 1) {
+      for (int i = 0; i < count; i++) {
+        int half = lengths[i] >>> 1;
+        ranks[i] += half & ~((documents[i] - members[ranks[i] + half]) >> 31);
+        lengths[i] -= half;
+      }
+    }
+    scratch.release(lengths);
+  }
 
   @Override
   public void scanBlocks(BlockSet selected, Scratch scratch, BatchConsumer consumer) {

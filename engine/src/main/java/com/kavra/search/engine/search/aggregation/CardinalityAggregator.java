@@ -23,7 +23,7 @@ final class CardinalityAggregator extends Aggregator {
   private ValueReader reader = ValueReader.createEmpty();
 
   /** By term id of the current leaf, the parent that it was last added to, plus 1. */
-  private int[] lastParents = new int[0];
+  private TermIdMap lastParents = new TermIdMap(0);
 
   CardinalityAggregator(AggregationPlan plan, int exactLimit, BucketBudget budget) {
     super(plan);
@@ -34,16 +34,15 @@ final class CardinalityAggregator extends Aggregator {
   @Override
   void startLeaf(LeafBinder binder) {
     reader = plan.values().openReader(binder.getContext());
-    CurrentTask.releaseMemory((long) lastParents.length * Integer.BYTES);
-    lastParents = new int[0];
+    lastParents.releaseMemory();
+    lastParents =
+        new TermIdMap(
+            reader instanceof ValueReader.OfKeywords keywords ? keywords.getIdCount() : 0);
   }
 
   @Override
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
-    if (lastParents.length == 0 && reader instanceof ValueReader.OfKeywords keywords) {
-      CurrentTask.reserveMemory((long) keywords.getIdCount() * Integer.BYTES);
-      lastParents = new int[keywords.getIdCount()];
-    }
+
     reader.readValues(
         documents,
         parents,
@@ -59,13 +58,16 @@ final class CardinalityAggregator extends Aggregator {
 
   private void addValues(int[] parents, long[] values, int count) {
     BytesRef buffer = new BytesRef();
+    if (reader instanceof ValueReader.OfKeywords keywords) {
+      keywords.prefetchTerms(values, count);
+    }
     long addedBytes = 0;
     for (int i = 0; i < count; i++) {
       long hash;
       if (!(reader instanceof ValueReader.OfKeywords keywords)) {
         hash = hashNumber(values[i]);
-      } else if (lastParents[(int) values[i]] != parents[i] + 1) {
-        lastParents[(int) values[i]] = parents[i] + 1;
+      } else if (lastParents.getValue((int) values[i]) != parents[i] + 1) {
+        lastParents.setValue((int) values[i], parents[i] + 1);
         BytesRef term = keywords.getTerm((int) values[i], buffer);
         hash = KEYWORD_HASH.hashBytes(term.bytes, term.offset, term.length).asLong();
       } else {

@@ -58,6 +58,7 @@ abstract class KeyedAggregator extends BucketAggregator {
   @Override
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
     RowBatch rows = openBucketRows(scratch);
+    boolean countsOnly = children.isEmpty() && reader.isSingleValued();
     reader.readValues(
         documents,
         parents,
@@ -66,8 +67,14 @@ abstract class KeyedAggregator extends BucketAggregator {
         (valueDocuments, valueParents, values, valueCount) -> {
           for (int i = 0; i < valueCount; i++) {
             int keyId = getKeyId(values[i]);
-            if (keyId != EXCLUDED) {
-              addRow(valueDocuments[i], getOrCreateBucket(valueParents[i], keyId), rows);
+            if (keyId == EXCLUDED) {
+              continue;
+            }
+            int bucket = getOrCreateBucket(valueParents[i], keyId);
+            if (countsOnly) {
+              addDocCount(bucket, 1);
+            } else {
+              addRow(valueDocuments[i], bucket, rows);
             }
           }
         });
@@ -76,8 +83,8 @@ abstract class KeyedAggregator extends BucketAggregator {
 
   final int getOrCreateBucket(int parent, int keyId) {
     if (parent == 0) {
-      rootBuckets = ArrayUtil.grow(rootBuckets, keyId + 1);
-      if (rootBuckets[keyId] == 0) {
+      if (keyId >= rootBuckets.length || rootBuckets[keyId] == 0) {
+        rootBuckets = ArrayUtil.grow(rootBuckets, keyId + 1);
         rootBuckets[keyId] = createBucket(parent, keyId) + 1;
       }
       return rootBuckets[keyId] - 1;

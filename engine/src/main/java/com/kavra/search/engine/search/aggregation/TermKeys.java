@@ -76,7 +76,7 @@ abstract sealed class TermKeys {
     private int keyCount;
 
     /** By ordinal of the current leaf, the id plus 2, or 0 until it is known. */
-    private int[] idsByOrdinal = new int[0];
+    private TermIdMap idsByOrdinal = new TermIdMap(0);
 
     OfKeywords(Predicate<BytesRef> isRequested, TermsSelection selection) {
       selector =
@@ -89,22 +89,19 @@ abstract sealed class TermKeys {
     @Override
     void startLeaf(ValueReader leafReader) {
       reader = (ValueReader.OfKeywords) leafReader;
-      CurrentTask.releaseMemory((long) idsByOrdinal.length * Integer.BYTES);
-      idsByOrdinal = new int[0];
+      idsByOrdinal.releaseMemory();
+      idsByOrdinal = new TermIdMap(reader.getIdCount());
     }
 
     @Override
     int getKeyId(long value) {
       int ordinal = (int) value;
-      if (idsByOrdinal.length == 0) {
-        int idCount = requireNonNull(reader).getIdCount();
-        CurrentTask.reserveMemory((long) idCount * Integer.BYTES);
-        idsByOrdinal = new int[idCount];
+      int entry = idsByOrdinal.getValue(ordinal);
+      if (entry == 0) {
+        entry = addTerm(requireNonNull(reader).getTerm(ordinal, leftTerm)) + 2;
+        idsByOrdinal.setValue(ordinal, entry);
       }
-      if (idsByOrdinal[ordinal] == 0) {
-        idsByOrdinal[ordinal] = addTerm(requireNonNull(reader).getTerm(ordinal, leftTerm)) + 2;
-      }
-      return idsByOrdinal[ordinal] - 2;
+      return entry - 2;
     }
 
     @Override

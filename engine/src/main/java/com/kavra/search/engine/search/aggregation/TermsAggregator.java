@@ -24,13 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keys a value by itself. A root aggregator stops collecting when it has too many buckets. */
 final class TermsAggregator extends KeyedAggregator {
-  private static final int IDS_PER_STEP = 1024;
-
-  /**
-   * Creating a bucket takes about as long as the extra scans of this many counts of a deferred
-   * leaf.
-   */
-  private static final int IDS_PER_BUCKET_COST = 16;
+  private static final int SLOTS_PER_STEP = 1024;
 
   /** By chance alone, a key with this count on one shard hardly has a quarter of it on another. */
   private static final int MIN_RELIABLE_DOC_COUNT = 24;
@@ -50,7 +44,7 @@ final class TermsAggregator extends KeyedAggregator {
   /** The finished leaves with many terms, of which only the frequent ones get a bucket. */
   private final List<LeafTermCounts> deferredLeaves = new ArrayList<>();
 
-  private int keyedIdCount;
+  private int keyedSlotCount;
 
   /** From the documents of the current leaf to this aggregation's level. */
   private ElementJoin documentJoin = ElementJoin.createEmpty();
@@ -104,27 +98,27 @@ final class TermsAggregator extends KeyedAggregator {
     if (counts == null) {
       return true;
     }
+    counts.finishCounting();
     if (canOmitRareTerms(counts)) {
       deferredLeaves.add(counts);
     } else {
-      int end = Math.min(counts.getIdCount(), keyedIdCount + IDS_PER_STEP);
-      counts.drainCounts(keyedIdCount, end, 0, this::addToBucket);
-      keyedIdCount = end;
-      if (end < counts.getIdCount() && !hasOverflowed()) {
+      int end = Math.min(counts.getSlotCount(), keyedSlotCount + SLOTS_PER_STEP);
+      counts.drainCounts(keyedSlotCount, end, 0, this::addToBucket);
+      keyedSlotCount = end;
+      if (end < counts.getSlotCount() && !hasOverflowed()) {
         return false;
       }
       counts.releaseMemory();
     }
     leafCounts = null;
-    keyedIdCount = 0;
+    keyedSlotCount = 0;
     return true;
   }
 
   private boolean canOmitRareTerms(LeafTermCounts counts) {
     return selection != null
         && selection.path().isEmpty()
-        && counts.getIdCount() > Math.min(IDS_PER_STEP, selection.bucketLimit())
-        && counts.getTotalCount() > counts.getIdCount() / IDS_PER_BUCKET_COST
+        && counts.getSlotCount() > Math.min(SLOTS_PER_STEP, selection.bucketLimit())
         && isOrderedByFrequency()
         && definition.minDocCount() > 0
         && definition.missing() == null
@@ -167,10 +161,10 @@ final class TermsAggregator extends KeyedAggregator {
     // The thresholds sum to less than minDocCount, so a term that reaches it exceeds one of them.
     for (LeafTermCounts leaf : deferredLeaves) {
       long threshold = (minDocCount - 1) * leaf.getTotalCount() / totalCount;
-      leaf.drainCounts(0, leaf.getIdCount(), threshold, this::addToBucket);
+      leaf.drainCounts(0, leaf.getSlotCount(), threshold, this::addToBucket);
     }
     for (LeafTermCounts leaf : deferredLeaves) {
-      leaf.drainCounts(0, hasOverflowed() ? 0 : leaf.getIdCount(), 0, this::addToExistingBucket);
+      leaf.drainCounts(0, hasOverflowed() ? 0 : leaf.getSlotCount(), 0, this::addToExistingBucket);
     }
     return minDocCount;
   }

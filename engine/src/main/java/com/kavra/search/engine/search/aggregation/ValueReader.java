@@ -3,8 +3,11 @@ package com.kavra.search.engine.search.aggregation;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.batch.BatchConsumer;
+import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.model.mapping.FieldMapping;
 import java.util.function.LongToDoubleFunction;
@@ -118,6 +121,8 @@ abstract sealed class ValueReader {
 
   /** The term ids of a keyword field. The {@code missing} value has the id after the last. */
   static final class OfKeywords extends ValueReader {
+    private static final int MAX_CACHED_TERM_COUNT = 1 << 16;
+
     private final TermIds termIds;
     private final int termCount;
     private final @Nullable BytesRef missingTerm;
@@ -131,39 +136,57 @@ abstract sealed class ValueReader {
           termIds instanceof KeywordOrdinals ordinals && ordinals.isMultiValued() ? ordinals : null;
     }
 
-    /** Adds 1 to {@code countsById} for each value of a batch, and returns their number. */
-    int countValues(int[] documents, int count, int[] countsById, Scratch scratch) {
-      if (!isSingleValued()) {
-        int[] total = {0};
+    /** Passes the id of each value of a batch to {@code consumer}. */
+    void readIds(int[] documents, int count, Scratch scratch, BatchConsumer consumer) {
+      int[] ids = scratch.borrowInts();
+      if (isSingleValued() && missingTerm == null) {
+        termIds.gatherIds(documents, count, ids);
+        consumer.accept(ids, removeMissingIds(ids, count, scratch));
+      } else {
         readValues(
             documents,
             AggregationSet.ROOT_PARENTS,
             count,
             scratch,
-            (_, _, ids, idCount) -> {
-              total[0] += idCount;
-              for (int i = 0; i < idCount; i++) {
-                countsById[(int) ids[i]]++;
+            (_, _, values, valueCount) -> {
+              for (int i = 0; i < valueCount; i++) {
+                ids[i] = (int) values[i];
               }
+              consumer.accept(ids, valueCount);
             });
-        return total[0];
-      }
-      int[] ids = scratch.borrowInts();
-      termIds.gatherIds(documents, count, ids);
-      int missingId = termCount;
-      for (int i = 0; i < count; i++) {
-        ids[i] = Math.min(ids[i] & Integer.MAX_VALUE, missingId);
-      }
-      for (int i = 0; i < count; i++) {
-        countsById[ids[i]]++;
       }
       scratch.release(ids);
-      if (missingTerm != null) {
+    }
+
+    private static int removeMissingIds(int[] ids, int count, Scratch scratch) {
+      int signBits = 0;
+      for (int i = 0; i < count; i++) {
+        signBits |= ids[i];
+      }
+      if (signBits >= 0) {
         return count;
       }
-      int skippedCount = countsById[missingId];
-      countsById[missingId] = 0;
-      return count - skippedCount;
+      int[] flags = scratch.borrowInts();
+      for (int i = 0; i < count; i++) {
+        flags[i] = ~ids[i] >>> 31;
+      }
+      int keptCount = Compaction.retainFlagged(ids, flags, count);
+      scratch.release(flags);
+      return keptCount;
+    }
+
+    /**
+     * Loads the terms of {@code ids} into the processor's cache, unless it holds the whole
+     * vocabulary.
+     */
+    void prefetchTerms(long[] ids, int count) {
+      BytesRef term = new BytesRef();
+      long sum = 0;
+      for (int i = 0; termCount > MAX_CACHED_TERM_COUNT && i < count; i++) {
+        BytesRef found = getTerm((int) ids[i], term);
+        sum += found.length == 0 ? 0 : found.bytes[found.offset];
+      }
+      Prefetch.consume(sum);
     }
 
     int getIdCount() {

@@ -1,7 +1,5 @@
 package com.kavra.search.engine.search.postings;
 
-import com.kavra.search.engine.search.terms.SegmentTerm;
-
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.TermPostings;
@@ -12,6 +10,7 @@ import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.match.StepCursor;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,17 +110,22 @@ final class PhraseReader implements FrequencyReader {
   }
 
   private static Matcher matchSlots(
-      PostingsKey.Phrase phrase, List<List<TermPostings>> slots, LeafContext context) { int maxDocument = context.getLeaf().getMaxDocument();
+      PostingsKey.Phrase phrase, List<List<TermPostings>> slots, LeafContext context) {
+    int maxDocument = context.getLeaf().getMaxDocument();
     Matcher[] slotMatchers = new Matcher[slots.size()];
     int copyBudget = phrase.isPrefix() ? MAX_COPIED_POSTINGS : 0;
     for (int slot = 0; slot < slotMatchers.length; slot++) {
       List<String> terms = phrase.slots().get(slot).terms();
-if (terms.size() == 1 && !phrase.isPrefix()) {
-  TermPostings postings = slots.get(slot).getFirst();
-  slotMatchers[slot] = SetMatcher.matchTerm(postings, new SegmentTerm(phrase.field(), terms.getFirst(), postings, context), maxDocument);
-  continue;
-}
-slotMatchers[slot] = Matcher.NONE;
+      if (terms.size() == 1 && !phrase.isPrefix()) {
+        TermPostings postings = slots.get(slot).getFirst();
+        slotMatchers[slot] =
+            SetMatcher.matchTerm(
+                postings,
+                new SegmentTerm(phrase.field(), terms.getFirst(), postings, context),
+                maxDocument);
+        continue;
+      }
+      slotMatchers[slot] = Matcher.NONE;
       for (TermPostings postings : slots.get(slot)) {
         DocumentSet documents = postings.getDocuments();
         if (documents.getSize() <= copyBudget) {

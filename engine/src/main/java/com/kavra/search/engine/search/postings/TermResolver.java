@@ -1,8 +1,5 @@
 package com.kavra.search.engine.search.postings;
 
-import com.kavra.search.engine.search.match.Conjunction;
-import com.kavra.search.engine.search.match.Matcher;
-
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.EngineSnapshot;
@@ -11,6 +8,8 @@ import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.TermLookup;
 import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.match.Conjunction;
+import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.util.ArrayList;
@@ -74,7 +73,7 @@ public final class TermResolver {
     }
     List<List<TermPostings>> slots = new ArrayList<>();
     List<Postings> terms = new ArrayList<>();
-    
+
     for (PhraseSlot slot : phrase.slots()) {
       PostingsKey.SingleTerm term =
           new PostingsKey.SingleTerm(phrase.field(), slot.terms().getFirst());
@@ -82,19 +81,24 @@ public final class TermResolver {
       TermPostings postings = ResidentTerm.resolvePostings(term, stored, context);
       slots.add(List.of(postings));
       terms.add(createPostings(term, postings, context));
-      
     }
-    return context.isRecurring(phrase) && estimateCommonCount(terms, context) <= MAX_CACHED_PHRASE_CANDIDATES
+    return context.isRecurring(phrase)
+            && estimateCommonCount(terms, context) <= MAX_CACHED_PHRASE_CANDIDATES
         ? context.getValue(phrase)
         : new LazyPhrasePostings(phrase, slots, terms);
   }
 
   private static float estimateCommonCount(List<Postings> terms, LeafContext context) {
- int maxDocument = context.getLeaf().getMaxDocument();
- return maxDocument * Conjunction.intersect(terms.stream().map(term -> term.matchDocuments(maxDocument)).toArray(Matcher[]::new)).measureDensity();
-}
+    int maxDocument = context.getLeaf().getMaxDocument();
+    return maxDocument
+        * Conjunction.intersect(
+                terms.stream()
+                    .map(term -> term.matchDocuments(maxDocument))
+                    .toArray(Matcher[]::new))
+            .measureDensity();
+  }
 
-private static Postings createPostings(
+  private static Postings createPostings(
       PostingsKey.SingleTerm key, TermPostings postings, LeafContext context) {
     return new IndexedPostings(
         postings, new SegmentTerm(key.field(), key.term(), postings, context));

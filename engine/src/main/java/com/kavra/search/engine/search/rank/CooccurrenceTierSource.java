@@ -3,8 +3,6 @@ package com.kavra.search.engine.search.rank;
 import com.google.common.collect.Iterables;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
-import com.kavra.search.engine.postings.set.DocumentSet;
-import com.kavra.search.engine.postings.set.DocumentSetReader;
 import com.kavra.search.engine.search.score.ScoreSum;
 import com.kavra.search.engine.search.score.ScoreSum.Summand;
 import com.kavra.search.engine.search.score.Scorer;
@@ -62,10 +60,10 @@ final class CooccurrenceTierSource implements TierSource {
   private @Nullable CooccurrenceScan scan;
 
   /** The current lead, if it is too rare for an index. */
-private @Nullable RareLeadScan rareScan;
+  private @Nullable RareLeadScan rareScan;
 
-/** Documents with one term seldom win, so they wait for the threshold that the others give. */
-private final Queue<RareLeadScan> singleMatchScans = new ArrayDeque<>();
+  /** Documents with one term seldom win, so they wait for the threshold that the others give. */
+  private final Queue<RareLeadScan> singleMatchScans = new ArrayDeque<>();
 
   private boolean hasGivenUp;
   private boolean isComplete;
@@ -95,8 +93,13 @@ private final Queue<RareLeadScan> singleMatchScans = new ArrayDeque<>();
       }
       source.addLeads(sum);
     }
-    for (ScoreSum lead : source.leads) { Summand first = lead.summands().getFirst();
-if (lead.summands().size() > 1 && (first.isRequired() ? first.term().findCooccurrenceIndex() != null : first.term().isFieldIndexed())) { return source;
+    for (ScoreSum lead : source.leads) {
+      Summand first = lead.summands().getFirst();
+      if (lead.summands().size() > 1
+          && (first.isRequired()
+              ? first.term().findCooccurrenceIndex() != null
+              : first.term().isFieldIndexed())) {
+        return source;
       }
     }
     return null;
@@ -112,18 +115,23 @@ if (lead.summands().size() > 1 && (first.isRequired() ? first.term().findCooccur
       return null;
     }
     float minScore = collector.getMinCompetitiveScore();
-IntBuffer combinations = rareScan == null ? null : rareScan.takeCombinations(minScore);
-if (combinations != null) { return combinations; }
-if (scan != null && (hasCandidate(minScore) || scan.hasMore())) { return takeCandidates(scan, minScore); }
-if (!openNextLead(minScore)) { return takeSingleMatches(minScore); }
-return hasGivenUp ? null : IntBuffer.allocate(0); }
+    IntBuffer combinations = rareScan == null ? null : rareScan.takeCombinations(minScore);
+    if (combinations != null) {
+      return combinations;
+    }
+    if (scan != null && (hasCandidate(minScore) || scan.hasMore())) {
+      return takeCandidates(scan, minScore);
+    }
+    if (!openNextLead(minScore)) {
+      return takeSingleMatches(minScore);
+    }
+    return hasGivenUp ? null : IntBuffer.allocate(0);
+  }
 
   @Override
   public boolean isRankingComplete() {
     return isComplete;
   }
-
-  
 
   /**
    * Queues sums whose first term is a lead, followed by those that its documents can have unless an
@@ -142,29 +150,39 @@ return hasGivenUp ? null : IntBuffer.allocate(0); }
   }
 
   private @Nullable IntBuffer takeSingleMatches(float minScore) {
- for (; !singleMatchScans.isEmpty(); singleMatchScans.remove()) {
-   IntBuffer tier = singleMatchScans.element().takeSingleMatches(minScore);
-   if (tier != null) { return tier; }
- }
- isComplete = true;
- return null;
-}
+    for (; !singleMatchScans.isEmpty(); singleMatchScans.remove()) {
+      IntBuffer tier = singleMatchScans.element().takeSingleMatches(minScore);
+      if (tier != null) {
+        return tier;
+      }
+    }
+    isComplete = true;
+    return null;
+  }
 
-/** Returns false if no lead remains that can reach {@code minScore}. */
-private boolean openNextLead(float minScore) { scan = null; rareScan = null;
+  /** Returns false if no lead remains that can reach {@code minScore}. */
+  private boolean openNextLead(float minScore) {
+    scan = null;
+    rareScan = null;
     candidates.clear();
     while (!leads.isEmpty() && leads.element().computeMaxScore() < minScore) {
       leads.remove();
     }
     ScoreSum lead = leads.poll();
     if (lead == null) {
-      return false; }
+      return false;
+    }
     SegmentTerm term = getLeadTerm(lead);
     CooccurrenceIndex index = term.findCooccurrenceIndex();
     if (index != null) {
       scan = new CooccurrenceScan(index, term, lead);
     } else if (term.isRare()) {
-      rareScan = new RareLeadScan(lead); singleMatchScans.add(rareScan); } else { hasGivenUp = true; } return true;
+      rareScan = new RareLeadScan(lead);
+      singleMatchScans.add(rareScan);
+    } else {
+      hasGivenUp = true;
+    }
+    return true;
   }
 
   private IntBuffer takeCandidates(CooccurrenceScan current, float minScore) {

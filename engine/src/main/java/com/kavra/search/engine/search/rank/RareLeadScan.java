@@ -1,19 +1,19 @@
 package com.kavra.search.engine.search.rank;
 
+import com.google.common.collect.Iterables;
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.set.DocumentSetReader;
+import com.kavra.search.engine.search.match.Disjunction;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.match.WeightedUnion;
+import com.kavra.search.engine.search.score.ScoreSum;
+import com.kavra.search.engine.search.score.TermScorer;
 import com.kavra.search.engine.search.terms.SegmentTerm;
 import java.nio.IntBuffer;
-import com.kavra.search.engine.search.score.TermScorer;
-import java.util.List;
-import com.kavra.search.engine.search.match.Matcher;
 import java.util.ArrayList;
-import com.google.common.collect.Iterables;
-import com.kavra.search.engine.search.match.SetMatcher;
-import com.kavra.search.engine.postings.set.DocumentSetReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.kavra.search.engine.search.match.WeightedUnion;
-import com.kavra.search.engine.search.match.Disjunction;
-import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.search.score.ScoreSum;
 
 /**
  * Lists the competitive documents of a term that is too rare for a co-occurrence index. Those that
@@ -23,6 +23,7 @@ import com.kavra.search.engine.search.score.ScoreSum;
 final class RareLeadScan {
   /** The slack in the units to which losses are rounded down. */
   private static final int SLACK_UNITS = 31;
+
   private static final int FIRST_BATCH_SIZE = 256;
 
   private final ScoreSum sum;
@@ -41,7 +42,10 @@ final class RareLeadScan {
     this.unlistedDocuments = new DocumentSetReader(lead.term().getDocuments());
   }
 
-  /** Returns more documents that have a further term and may score {@code minScore}, or null at the end. */
+  /**
+   * Returns more documents that have a further term and may score {@code minScore}, or null at the
+   * end.
+   */
   @Nullable IntBuffer takeCombinations(float minScore) {
     if (others.isEmpty() || !unprobedDocuments.hasMore() || sum.computeMaxScore() < minScore) {
       return null;
@@ -49,14 +53,25 @@ final class RareLeadScan {
     Scratch scratch = Scratch.getForThread();
     int[] batch = new int[batchSize];
     batchSize = Scratch.BATCH_SIZE;
-    return IntBuffer.wrap(batch, 0, matchOtherTerms(minScore).retain(batch, unprobedDocuments.readBatch(batch), scratch));
+    return IntBuffer.wrap(
+        batch,
+        0,
+        matchOtherTerms(minScore).retain(batch, unprobedDocuments.readBatch(batch), scratch));
   }
 
-  /** Returns more documents that may score {@code minScore} without a further term, or null at the end. */
+  /**
+   * Returns more documents that may score {@code minScore} without a further term, or null at the
+   * end.
+   */
   @Nullable IntBuffer takeSingleMatches(float minScore) {
     TermScorer scorer = lead.scorer();
-    float maxScore = scorer == null ? new ScoreSum(sum.bm25(), List.of(lead)).computeMaxScore() : scorer.getUpperBound();
-    if (maxScore < minScore || Iterables.any(others, ScoreSum.Summand::isRequired) || !unlistedDocuments.hasMore()) {
+    float maxScore =
+        scorer == null
+            ? new ScoreSum(sum.bm25(), List.of(lead)).computeMaxScore()
+            : scorer.getUpperBound();
+    if (maxScore < minScore
+        || Iterables.any(others, ScoreSum.Summand::isRequired)
+        || !unlistedDocuments.hasMore()) {
       return null;
     }
     if (scorer != null && scorer.selectTerm() != null) {
@@ -73,8 +88,11 @@ final class RareLeadScan {
     for (int i = 0; i < matchers.length; i++) {
       ScoreSum.Summand other = others.get(i);
       SegmentTerm term = other.term();
-      matchers[i] = SetMatcher.matchLazily(term::getDocuments, term.getDocumentCount(), term.getMaxDocument());
-      double loss = other.isRequired() ? SLACK_UNITS + 1 : other.maxScore() / slack * (SLACK_UNITS + 0.99);
+      matchers[i] =
+          SetMatcher.matchLazily(
+              term::getDocuments, term.getDocumentCount(), term.getMaxDocument());
+      double loss =
+          other.isRequired() ? SLACK_UNITS + 1 : other.maxScore() / slack * (SLACK_UNITS + 0.99);
       clauses.add(new WeightedUnion.Clause(matchers[i], (int) Math.min(loss, SLACK_UNITS + 1)));
     }
     Matcher competitive = WeightedUnion.create(clauses, SLACK_UNITS);

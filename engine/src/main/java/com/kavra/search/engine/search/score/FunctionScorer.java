@@ -55,7 +55,12 @@ public final class FunctionScorer extends Scorer {
         isBounded ? functions.computeMaxResult(null, Long.MAX_VALUE) : Double.POSITIVE_INFINITY;
     Scorer result = new FunctionScorer(scorer, functions, hitFilter, leaf, maxResult);
     Float minScore = functions.definition().minScore();
-    return minScore == null ? result : new FilteredScorer(result, matchAtLeast(result, minScore));
+    return minScore == null
+        ? result
+        : new FilteredScorer(
+            result,
+            Conjunction.intersect(
+                result.matchCompetitive(minScore), matchAtLeast(result, minScore)));
   }
 
   @Override

@@ -15,16 +15,26 @@ public record ScoreSum(Bm25 bm25, List<Summand> summands) {
    * One term.
    *
    * @param maxScore bounds what it adds to the score of the remaining documents
- * @param scorer gives exactly that addend, if one scorer does
+   * @param scorer gives exactly that addend, if one scorer does
    */
-  public record Summand(SegmentTerm term, float weight, float maxScore, boolean isRequired, @Nullable TermScorer scorer) {}
+  public record Summand(
+      SegmentTerm term,
+      float weight,
+      float maxScore,
+      boolean isRequired,
+      @Nullable TermScorer scorer) {}
 
   /** Returns this sum without required terms. */
   ScoreSum makeOptional() {
     List<Summand> optional = new ArrayList<>(summands.size());
     for (Summand summand : summands) {
       optional.add(
-          new Summand(summand.term, summand.weight, summand.maxScore, /* isRequired= */ false, summand.scorer));
+          new Summand(
+              summand.term,
+              summand.weight,
+              summand.maxScore,
+              /* isRequired= */ false,
+              summand.scorer));
     }
     return new ScoreSum(bm25, optional);
   }
@@ -67,7 +77,8 @@ public record ScoreSum(Bm25 bm25, List<Summand> summands) {
                 added.term,
                 earlier.weight + added.weight,
                 earlier.maxScore + added.maxScore,
-                earlier.isRequired || added.isRequired, /* scorer= */ null));
+                earlier.isRequired || added.isRequired,
+                /* scorer= */ null));
         return;
       }
     }

@@ -109,7 +109,8 @@ public final class TermScorer extends Scorer {
                       term,
                       isFirst ? weight : 0,
                       isFirst ? upperBound : 0,
-                      /* isRequired= */ true, isFirst ? this : null))));
+                      /* isRequired= */ true,
+                      isFirst ? this : null))));
     }
     return sums.size() <= 1 ? sums : List.of(requireNonNull(ScoreSum.addSums(sums)));
   }

@@ -102,9 +102,11 @@ public final class SegmentTerm {
   }
 
   /** Returns whether the frequent terms of this term's field have co-occurrence indexes. */
-public boolean isFieldIndexed() { return context.getLeaf().findCooccurrences(field) != null; }
+  public boolean isFieldIndexed() {
+    return context.getLeaf().findCooccurrences(field) != null;
+  }
 
-public @Nullable CooccurrenceIndex findCooccurrenceIndex() {
+  public @Nullable CooccurrenceIndex findCooccurrenceIndex() {
     int ownNumber = getNumber();
     return cooccurrences == null ? null : cooccurrences.findIndex(ownNumber);
   }
