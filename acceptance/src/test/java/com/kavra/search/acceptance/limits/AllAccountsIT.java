@@ -125,6 +125,7 @@ final class AllAccountsIT {
       createIndex(
           "text-" + number, 2, "\"title\":{\"type\":\"text\"},\"tags\":{\"type\":\"keyword\"}");
       for (int bulk = 0; bulk < 12; bulk++) {
+        long firstSeed = random.nextLong();
         client
             .post(
                 "/text-%d/_bulk".formatted(number),
@@ -134,7 +135,7 @@ final class AllAccountsIT {
                     item ->
                         "{\"index\":{}}\n{\"title\":\"%s\",\"tags\":[\"%s\"]}\n"
                             .formatted(
-                                generateWords(random, 20, " "),
+                                generateWords(new Random(firstSeed + item / 2), 40, " "),
                                 generateWords(random, 10, "\",\""))))
             .requireSuccess();
       }

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.write;
 
+import com.kavra.search.engine.io.ArraySizes;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.memory.HeapAccount;
@@ -14,6 +15,7 @@ final class ReturnedSourceAccount {
 
   private final HeapAccount nodeAccount;
   private long requestBytes;
+  private long heapBytes;
   private boolean isClosed;
 
   ReturnedSourceAccount(HeapAccount nodeAccount) {
@@ -23,7 +25,9 @@ final class ReturnedSourceAccount {
   synchronized void addBytes(int byteCount) {
     if (!isClosed) {
       requestBytes += byteCount;
-      nodeAccount.addBytes(byteCount);
+      long arrayBytes = ArraySizes.estimateHeapBytes(byteCount);
+      heapBytes += arrayBytes;
+      nodeAccount.addBytes(arrayBytes);
     }
   }
 
@@ -39,7 +43,7 @@ final class ReturnedSourceAccount {
 
   synchronized void releaseBytes() {
     isClosed = true;
-    nodeAccount.addBytes(-requestBytes);
+    nodeAccount.addBytes(-heapBytes);
   }
 
   private static KavraException createRefusal(String scope, long limitBytes) {

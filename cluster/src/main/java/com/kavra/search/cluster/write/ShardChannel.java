@@ -45,8 +45,8 @@ final class ShardChannel {
   /** A paused leader never answers, so after this long the replicas are asked for a new one. */
   private static final long STALL_THRESHOLD_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** A log entry's budget ends at about this size of returned sources. */
-  private static final int EXPECTED_SOURCE_BYTES = 2 << 20;
+  /** A log entry returns about 2 MB of sources, which are copied out of its reply. */
+  private static final int EXPECTED_SOURCE_BYTES = 4 << 20;
 
   private static final Duration SOURCE_MEMORY_POLL_INTERVAL = Duration.ofMillis(2);
 

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.get;
 
 import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.io.ArraySizes;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
@@ -65,7 +66,7 @@ final class LookupTask implements ResumableTask<List<DocumentState>> {
     if (document == null || source == null) {
       return;
     }
-    CurrentTask.reserveMemory(source.length);
+    CurrentTask.reserveMemory(ArraySizes.estimateHeapBytes(source.length));
     documents.add(document);
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.result;
 
+import com.kavra.search.engine.io.ArraySizes;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
@@ -72,7 +73,10 @@ public record FetchedDocument(
 
   /** Returns about how much memory the document holds, and adds to a response. */
   public long estimateMemoryBytes() {
-    long byteCount = OBJECT_BYTES + id.length() + (source == null ? 0 : source.length);
+    long byteCount =
+        OBJECT_BYTES
+            + id.length()
+            + (source == null ? 0 : ArraySizes.estimateHeapBytes(source.length));
     if (!highlights.isEmpty()) {
       for (Map.Entry<String, List<String>> field : highlights.entrySet()) {
         byteCount += OBJECT_BYTES + field.getKey().length();
