@@ -2,6 +2,8 @@
 
 H is the maximum heap size. Every limit is for the whole node.
 
+[The first sections](#one-limit-on-the-sum) describe release 0.3.0. [A tree of accounts](#one-tree-of-accounts) replaced its `SharedHeap`.
+
 ## One limit on the sum
 
 The limits of the holders add up to 2.6 times the heap or more. Cutting them until the sum fits would more than halve the
@@ -106,3 +108,34 @@ After the fixes no node exited, and each cluster turned green after a kill. Each
 | 3 | 512, G1 | Stop words | 445 |
 
 The load did not fill sessions or term statistics, or widen the columns. Those cannot yield either, so the sum is measured, not proven.
+
+## One tree of accounts
+
+Widened columns, definitions, term statistics and sessions could not yield, and their limits summed to about the whole of a large heap. Each other holder had its own formula for its part.
+Now `HeapAccounts` lists [every share](../docs/internals/memory.md), and `HeapAccount` has the one rule.
+
+| Option | Verdict |
+|---|---|
+| Each change also updates the ancestors | Not built. Every request and every write would update the root's counter. |
+| Sums on demand | Chosen. A limit takes 160 ns, and a holder within its guarantee needs none. |
+| Striped counters for requests | Not needed. Accounts with three reservations were opened 2.7 to 3.2M times a second by 16 threads that got 5 cores, and 3.2M times by one. 32 idle cores were not measured. |
+| Writes ignore requests, and requests borrow the unused guarantees of writes, as before | Built, and it ended a node: both took the same free bytes, and the accounts reached 481 of 416 MB. |
+| No account takes another's guarantee, except the cache and large writes | Chosen. `HeapAccountsTest` fills the accounts in random orders, and their sum is exactly the limit. |
+| One size of guarantee for the write buffer and merges | Not built. A small one lets a large merge starve the buffer, and a large one lowers the column limit. They keep two. |
+
+The limits that decide whether a replica opens or replays stay constant, so that definitions cannot lock data out. A controller knows only its own heap when it admits a definition.
+Token streams, clustering models, fuzzy indexes, send queues and the pending writes of a coordinator keep limits of their own.
+
+### All accounts at once
+
+`AllAccountsIT` fills definitions and columns in both orders, beside 25 MB of term statistics, and widens the columns. For 40 s, 19 clients then send large documents, updates that return sources of 700 KB,
+large searches and points in time, while indexing is paused and resumed. Merges did not run. Three nodes of 512 MB under G1, whose accounts may hold 416, on overloaded cores:
+
+| Build | Runs | In which a node exited | Most in the accounts, MB | Most after a full collection, MB |
+|---|---|---|---|---|
+| Guarantees can be borrowed | 2 | 1 | 496 | |
+| Guarantees stay free | 3 | 1 | 410 | 480 |
+| Fetched and returned sources count whole G1 regions, and an expected reply 4 MB | 2 | 0 | 406 | 469 |
+
+A heap dump of 427 MB had 37 MB in the unused ends of regions, of which 13 behind fetched sources and 8 behind term statistics. The latter are still not counted.
+A node exited at 477 MB, so the margin is small, and two runs do not prove it. The next suspect is a remote shard's reply, which is decoded before its search reserves it.

@@ -44,6 +44,9 @@ The node is then short of CPU: a sub-request costs 75 µs more, half of that on 
 The p99 does not hold at 40,000, and beyond the peak it is worse than before. In both builds, some runs with eviction had bursts of 600 to 4,000 searches that failed on their shard, and
 the cause was not found. The evictor itself is a suspect: it holds the node's memory map and interrupts every core while it unmaps 2.5 GB. A run under a real memory limit would tell.
 
+The bursts fit the read barrier, from reading only: once the writer has applied nothing for 20 ms while a peer is ahead, it fails all waiting searches, which is 1,000 at 50,000 a second.
+A coordinator then asks another replica, and the benchmark does not. The writer's wait for the disk is what remains to be removed.
+
 ## Postings first
 
 Source files are mapped for random access, so the kernel evicts their pages before those of the postings. Two gaps were closed by reading the code, and not measured:
