@@ -1,6 +1,7 @@
 package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.postings.PostingsBuffer;
+import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /**
@@ -45,7 +46,14 @@ final class Occurrences {
     }
     // A few large documents can have millions of entries.
     int lastEntry = values[end - 1] < 0 ? values[end - 2] : values[end - 1];
-    target.reserveDocuments(Math.min(end - index, getDocument(lastEntry) - firstDocument + 1));
+    int maxDocumentCount = Math.min(end - index, getDocument(lastEntry) - firstDocument + 1);
+    target.reserveDocuments(maxDocumentCount);
+    // Long texts are decoded in place. No position is written beyond the entry that it comes from.
+    if (end - index - maxDocumentCount > values.length / 2
+        && target.tryAdoptPositionArray(values)) {
+      entries.clear();
+      entries.get().ints = IntsRef.EMPTY_INTS;
+    }
     int lastDocument = -1;
     boolean isSecond = false;
     while (index < end) {

@@ -55,6 +55,19 @@ public final class PostingsBuffer {
     firstPositions = ArrayUtil.grow(firstPositions, size + count);
   }
 
+  /**
+   * Takes ownership of {@code array} as the storage of later positions, if there is none yet and
+   * the present array is shorter. Returns whether it did.
+   */
+  public boolean tryAdoptPositionArray(int[] array) {
+    boolean isAdopted =
+        hasPositions && getLaterPositionCount() == 0 && laterPositions.length < array.length;
+    if (isAdopted) {
+      laterPositions = array;
+    }
+    return isAdopted;
+  }
+
   /** Appends a document, for which there is room, with the term's lowest position in it. */
   public void appendDocument(int document, int firstPosition) {
     documents[size] = document;

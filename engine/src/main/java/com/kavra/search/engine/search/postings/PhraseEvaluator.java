@@ -24,6 +24,7 @@ final class PhraseEvaluator {
 
   private int maxBatchSize;
   private long reservedBytes;
+  private long readPositionCount;
 
   /**
    * Creates an evaluator; {@code slots} has the postings of the terms that may occupy each slot.
@@ -46,6 +47,15 @@ final class PhraseEvaluator {
 
   /** Sets {@code frequencies[i]} to the frequency in {@code documents[i]}, which may be 0. */
   void computeFrequencies(int[] documents, int count, float[] frequencies, Scratch scratch) {
+    var _ = computeFirstFrequencies(documents, count, frequencies, Long.MAX_VALUE, scratch);
+  }
+
+  /**
+   * Like {@link #computeFrequencies}, but stops once {@link #getReadPositionCount} has reached
+   * {@code positionLimit}. Returns the number of evaluated documents.
+   */
+  int computeFirstFrequencies(
+      int[] documents, int count, float[] frequencies, long positionLimit, Scratch scratch) {
     if (count > maxBatchSize) {
       reserveMemory((count - maxBatchSize) * PhraseTerm.BYTES_PER_DOCUMENT * terms.size());
       maxBatchSize = count;
@@ -53,9 +63,16 @@ final class PhraseEvaluator {
     for (PhraseTerm term : terms) {
       term.locateDocuments(documents, count, scratch);
     }
-    for (int i = 0; i < count; i++) {
-      frequencies[i] = computeFrequency(i);
+    int evaluatedCount = 0;
+    for (; evaluatedCount < count && readPositionCount < positionLimit; evaluatedCount++) {
+      frequencies[evaluatedCount] = computeFrequency(evaluatedCount);
     }
+    return evaluatedCount;
+  }
+
+  /** Returns the total length of the position lists that have been compared. */
+  long getReadPositionCount() {
+    return readPositionCount;
   }
 
   void releaseMemory() {
@@ -89,6 +106,7 @@ final class PhraseEvaluator {
       int capacity = positions.elements().length;
       term.appendPositions(batchIndex, positions);
       reservePositions(positions.elements().length - capacity);
+      readPositionCount += positions.size();
       if (needsSorting) {
         positions.sort(null);
       }

@@ -29,10 +29,15 @@ final class PhraseReader implements FrequencyReader {
   /** Every expansion of a prefix probes the other terms, which is cheaper in copies on the heap. */
   private static final int MAX_COPIED_POSTINGS = 1 << 17;
 
+  /** Bounds a step over long texts, whose cost the number of documents does not predict. */
+  private static final int MAX_STEP_POSITIONS = 1 << 14;
+
   private final PhraseEvaluator evaluator;
   private final Matcher candidates;
   private final StepCursor steps;
   private final IntArrayList stepCandidates = new IntArrayList();
+  private int evaluatedCandidateCount;
+  private int batchSize = Scratch.BATCH_SIZE;
 
   private PhraseReader(
       PostingsKey.Phrase phrase,
@@ -141,6 +146,26 @@ final class PhraseReader implements FrequencyReader {
 
   @Override
   public boolean readSome(Consumer consumer, Scratch scratch) {
+    if (!hasPendingCandidates()) {
+      collectCandidates(scratch);
+    }
+    long positionLimit = evaluator.getReadPositionCount() + MAX_STEP_POSITIONS;
+    while (hasPendingCandidates() && evaluator.getReadPositionCount() < positionLimit) {
+      matchBatch(positionLimit, consumer, scratch);
+    }
+    boolean hasMore = hasPendingCandidates() || steps.hasMore();
+    if (!hasMore) {
+      evaluator.releaseMemory();
+    }
+    return hasMore;
+  }
+
+  private boolean hasPendingCandidates() {
+    return evaluatedCandidateCount < stepCandidates.size();
+  }
+
+  private void collectCandidates(Scratch scratch) {
+    evaluatedCandidateCount = 0;
     stepCandidates.clear();
     candidates.scan(
         steps.takeStep(candidates, evaluator.getDocumentNanos()),
@@ -148,22 +173,19 @@ final class PhraseReader implements FrequencyReader {
         (documents, count) ->
             stepCandidates.addElements(stepCandidates.size(), documents, 0, count));
     Arrays.sort(stepCandidates.elements(), 0, stepCandidates.size());
-    int[] documents = scratch.borrowInts();
-    for (int start = 0; start < stepCandidates.size(); start += Scratch.BATCH_SIZE) {
-      int count = Math.min(stepCandidates.size() - start, Scratch.BATCH_SIZE);
-      stepCandidates.getElements(start, documents, 0, count);
-      matchBatch(documents, count, consumer, scratch);
-    }
-    scratch.release(documents);
-    if (!steps.hasMore()) {
-      evaluator.releaseMemory();
-    }
-    return steps.hasMore();
   }
 
-  private void matchBatch(int[] documents, int count, Consumer consumer, Scratch scratch) {
+  private void matchBatch(long positionLimit, Consumer consumer, Scratch scratch) {
+    int[] documents = scratch.borrowInts();
     float[] frequencies = scratch.borrowFloats();
-    evaluator.computeFrequencies(documents, count, frequencies, scratch);
+    int candidateCount = Math.min(stepCandidates.size() - evaluatedCandidateCount, batchSize);
+    stepCandidates.getElements(evaluatedCandidateCount, documents, 0, candidateCount);
+    int count =
+        evaluator.computeFirstFrequencies(
+            documents, candidateCount, frequencies, positionLimit, scratch);
+    evaluatedCandidateCount += count;
+    // The documents that remain are located again, so batches of long texts are small.
+    batchSize = Math.min(Scratch.BATCH_SIZE, 2 * (count < candidateCount ? count : batchSize));
     int matchCount = 0;
     for (int i = 0; i < count; i++) {
       documents[matchCount] = documents[i];
@@ -172,5 +194,6 @@ final class PhraseReader implements FrequencyReader {
     }
     consumer.accept(documents, frequencies, matchCount);
     scratch.release(frequencies);
+    scratch.release(documents);
   }
 }
