@@ -21,13 +21,16 @@ public final class WorkerThread extends Thread {
   /** Finite, because a running thread may wait for a class that a suspended one initializes. */
   private static final long SUSPENSION_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** How long a suspended thread runs between two sleeps. 96 of them use a tenth of a core. */
+  private static final long SUSPENDED_RUN_NANOS = 100_000;
+
   private final KernelPriority priority;
   private final Consumer<WorkerThread> body;
 
   /** Odd during a step, even between steps, or {@link #DETACHED}. */
   private final AtomicLong stepNumber = new AtomicLong();
 
-  private volatile long stepStartNanos;
+  private volatile long stepStartNanos = System.nanoTime();
   private volatile int kernelThreadId;
   private volatile boolean isCheckRequested;
   private volatile boolean isSuspended;
@@ -36,6 +39,9 @@ public final class WorkerThread extends Thread {
 
   /** Written only by this thread. */
   private volatile @Nullable SearchTask runningTask;
+
+  /** Confined to this thread. */
+  private long lastResumeNanos = System.nanoTime();
 
   /** Confined to this thread. */
   private BooleanSupplier stepCancellation = () -> false;
@@ -78,6 +84,11 @@ public final class WorkerThread extends Thread {
     return getStepNumber() % 2 == 0 ? 0 : nowNanos - stepStartNanos;
   }
 
+  /** Returns whether the thread is between steps, and has started none after {@code startNanos}. */
+  public boolean isIdleSince(long startNanos) {
+    return getStepNumber() % 2 == 0 && stepStartNanos - startNanos < 0;
+  }
+
   /** Detaches the thread unless the step with {@code number} has ended. */
   public boolean tryDetach(long number, Runnable newPacer) {
     if (!stepNumber.compareAndSet(number, DETACHED)) {
@@ -97,10 +108,11 @@ public final class WorkerThread extends Thread {
   /** Makes the next {@link CurrentTask#pollPreemption} of this detached thread throw. */
   public void evictTask(KavraException error) {
     evictionError = error;
+    LockSupport.unpark(this);
   }
 
   /**
-   * Makes the next poll of this detached thread throw if the heap is full, and first sleep if
+   * Makes the next poll of this detached thread throw if the heap is full. Its polls sleep while
    * {@code shouldSuspend}.
    */
   public void requestCheck(boolean shouldSuspend) {
@@ -146,10 +158,11 @@ public final class WorkerThread extends Thread {
     if (runningTask.isCancelled() || stepCancellation.getAsBoolean()) {
       throw new CancellationException("the search was cancelled");
     }
+    if (isSuspended && System.nanoTime() - lastResumeNanos > SUSPENDED_RUN_NANOS) {
+      LockSupport.parkNanos(SUSPENSION_NANOS);
+      lastResumeNanos = System.nanoTime();
+    }
     if (isCheckRequested) {
-      if (isSuspended) {
-        LockSupport.parkNanos(SUSPENSION_NANOS);
-      }
       isCheckRequested = false;
       CurrentTask.checkHeap();
     }

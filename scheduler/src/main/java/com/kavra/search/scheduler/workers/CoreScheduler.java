@@ -108,13 +108,12 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     TaskEntry entry =
         new TaskEntry(
             task, affinityKey, getMetrics(searchClass), System.nanoTime(), TaskClock.SYSTEM);
-    boolean accepted =
-        switch (searchClass) {
-          case SIMPLE -> searchWorkers.offerTask(entry);
-          case EXPENSIVE -> offerExpensive(entry);
-        };
-    if (!accepted) {
-      rejectTask(entry, searchClass);
+    // The caller's class is an estimate, which cannot know what the caches hold.
+    boolean isSimple =
+        searchClass == SearchClass.SIMPLE
+            || (!entry.isFollowUp() && searchWorkers.isKnownToBeSimple(entry.getShape()));
+    if (!(isSimple ? searchWorkers.offerTask(entry) : offerExpensive(entry))) {
+      rejectTask(entry, isSimple ? SearchClass.SIMPLE : SearchClass.EXPENSIVE);
     }
   }
 

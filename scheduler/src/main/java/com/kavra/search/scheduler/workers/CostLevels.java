@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The queues of simple tasks, by the mean CPU time of their shape. Each level holds costs up to
- * twice those of the one before. How frequent a shape is has no effect. Thread-safe.
+ * twice those of the one before. How frequent a shape is has no effect. A last queue holds
+ * outliers: the tasks that a backlogged level has found to be mispredicted. Thread-safe.
  */
 final class CostLevels {
   private static final long FIRST_LEVEL_LIMIT_NANOS = 600_000;
   private static final int LEVEL_COUNT = 7;
+  private static final int ASSUMED_OUTLIER_LEVEL = 4;
 
   /** Up to this level, which also holds unmeasured shapes, a node serves thousands a second. */
   private static final int LAST_LARGE_LEVEL = 2;
@@ -23,7 +25,7 @@ final class CostLevels {
 
   private final TaskClock clock;
   private final NewShapeCost newShapeCost = new NewShapeCost();
-  private final CostQueue[] queues = new CostQueue[LEVEL_COUNT];
+  private final CostQueue[] queues = new CostQueue[LEVEL_COUNT + 1];
   private final LoadingCache<Integer, ShapeCost> costsByShape =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_SHAPE_COUNT)
@@ -57,6 +59,40 @@ final class CostLevels {
             : newShapeCost.estimateNanos(clock.getMonotonicNanos());
     int level = Long.SIZE - Long.numberOfLeadingZeros(costNanos / FIRST_LEVEL_LIMIT_NANOS);
     return queues[Math.min(level, LEVEL_COUNT - 1)];
+  }
+
+  CostQueue getQueue(TaskEntry entry) {
+    return entry.isOutlier() ? getOutlierQueue() : getQueue(entry.getShapeCost());
+  }
+
+  /** Returns whether enough tasks of a shape were measured to rule out the last level. */
+  boolean isKnownToBeSimple(ShapeCost cost) {
+    return cost.isReliable() && !getQueue(cost).equals(queues[LEVEL_COUNT - 1]);
+  }
+
+  CostQueue getOutlierQueue() {
+    return queues[LEVEL_COUNT];
+  }
+
+  /** Returns whether {@code entry} costs far more than the tasks of its level, and those wait. */
+  boolean isNewOutlier(TaskEntry entry, long nowNanos) {
+    ShapeCost cost = entry.getShapeCost();
+    return !entry.isOutlier()
+        && !entry.isFollowUp()
+        && cost.isMeasured()
+        && entry.getCpuNanos() >= cost.getOutlierNanos()
+        && getQueue(cost).hasBacklog(nowNanos);
+  }
+
+  /** Returns about how much more CPU time the tasks need than as many of the first level would. */
+  long estimateExcessWorkNanos() {
+    long workNanos = 0;
+    for (int index = 1; index < queues.length; index++) {
+      int level = index == LEVEL_COUNT ? ASSUMED_OUTLIER_LEVEL : index;
+      long midpointNanos = (FIRST_LEVEL_LIMIT_NANOS << level) * 3 / 4;
+      workNanos += (midpointNanos - FIRST_LEVEL_LIMIT_NANOS) * queues[index].getSize();
+    }
+    return workNanos;
   }
 
   CostQueue getFirstQueue() {

@@ -96,9 +96,9 @@ final class CostQueue {
    * Removes a task that has waited too long for its first slice, if there is one. The tasks of one
    * search are no overload for each other.
    */
-  @Nullable TaskEntry pollOverdue(long nowNanos) {
-    TaskEntry oldest =
-        findOldestWaitingOver(isShedding(nowNanos) ? LATE_NANOS : MAX_WAIT_NANOS, nowNanos);
+  @Nullable TaskEntry pollOverdue(boolean isNodeOverloaded, long nowNanos) {
+    boolean isOverloaded = isNodeOverloaded || isShedding(nowNanos);
+    TaskEntry oldest = findOldestWaitingOver(isOverloaded ? LATE_NANOS : MAX_WAIT_NANOS, nowNanos);
     TaskEntry newest = newTasks.peekLast();
     return oldest != null
             && newest != null
@@ -106,6 +106,17 @@ final class CostQueue {
             && newTasks.remove(oldest)
         ? recordRemoval(oldest)
         : null;
+  }
+
+  /** Returns whether a task has waited for its first slice for over half of the target. */
+  boolean hasBacklog(long nowNanos) {
+    return findOldestWaitingOver(TARGET_DELAY.toNanos() / 2, nowNanos) != null;
+  }
+
+  /** Returns the first task if it has missed its latency target by far. */
+  @Nullable TaskEntry findLateTask(long nowNanos) {
+    TaskEntry first = peekFirst();
+    return first != null && nowNanos - first.getRankNanos() > LATE_NANOS ? first : null;
   }
 
   /** Counts the arrival of a search, and returns whether to reject it. */

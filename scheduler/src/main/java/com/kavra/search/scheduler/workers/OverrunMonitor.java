@@ -21,8 +21,7 @@ import org.slf4j.LoggerFactory;
  * code it runs. The step continues on its {@linkplain WorkerThread detached thread}. If too many
  * do, the oldest is evicted with a 429. See journal/request-budgets.md.
  *
- * <p>Thread-safe. The monitor sleeps for long, and a task that is queued behind a long step wakes
- * it.
+ * <p>Thread-safe. The monitor of idle workers sleeps for long, and a new task wakes it.
  */
 final class OverrunMonitor implements AutoCloseable {
   /**
@@ -43,8 +42,8 @@ final class OverrunMonitor implements AutoCloseable {
   /** A step that has lasted this long has missed the end of its slice. */
   private static final long LONG_STEP_NANOS = Duration.ofMillis(2).toNanos();
 
-  private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long PERIOD_WITH_DETACHED_THREADS_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long IDLE_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long PERIOD_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos();
   private static final Duration MAX_UNPOLLED_CPU = Duration.ofSeconds(1);
   private static final Logger LOGGER = LoggerFactory.getLogger(OverrunMonitor.class);
@@ -56,6 +55,9 @@ final class OverrunMonitor implements AutoCloseable {
 
     /** Starts a new thread in place of the detached one. */
     void replaceThread();
+
+    /** Wakes another worker if tasks are queued. */
+    void wakeSibling();
   }
 
   private final int maxRunningCount;
@@ -90,9 +92,9 @@ final class OverrunMonitor implements AutoCloseable {
     observations.add(new Observation(worker, cpuLimit.toNanos()));
   }
 
-  /** Called when a task is queued for the worker that {@code workerThread} runs. */
-  void wakeIfStepIsLong(WorkerThread workerThread, long nowNanos) {
-    if (workerThread.getStepAgeNanos(nowNanos) > LONG_STEP_NANOS && isWakeable.getAndSet(false)) {
+  /** Called after a task was queued. */
+  void wakeIfIdle() {
+    if (isWakeable.get() && isWakeable.getAndSet(false)) {
       LockSupport.unpark(thread);
     }
   }
@@ -110,19 +112,32 @@ final class OverrunMonitor implements AutoCloseable {
 
   private void monitorWorkers() {
     while (!isClosed) {
-      detachedThreads.removeIf(detached -> !detached.thread.isAlive());
-      evictExcessTask();
-      for (int i = 0; i < detachedThreads.size(); i++) {
-        detachedThreads.get(i).checkPolling();
-        detachedThreads.get(i).thread.requestCheck(/* shouldSuspend= */ i >= maxRunningCount);
-      }
-      long sleepNanos =
-          detachedThreads.isEmpty() ? PERIOD_NANOS : PERIOD_WITH_DETACHED_THREADS_NANOS;
+      checkDetachedThreads();
+      long nowNanos = System.nanoTime();
+      long sleepNanos = PERIOD_NANOS;
+      boolean isIdle = detachedThreads.isEmpty();
       for (Observation observation : observations) {
         sleepNanos = Math.min(sleepNanos, observation.checkWorker());
+        isIdle &= observation.worker.getThread().isIdleSince(nowNanos - IDLE_PERIOD_NANOS);
       }
-      isWakeable.set(sleepNanos >= PERIOD_WITH_DETACHED_THREADS_NANOS);
-      LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, sleepNanos));
+      if (isIdle) {
+        isWakeable.set(true);
+        LockSupport.parkNanos(IDLE_PERIOD_NANOS);
+      }
+      if (!isWakeable.getAndSet(false)) {
+        LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, sleepNanos));
+      }
+    }
+  }
+
+  private void checkDetachedThreads() {
+    detachedThreads.removeIf(detached -> !detached.thread.isAlive());
+    evictExcessTask();
+    int runningCount = 0;
+    for (DetachedThread detached : detachedThreads) {
+      detached.checkPolling();
+      detached.thread.requestCheck(/* shouldSuspend= */ runningCount >= maxRunningCount);
+      runningCount += detached.isBlocked() ? 0 : 1;
     }
   }
 
@@ -170,6 +185,12 @@ final class OverrunMonitor implements AutoCloseable {
       return THREADS.getThreadCpuTime(thread.threadId()) - startCpuNanos;
     }
 
+    /** Returns whether the thread waits for another one, which may be suspended. */
+    boolean isBlocked() {
+      Thread.State state = thread.getState();
+      return state == Thread.State.BLOCKED || state == Thread.State.WAITING;
+    }
+
     /** Logs the stack of a loop that lacks a {@link CurrentTask#pollPreemption}. */
     void checkPolling() {
       long cpuNanos = getStepCpuNanos();
@@ -209,6 +230,7 @@ final class OverrunMonitor implements AutoCloseable {
           || workerThread.getStepAgeNanos(System.nanoTime()) <= LONG_STEP_NANOS) {
         return PERIOD_NANOS;
       }
+      worker.wakeSibling();
       long cpuNanos = THREADS.getThreadCpuTime(workerThread.threadId());
       if (stepNumber != lastStepNumber) {
         lastStepNumber = stepNumber;

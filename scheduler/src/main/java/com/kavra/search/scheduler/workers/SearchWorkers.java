@@ -26,14 +26,17 @@ final class SearchWorkers implements AutoCloseable {
 
   private static final long CONGESTED_WAIT_NANOS = CostQueue.TARGET_DELAY.toNanos();
 
+  /** For each worker, the work of costly tasks for which a cheap one may have to wait. */
+  private static final long MAX_COSTLY_WORK_NANOS = Duration.ofMillis(10).toNanos();
+
   /** The time of the cheapest level for each unit of time of the oldest tasks. */
   private static final int CHEAPEST_LEVEL_WEIGHT = 9;
 
   /** A longer step was paused or has lost its worker, and is charged for this long. */
   private static final long MAX_STEP_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** Waking and parking a worker cost about 10 µs, so a wait this short is left to those awake. */
-  private static final long TOLERATED_WAIT_NANOS = 400_000;
+  private static final String LEVEL_OVERLOAD_REASON =
+      "the node has more searches of this cost than it can serve";
 
   private final int workerCount;
   private final TaskClock clock;
@@ -76,7 +79,7 @@ final class SearchWorkers implements AutoCloseable {
   /** Queues a new task, or returns false if there is no room. */
   boolean offerTask(TaskEntry entry) {
     entry.setShapeCost(levels.getCost(entry.getShape()));
-    if (levels.getQueue(entry.getShapeCost()).isFull()) {
+    if (levels.getQueue(entry).isFull()) {
       return false;
     }
     enqueueTask(entry);
@@ -89,10 +92,14 @@ final class SearchWorkers implements AutoCloseable {
       urgentCount.incrementAndGet();
       urgentTasks.add(entry);
     } else {
-      levels.getQueue(entry.getShapeCost()).addTask(entry);
+      levels.getQueue(entry).addTask(entry);
     }
-    pool.signalTask(
-        entry, getQueuedCount(), TOLERATED_WAIT_NANOS / Math.max(1, stepNanos.getMean()));
+    pool.signalTask(entry, getQueuedCount(), stepNanos.getMean());
+  }
+
+  /** Returns whether measurements show that tasks of {@code shape} are not expensive. */
+  boolean isKnownToBeSimple(int shape) {
+    return levels.isKnownToBeSimple(levels.getCost(shape));
   }
 
   void wakeWorker() {
@@ -190,7 +197,6 @@ final class SearchWorkers implements AutoCloseable {
         return;
       }
       if (!isCongested(oldestQueue, nowNanos)) {
-        cheapestCreditNanos = 0;
         runTask(oldestQueue.pollFirst(), oldestQueue, nowNanos);
       } else {
         runCongestedStep(oldestQueue, nowNanos);
@@ -198,10 +204,11 @@ final class SearchWorkers implements AutoCloseable {
     }
 
     private void runCongestedStep(CostQueue oldestQueue, long nowNanos) {
-      TaskEntry overdue = oldestQueue.pollOverdue(nowNanos);
+      TaskEntry overdue =
+          oldestQueue.pollOverdue(levels.getFirstQueue().isShedding(nowNanos), nowNanos);
       CostQueue cheapestQueue = levels.findCheapestQueue();
       if (overdue != null) {
-        overdue.rejectAsBusy("the node has more searches of this cost than it can serve");
+        overdue.rejectAsBusy(LEVEL_OVERLOAD_REASON);
       } else if (cheapestCreditNanos <= 0) {
         cheapestCreditNanos +=
             CHEAPEST_LEVEL_WEIGHT * runTask(oldestQueue.pollFirst(), oldestQueue, nowNanos);
@@ -216,9 +223,9 @@ final class SearchWorkers implements AutoCloseable {
     }
 
     private boolean isCongested(CostQueue oldestQueue, long nowNanos) {
-      TaskEntry oldest = oldestQueue.peekFirst();
       return oldestQueue.isShedding(nowNanos)
-          || (oldest != null && nowNanos - oldest.getRankNanos() > CONGESTED_WAIT_NANOS);
+          || levels.estimateExcessWorkNanos() > workerCount * MAX_COSTLY_WORK_NANOS
+          || oldestQueue.findLateTask(nowNanos) != null;
     }
 
     private void runUrgentTask(TaskEntry entry, long startNanos) {
@@ -234,7 +241,7 @@ final class SearchWorkers implements AutoCloseable {
       if (entry == null) {
         return 0;
       }
-      CostQueue currentQueue = levels.getQueue(entry.getShapeCost());
+      CostQueue currentQueue = levels.getQueue(entry);
       if (currentQueue.equals(queue) || startNanos - entry.getRankNanos() < CONGESTED_WAIT_NANOS) {
         if (!entry.hasStarted()) {
           queue.recordStart(entry, startNanos);
@@ -251,10 +258,7 @@ final class SearchWorkers implements AutoCloseable {
       runningCost = cost;
       entry.runSlice(startNanos, SLICE_NANOS);
       runningCost = null;
-      boolean isLastSlice = entry.hasSucceeded() || entry.getCpuNanos() >= MAX_SIMPLE_CPU_NANOS;
-      if (isLastSlice && !entry.isFollowUp() && entry.isFullyMeasured()) {
-        levels.addSample(cost, Math.min(entry.getCpuNanos(), MAX_SIMPLE_CPU_NANOS), startNanos);
-      }
+      sampleFinalCost(entry, cost, startNanos);
 
       dispatchTask(entry);
       long elapsedNanos = Math.min(clock.getMonotonicNanos() - startNanos, MAX_STEP_NANOS);
@@ -263,19 +267,53 @@ final class SearchWorkers implements AutoCloseable {
       return elapsedNanos;
     }
 
+    private void sampleFinalCost(TaskEntry entry, ShapeCost cost, long nowNanos) {
+      if (entry.hasSucceeded() || entry.getCpuNanos() >= MAX_SIMPLE_CPU_NANOS) {
+        sampleCost(entry, cost, nowNanos);
+      }
+    }
+
+    private void sampleCost(TaskEntry entry, ShapeCost cost, long nowNanos) {
+      if (!entry.isFollowUp() && !entry.isOutlier() && entry.isFullyMeasured()) {
+        long sampleNanos = Math.min(entry.getCpuNanos(), MAX_SIMPLE_CPU_NANOS);
+        if (entry.hasShapeCost() && cost.isReliable()) {
+          // The full cost of a few tasks would move the shape's cheap ones to a costly level.
+          sampleNanos = Math.min(sampleNanos, Math.max(SLICE_NANOS, cost.getOutlierNanos()));
+        }
+        levels.addSample(cost, sampleNanos, nowNanos);
+      }
+    }
+
     private void dispatchTask(TaskEntry entry) {
       if (entry.hasEnded()) {
         coldCode.recordEndedTask();
+        if (!entry.hasShapeCost()) {
+          sampleFinalCost(entry, levels.getCost(entry.getShape()), clock.getMonotonicNanos());
+        }
         entry.deliverOutcome();
       } else if (entry.isSuspended()) {
         entry.resumeAfterEvent(SearchWorkers.this::enqueueTask);
       } else if (entry.isExpensive() || entry.getCpuNanos() >= MAX_SIMPLE_CPU_NANOS) {
         demotedTaskConsumer.accept(entry);
       } else {
-        levels.getQueue(entry.getShapeCost()).addTask(entry);
-        if (getQueuedCount() > 1) {
-          pool.wakeWorker(index);
+        requeueTask(entry, clock.getMonotonicNanos());
+      }
+    }
+
+    private void requeueTask(TaskEntry entry, long nowNanos) {
+      if (levels.isNewOutlier(entry, nowNanos)) {
+
+        sampleCost(entry, entry.getShapeCost(), nowNanos);
+        entry.markOutlier();
+        TaskEntry late = levels.getOutlierQueue().findLateTask(nowNanos);
+        if (late != null && !late.getSearchKey().equals(entry.getSearchKey())) {
+          entry.rejectAsBusy(LEVEL_OVERLOAD_REASON);
+          return;
         }
+      }
+      levels.getQueue(entry).addTask(entry);
+      if (getQueuedCount() > 1) {
+        pool.wakeWorker(index);
       }
     }
   }

@@ -17,6 +17,8 @@ final class ShapeCost {
   private static final int MIN_WINDOW_SIZE = 4;
   private static final long MAX_SAMPLE_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final int OUTLIER_MULTIPLE_OF_MEAN = 4;
+
   private volatile long meanNanos;
   private volatile int sampleCount;
   private volatile long lastSampleNanos;
@@ -38,11 +40,20 @@ final class ShapeCost {
     return sampleCount > 0;
   }
 
+  boolean isReliable() {
+    return sampleCount >= MIN_WINDOW_SIZE;
+  }
+
   long getMeanNanos() {
     return meanNanos;
   }
 
+  /** Returns the CPU time from which a task is untypical of the shape. */
+  long getOutlierNanos() {
+    return OUTLIER_MULTIPLE_OF_MEAN * meanNanos;
+  }
+
   boolean needsSample(long nowNanos) {
-    return sampleCount < MIN_WINDOW_SIZE || nowNanos - lastSampleNanos > MAX_SAMPLE_AGE_NANOS;
+    return !isReliable() || nowNanos - lastSampleNanos > MAX_SAMPLE_AGE_NANOS;
   }
 }

@@ -39,6 +39,9 @@ final class TaskEntry implements TimeSlice {
   /** A task that has used less CPU time cannot have allocated much. */
   private static final long MIN_HEAP_CHECK_CPU_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** A task that has used less CPU time keeps its position. */
+  private static final long RANK_UNIT_NANOS = Duration.ofMillis(1).toNanos();
+
   private final SearchTask task;
   private final TaskClock clock;
   private final int affinityKey;
@@ -54,6 +57,7 @@ final class TaskEntry implements TimeSlice {
   private boolean ended;
   private @Nullable CompletableFuture<?> awaitedEvent;
   private boolean isExpensive;
+  private boolean isOutlier;
   private @Nullable Throwable failure;
 
   TaskEntry(
@@ -205,6 +209,15 @@ final class TaskEntry implements TimeSlice {
     return isExpensive;
   }
 
+  /** Records that the task has left the cost level of its shape. */
+  void markOutlier() {
+    isOutlier = true;
+  }
+
+  boolean isOutlier() {
+    return isOutlier;
+  }
+
   /** Returns whether only {@link #deliverOutcome} remains to be called. */
   boolean hasEnded() {
     return ended;
@@ -246,6 +259,11 @@ final class TaskEntry implements TimeSlice {
     return requireNonNull(shapeCost);
   }
 
+  /** Returns false for a task that has only been in the expensive queue. */
+  boolean hasShapeCost() {
+    return shapeCost != null;
+  }
+
   void setShapeCost(ShapeCost cost) {
     shapeCost = cost;
   }
@@ -259,7 +277,7 @@ final class TaskEntry implements TimeSlice {
    * has used. For any thread.
    */
   long getRankNanos() {
-    return submitNanos + cpuNanos;
+    return submitNanos + cpuNanos / RANK_UNIT_NANOS * RANK_UNIT_NANOS;
   }
 
   long getSubmitNanos() {

@@ -22,6 +22,9 @@ final class WorkerPool implements AutoCloseable {
   private static final Duration SEARCH_STEP_CPU_LIMIT = Duration.ofMillis(5);
   private static final Duration LOW_PRIORITY_STEP_CPU_LIMIT = Duration.ofMillis(50);
 
+  /** Waking and parking a worker cost about 10 µs, so a wait this short is left to those awake. */
+  private static final long TOLERATED_WAIT_NANOS = 400_000;
+
   /** What the workers do. */
   interface Work {
     /** Does one bounded step on the worker {@code workerIndex}, if there is anything to do. */
@@ -68,13 +71,15 @@ final class WorkerPool implements AutoCloseable {
 
   /**
    * Called after {@code entry} was queued as one of {@code queuedCount} tasks. Wakes a worker
-   * unless those that are awake have at most {@code toleratedBacklog} tasks each.
+   * unless those that are awake will take them soon, at {@code meanStepNanos} for each.
    */
-  void signalTask(TaskEntry entry, int queuedCount, long toleratedBacklog) {
-    int homeIndex = Math.floorMod(entry.getAffinityKey(), workers.length);
-    monitor.wakeIfStepIsLong(workers[homeIndex].thread, entry.getSubmitNanos());
-    if (queuedCount > toleratedBacklog * awakeCount.get()) {
-      wakeWorker(homeIndex);
+  void signalTask(TaskEntry entry, int queuedCount, long meanStepNanos) {
+    monitor.wakeIfIdle();
+    int currentAwakeCount = awakeCount.get();
+    long toleratedBacklog = TOLERATED_WAIT_NANOS / Math.max(1, meanStepNanos);
+    if (queuedCount > toleratedBacklog * currentAwakeCount
+        || (currentAwakeCount < workers.length && !hasWorkerInShortStep(entry.getSubmitNanos()))) {
+      wakeWorker(Math.floorMod(entry.getAffinityKey(), workers.length));
     }
   }
 
@@ -108,6 +113,16 @@ final class WorkerPool implements AutoCloseable {
     }
   }
 
+  private boolean hasWorkerInShortStep(long nowNanos) {
+    for (Worker worker : workers) {
+      if (worker.state.get() == State.RUNNING
+          && worker.thread.getStepAgeNanos(nowNanos) < TOLERATED_WAIT_NANOS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Worker getWorker(int wrappingIndex) {
     return workers[wrappingIndex < workers.length ? wrappingIndex : wrappingIndex - workers.length];
   }
@@ -134,6 +149,13 @@ final class WorkerPool implements AutoCloseable {
       WorkerThread replacement = new WorkerThread(thread.getName(), priority, this::runSteps);
       thread = replacement;
       replacement.start();
+    }
+
+    @Override
+    public void wakeSibling() {
+      if (work.isAvailable(index)) {
+        wakeWorker(index);
+      }
     }
 
     boolean tryActivate(State expectedState) {

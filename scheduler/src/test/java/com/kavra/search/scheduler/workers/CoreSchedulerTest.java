@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -41,10 +42,53 @@ class CoreSchedulerTest {
     try (CoreScheduler scheduler = startScheduler(2, mode)) {
       for (int i = 0; i < 4_000; i++) {
         FakeTask task = FakeTask.createInstant();
+        // A repeated shape would leave the expensive queue once it is measured.
+        task.shape = i % 2 * i;
         scheduler.submit(task, SearchClass.values()[i % 2], i / 2);
         task.outcome.join();
         assertThat(task.completionPriority).isEqualTo(KernelPriority.SEARCH);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, SEARCH", "25, BATCH"})
+  void measuredCostOverridesTheEstimateThatASearchIsExpensive(
+      int cpuMillis, KernelPriority expectedPriority) {
+    try (CoreScheduler scheduler = startScheduler(1, ExpensiveWorkMode.LOW_PRIORITY_POOL)) {
+      List<KernelPriority> priorities = new CopyOnWriteArrayList<>();
+      for (int i = 0; i < 8; i++) {
+        FakeTask step = FakeTask.createSingleStep(Duration.ofMillis(cpuMillis));
+        FakeTask task =
+            new FakeTask(
+                slice -> priorities.add(KernelPriority.getCurrent()) && step.runSlice(slice));
+        scheduler.submit(task, SearchClass.EXPENSIVE, 0);
+        task.outcome.join();
+      }
+
+      assertThat(priorities).startsWith(KernelPriority.BATCH).endsWith(expectedPriority);
+    }
+  }
+
+  @Test
+  void idleWorkerTakesATaskThatIsQueuedBehindABlockedStep() {
+    try (CoreScheduler scheduler = startScheduler(2, ExpensiveWorkMode.COOPERATIVE)) {
+      for (int i = 0; i < 2000; i++) {
+        FakeTask task = FakeTask.createInstant();
+        scheduler.submit(task, SearchClass.SIMPLE, 0);
+        task.outcome.join();
+      }
+      FakeTask next = FakeTask.createInstant();
+      FakeTask blocked =
+          new FakeTask(
+              _ -> {
+                scheduler.submit(next, SearchClass.SIMPLE, 0);
+                return next.outcome.join().isAlive();
+              });
+
+      scheduler.submit(blocked, SearchClass.SIMPLE, 0);
+
+      assertThat(blocked.outcome).succeedsWithin(TIMEOUT);
     }
   }
 

@@ -29,9 +29,9 @@ final class PolicyComparison {
             }
           });
     }
-    List<Traffic> light = createShapes(0, 4, 0.2, 0.5);
+    List<Traffic> light = createShapes(1, 4, 0.2, 0.5);
     for (double load : new double[] {3, 10}) {
-      List<Traffic> mix = createShapes(0, 4, 0.2, load);
+      List<Traffic> mix = createShapes(1, 4, 0.2, load);
       printResult(
           "light at load " + load,
           2,

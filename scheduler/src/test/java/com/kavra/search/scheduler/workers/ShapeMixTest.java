@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Generated mixes of light and costly shapes on the search workers, in simulated time (P4). */
 final class ShapeMixTest {
@@ -259,7 +258,7 @@ final class ShapeMixTest {
   /** Like the main job, each shape is mostly short, and has a tail of several slices. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
-  void ordinaryTrafficWithPausesIsNeitherDelayedFurtherNorRefused(int seed) {
+  void ordinaryTrafficWithPausesIsNeitherDeferredNorRefused(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     int shapeCount = random.nextInt(8, 60);
     List<Traffic> ordinary = new ArrayList<>();
@@ -276,6 +275,7 @@ final class ShapeMixTest {
       }
 
       assertThat(workers.countRefusals(ordinary)).isZero();
+      assertThat(workers.getDeferredCount()).isZero();
       assertThat(workers.computeP99Millis(ordinary))
           .as("at most the longest pause")
           .isLessThan(100);
@@ -384,9 +384,6 @@ final class ShapeMixTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the searches of one shape share a queue",
-      withExceptions = AssertionError.class)
   void lightSearchesAreNotRefusedBesideAFloodOfTheirOwnShape() {
     Traffic flood =
         new Traffic(

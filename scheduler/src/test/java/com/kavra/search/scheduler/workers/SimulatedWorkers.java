@@ -161,6 +161,11 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     return workers.getQueuedCount();
   }
 
+  /** Returns the number of tasks that a cheaper one has overtaken. */
+  long getDeferredCount() {
+    return metrics.deferredTasks().sum();
+  }
+
   int getMaxQueuedCount() {
     return maxQueuedCount;
   }

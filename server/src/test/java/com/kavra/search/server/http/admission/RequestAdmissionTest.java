@@ -1,13 +1,17 @@
 package com.kavra.search.server.http.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.scheduler.ExpensiveWorkMode;
 import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.SchedulerConfig;
 import com.kavra.search.scheduler.memory.MemoryBudget;
+import com.kavra.search.scheduler.workers.CoreScheduler;
 import com.kavra.search.server.http.AccessPolicy;
 import com.kavra.search.server.http.HttpServerConfig;
 import com.kavra.search.server.http.InlineScheduler;
@@ -80,6 +84,28 @@ class RequestAdmissionTest {
     eventLoopLoad = new EventLoopLoad(scheduler, nowNanos);
 
     assertThat(countRefusedRequests(1000, SECOND / 10)).isZero();
+  }
+
+  @Test
+  void slowEventLoopOfAColdProcessAdmitsSearches() {
+    RequestHead head = createHead("/listings/_search");
+    try (CoreScheduler scheduler =
+        CoreScheduler.start(new SchedulerConfig(1, ExpensiveWorkMode.COOPERATIVE))) {
+      RequestAdmission admission =
+          new RequestAdmission(scheduler, new WriteExecutors(1), new ResponseCounts());
+      // Ends in a long iteration of an overloaded loop, at the present time.
+      nowNanos = System.nanoTime() - 3 * SECOND;
+      EventLoopLoad warmLoad = new EventLoopLoad(IDLE_SCHEDULER, nowNanos);
+      EventLoopLoad coldLoad = new EventLoopLoad(scheduler, nowNanos);
+      boolean isWarmLoopOverloaded = false;
+      for (; nowNanos - System.nanoTime() < 0; nowNanos += SECOND / 100) {
+        isWarmLoopOverloaded = warmLoad.recordRequest(nowNanos);
+        assertThat(coldLoad.recordRequest(nowNanos)).isFalse();
+      }
+
+      assertThatNoException().isThrownBy(() -> admission.checkRequest(head, coldLoad));
+      assertThat(isWarmLoopOverloaded).isTrue();
+    }
   }
 
   private static RequestHead createHead(String uri) {
