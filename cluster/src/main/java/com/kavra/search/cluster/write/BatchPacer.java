@@ -6,6 +6,8 @@ import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
@@ -23,8 +25,11 @@ final class BatchPacer {
    */
   static final int MIN_BATCH_BYTES = 120 << 10;
 
+  /** One document cannot be divided into chunks, and usually has a user who waits for it. */
+  static final int MIN_BATCH_DOCUMENT_BYTES = 1 << 20;
+
   /** With more requests, finishing each in time would leave nothing to pace. */
-  static final int MAX_REQUEST_COUNT = 16;
+  private static final int MAX_REQUEST_COUNT = 16;
 
   /** Below the 10 s after which the Python client times out. */
   private static final long MAX_PACING_NANOS = Duration.ofSeconds(8).toNanos();
@@ -33,6 +38,9 @@ final class BatchPacer {
   private static final double CHUNK_SECONDS = 0.02;
 
   private static final int MIN_CHUNK_BYTES = 16 << 10;
+
+  /** A chunk that takes this long waits for an unavailable shard, not for capacity. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
 
   /** Bounds the pause after one large document. */
   private static final double MAX_PAUSE_SECONDS = 0.25;
@@ -53,6 +61,7 @@ final class BatchPacer {
   private final Supplier<SearchLoad> searchLoad;
   private final BatchRate rate;
   private final Queue<Request> requests = new ArrayDeque<>();
+  private final AtomicInteger stalledCount = new AtomicInteger();
   private long nextChunkNanos;
   private long lastLatencyNanos;
   private boolean isSendScheduled;
@@ -72,6 +81,25 @@ final class BatchPacer {
   void addRequest(Request request) {
     requests.add(request);
     sendDueChunks();
+  }
+
+  /** Counts a request as stalled from {@link #STALL_TIMEOUT} until {@code chunkEnd} completes. */
+  void watchChunk(CompletableFuture<Void> chunkEnd) {
+    executor.schedule(
+        STALL_TIMEOUT,
+        () -> {
+          if (!chunkEnd.isDone()) {
+            stalledCount.incrementAndGet();
+            var _ = chunkEnd.thenRun(stalledCount::decrementAndGet);
+          }
+        });
+  }
+
+  /** Returns how many requests may be pending. Stalled ones do not count. For any thread. */
+  int getMaxRequestCount() {
+    return searchLoad.get() == SearchLoad.IDLE
+        ? Integer.MAX_VALUE
+        : MAX_REQUEST_COUNT + stalledCount.get();
   }
 
   /** Records that all shards have answered a chunk that was sent at {@code startNanos}. */

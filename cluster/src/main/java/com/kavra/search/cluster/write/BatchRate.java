@@ -56,6 +56,7 @@ final class BatchRate {
             getBytesPerSecond(nowNanos) * (isCongested ? DECREASE_FACTOR : INCREASE_FACTOR),
             MIN_BYTES_PER_SECOND,
             MAX_BYTES_PER_SECOND);
+
     intervalStartNanos = nowNanos;
     wereSearchesCongested = false;
     intervalMinLatencyNanos = Long.MAX_VALUE;

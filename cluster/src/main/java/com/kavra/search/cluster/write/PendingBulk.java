@@ -63,6 +63,7 @@ final class PendingBulk {
 
   private boolean isPaced;
   private long chunkStartNanos;
+  private @Nullable CompletableFuture<Void> pacedChunkEnd;
   private int partialChangeCount;
   private long orderingDeadlineNanos;
   private @Nullable CompletableFuture<Void> progress;
@@ -193,6 +194,10 @@ final class PendingBulk {
       }
       unsentBytes -= chunkBytes;
       chunkStartNanos = context.executor().getMonotonicNanos();
+      if (isPaced) {
+        pacedChunkEnd = new CompletableFuture<>();
+        context.pacer().watchChunk(pacedChunkEnd);
+      }
       groups.forEach(group -> context.groupConsumer().accept(new WriteGroup(this, group)));
     }
     return chunkBytes;
@@ -207,7 +212,8 @@ final class PendingBulk {
     if (count == 0 || unfinishedCount > 0) {
       return;
     }
-    if (isPaced) {
+    if (pacedChunkEnd != null) {
+      pacedChunkEnd.complete(null);
       context.pacer().recordChunkEnd(chunkStartNanos);
     }
     if (getRemainingWrites().isEmpty()) {
@@ -305,6 +311,9 @@ final class PendingBulk {
   }
 
   private void completeResult() {
+    if (pacedChunkEnd != null) {
+      pacedChunkEnd.complete(null);
+    }
     List<WriteOutcome> outcomes = new ArrayList<>(writes.size());
     for (PendingWrite write : writes) {
       outcomes.add(requireNonNull(write.outcome));

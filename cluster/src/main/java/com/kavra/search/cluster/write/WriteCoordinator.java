@@ -95,12 +95,6 @@ public final class WriteCoordinator {
     long nowNanos = executor.getMonotonicNanos();
     ordinaryQueue =
         new AdmissionQueue(new WriteAdmission(settings.maxPendingBytes(), nowNanos), executor);
-    IntSupplier maxBatchCount =
-        () ->
-            searchLoad.get() == SearchLoad.IDLE ? Integer.MAX_VALUE : BatchPacer.MAX_REQUEST_COUNT;
-    batchQueue =
-        new AdmissionQueue(
-            new WriteAdmission(settings.maxPendingBytes(), maxBatchCount, nowNanos), executor);
 
     validator = new WriteValidator(new DocumentIdGenerator(random));
     Function<SerialExecutor, Pipeline> pipelineFactory =
@@ -120,6 +114,10 @@ public final class WriteCoordinator {
           return new Pipeline(bulkContext, new BulkRequestQueue(owner, settings.batchDelay()));
         };
     ordinaryPipeline = pipelineFactory.apply(executor);
+    IntSupplier maxBatchCount = ordinaryPipeline.bulkContext().pacer()::getMaxRequestCount;
+    batchQueue =
+        new AdmissionQueue(
+            new WriteAdmission(settings.maxPendingBytes(), maxBatchCount, nowNanos), executor);
     slowPipeline = Suppliers.memoize(() -> pipelineFactory.apply(slowWriteExecutor));
   }
 
@@ -148,7 +146,9 @@ public final class WriteCoordinator {
       maxWriteBytes = Math.max(maxWriteBytes, writeBytes);
     }
     long startNanos = executor.getMonotonicNanos();
-    boolean isBatch = isBatchWork || sizeBytes >= BatchPacer.MIN_BATCH_BYTES;
+    int minBatchBytes =
+        requests.size() == 1 ? BatchPacer.MIN_BATCH_DOCUMENT_BYTES : BatchPacer.MIN_BATCH_BYTES;
+    boolean isBatch = isBatchWork || sizeBytes >= minBatchBytes;
     AdmissionQueue admissionQueue = isBatch ? batchQueue : ordinaryQueue;
     WriteAdmission admission = admissionQueue.getAdmission();
     CompletableFuture<Void> admitted =

@@ -92,7 +92,7 @@ final class OverrunMonitor implements AutoCloseable {
     observations.add(new Observation(worker, cpuLimit.toNanos()));
   }
 
-  /** Called after a task was queued. */
+  /** Called after a task was queued that may wait for a step. */
   void wakeIfIdle() {
     if (isWakeable.get() && isWakeable.getAndSet(false)) {
       LockSupport.unpark(thread);
@@ -118,7 +118,7 @@ final class OverrunMonitor implements AutoCloseable {
       boolean isIdle = detachedThreads.isEmpty();
       for (Observation observation : observations) {
         sleepNanos = Math.min(sleepNanos, observation.checkWorker());
-        isIdle &= observation.worker.getThread().isIdleSince(nowNanos - IDLE_PERIOD_NANOS);
+        isIdle &= observation.worker.getThread().isIdleSince(nowNanos - LONG_STEP_NANOS);
       }
       if (isIdle) {
         isWakeable.set(true);

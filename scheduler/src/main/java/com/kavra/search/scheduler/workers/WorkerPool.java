@@ -74,8 +74,10 @@ final class WorkerPool implements AutoCloseable {
    * unless those that are awake will take them soon, at {@code meanStepNanos} for each.
    */
   void signalTask(TaskEntry entry, int queuedCount, long meanStepNanos) {
-    monitor.wakeIfIdle();
     int currentAwakeCount = awakeCount.get();
+    if (currentAwakeCount > 0) {
+      monitor.wakeIfIdle();
+    }
     long toleratedBacklog = TOLERATED_WAIT_NANOS / Math.max(1, meanStepNanos);
     if (queuedCount > toleratedBacklog * currentAwakeCount
         || (currentAwakeCount < workers.length && !hasWorkerInShortStep(entry.getSubmitNanos()))) {

@@ -48,7 +48,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The items of one bulk request for one id apply in request order while names and owners change.
@@ -221,9 +220,6 @@ final class BulkOrderScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "all indices share the limit of paced requests",
-      withExceptions = AssertionError.class)
   void pacedRequestOvertakesManyThatWaitForAnotherIndex() {
     assertThat(writeBatchBesideStalledOnes(16)).containsOnly(200);
   }

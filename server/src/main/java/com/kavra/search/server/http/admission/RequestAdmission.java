@@ -45,8 +45,8 @@ public final class RequestAdmission {
     boolean isRefused =
         switch (route.role()) {
           case WRITE ->
-              writeExecutors.getExecutor(head.bodyLength()).isOverloaded(nowNanos)
-                  || (!WriteExecutors.isBatch(head.bodyLength())
+              writeExecutors.getExecutor(head, head.bodyLength()).isOverloaded(nowNanos)
+                  || (!WriteExecutors.isBatch(head, head.bodyLength())
                       && writeShedder.shouldReject(
                           head.bodyLength(),
                           isLoopOverloaded || isSheddingReads(nowNanos),

@@ -1,14 +1,17 @@
 package com.kavra.search.server.http.admission;
 
 import com.kavra.search.scheduler.KernelPriority;
+import com.kavra.search.server.http.RequestHead;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 
 /** The threads that parse and render writes outside the event loops, by class. Thread-safe. */
 public final class WriteExecutors implements AutoCloseable {
-  /** The coordinator paces every request with a body of this length. */
-  private static final int MIN_BATCH_BODY_BYTES = 128 << 10;
+  /** The coordinator paces every bulk request with a body of this length. */
+  private static final int MIN_BATCH_BULK_BYTES = 128 << 10;
+
+  private static final int MIN_BATCH_DOCUMENT_BYTES = 1 << 20;
 
   private final LargeWriteExecutor ordinaryExecutor;
   private final LargeWriteExecutor batchExecutor;
@@ -23,13 +26,14 @@ public final class WriteExecutors implements AutoCloseable {
             threadCount, KernelPriority.BACKGROUND.createThreadFactory("http-batch-"));
   }
 
-  static boolean isBatch(long bodyLength) {
-    return bodyLength >= MIN_BATCH_BODY_BYTES;
+  static boolean isBatch(RequestHead head, long bodyLength) {
+    boolean isBulk = head.endpoint().template().contains("_bulk");
+    return bodyLength >= (isBulk ? MIN_BATCH_BULK_BYTES : MIN_BATCH_DOCUMENT_BYTES);
   }
 
   /** Returns the executor for a request whose body has {@code bodyLength}. */
-  public LargeWriteExecutor getExecutor(long bodyLength) {
-    return isBatch(bodyLength) ? batchExecutor : ordinaryExecutor;
+  public LargeWriteExecutor getExecutor(RequestHead head, long bodyLength) {
+    return isBatch(head, bodyLength) ? batchExecutor : ordinaryExecutor;
   }
 
   /** Returns the executor that validates writes under a costly mapping. It may throw a 429. */

@@ -236,7 +236,7 @@ final class Exchange {
     return isReadOnly()
         ? createOffloader().submitStep(step)
         : CompletableFuture.supplyAsync(
-            step, server.writeExecutors().getExecutor(body.getLength()));
+            step, server.writeExecutors().getExecutor(head, body.getLength()));
   }
 
   private ReadOffloader createOffloader() {
