@@ -77,7 +77,7 @@ request was still unsent at that deadline; a chunk now covers at least a round t
 
 ## Real processes
 
-Three clusters ran side by side on one 32-core virtual machine, in two rounds with the builds swapped. [The docs](../docs/internals/scheduling.md#measured) have the command. The peak of 11,000 is from
+Three clusters ran side by side on one 32-core virtual machine, in two rounds with the builds swapped. [The docs](../docs/reference/performance.md#batch-writes-and-overload) have the command. The peak of 11,000 is from
 earlier runs of 0.3.0. "Before" has the rules of 0.3.0. All changes were measured together; the first three rows are mostly the pacer's, and the sale has no batch write.
 
 | Phase | Failed searches, %: before | After | Failed writes, %: before | Worst search p99, ms: before | After | Batch items a second: before | After |
@@ -100,11 +100,67 @@ No ordinary write failed afterwards. Three runs lack the last row, because our t
 Admitting and running 46,000 empty tasks a second on 4 workers took 3.8, 4.0 and 4.0 µs of CPU each before, and 3.8, 4.2 and 3.9 after, on shared cores.
 That leaves out the hash of the body, which every sub-request now needs.
 
+## A flood of sloppy phrases
+
+Three nodes of 2 cores served simple searches beside phrases of 20 terms over 800 texts of 2,000 tokens. We suspected the I/O threads, but the profile showed little there.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A phrase's step was bounded by documents | 156 steps of one node lost their workers in 7 s | A step ends after 16,384 positions |
+| The write buffer's positions were decoded into an array that grew by an eighth | A quarter of the workers' samples; 0.8 s of collections in 7 s | Decoding in place; about 0.1 s. Sizing the array once did as well. |
+| A suspended step ran until the monitor's next check, so 96 could ask for several cores | The code | It runs for 0.1 ms between sleeps |
+| An idle worker was not woken for a few tasks behind a long step, and the monitor could sleep for 100 ms | The code | Both are woken |
+
+The changes were measured together, in alternating runs of 7 s. The clients shared one core.
+
+| Simple p99, ms | Before | After |
+|---|---|---|
+| 150 clients with a cheap phrase, whose code is not compiled yet | 232, 135, 347 | 76, 92, 35 |
+| 20 clients with the costly phrase | 75, 158, 69 | 15, 20, 43 |
+| 150 such clients | 443, 413, 618 | 71, 64, 58 |
+| Its p50 | 64, 60, 108 | 6, 5, 6 |
+
+## Congestion and outliers
+
+A wait of 20 ms had switched to cheapest-first, so every pause reordered ordinary traffic, and a burst of costly tasks was noticed late. The signal is now the work
+in the costly levels. In `PolicyComparison` the sale's p99 fell from 28 to 15 ms, and the large shard's at load 1.2 from 36 to 29. Counting each level at its lower bound still reordered 7 tasks after a pause in one of 16 seeds;
+counting the excess over the first level reorders none. We first took 10% of refusals in that comparison for a regression, but its light traffic had come to use the shape number of unique shapes.
+
+A flood with the shape of cheap searches now moves to a queue of outliers. Two attempts still refused 5,068 and 4,515 cheap searches in simulation. The flood's full costs raised the shape's mean, so
+samples are now capped at four times that mean. And every outlier was sampled, but only one in 16 of the other tasks.
+
+## Searches that only look expensive
+
+Near saturation the storefront's p99 was 2 s, which is the longest wait for an expensive search's permit. The expensive queue held tasks although none was demoted, so the estimate had put them there, probably
+completions of a short prefix. Its threads sleep while simple searches queue, which left cores idle. A shape's measured mean now overrides the estimate.
+One pair of simultaneous runs, with all changes above, three nodes of 2 cores and 1M listings:
+
+| Offered a second | p99, ms: before | After | Busy cores: before | After |
+|---|---|---|---|---|
+| 1,400 | 30 | 29 | 3.4 | 3.2 |
+| 1,800 | 2,015 | 38 | 5.3 | 4.3 |
+| 2,200 | 1,802 | 479 | 5.3 | 5.6 |
+| 2,600 | 2,048 | 465 | 5.4 | 5.9 |
+
+## Faster pacing, and a second event loop
+
+In a trace of a re-import, every decrease of the rate came from the searches' waits, and none from the chunks' latency. With a warm-up of 90 s in place of 45, the unchanged rule imported 5,323 listings a second.
+The earlier 1,200 probably came from nodes that were still compiling. One run each:
+
+| Items a second / worst search p99, ms | Re-import | Repricing | Write flood |
+|---|---|---|---|
+| **Waits of 8 ms; 5% more in each interval** | 5,323 / 18 | 9,929 / 16 | 41,838 / 31 |
+| Waits of 17 ms in two intervals in a row; 10% more | 15,342 / 39 | 88,039 / 110 | 81,486 / 237 |
+
+At ten times its peak, one node's event loop took half of its 2 cores, 61% of that in system calls. Writes took a fifth, and searches 18%. A second loop lowered the p99 from 342 to 131 ms,
+but also the answered share of the peak, from 0.48 to 0.44, and from 1.05 to 0.92 at three times. We kept one.
+
 ## Open
 
-- **The re-import gets too little.** It ran near the rate that its deadlines force, with 4.7 of 6 cores busy. On one node of 3 cores at 2,400 searches a second it got 18,775 items a second, and repricing 80,233.
-  A threshold of 17 ms in `SearchLoadSampler` is the first thing to try.
-- The sale refuses almost nothing, but its bursts exceed the peak and queue. The likely reason that they are not shed is the warm-up's tolerance, since facets were new to those processes.
-- The event loop refuses reads before their cost is known, and limits the node at ten times its peak.
-- A flood of small write requests counts as ordinary writes. A coordinator that holds no searched replica does not pace.
+- Beside 150 clients with sloppy phrases, simple p99 still misses 50 ms. Copying a frequent term's entries from the write buffer remains one step, with a quarter of the workers' samples.
+  Caching them for a chunk is untried.
+- The re-import leaves 1.2 of 6 cores idle. A rule between the two above may hold.
+- The sale's bursts saturate the cores (5.3 to 5.6 of 6 on average) and queue. The likely reason that they are not shed is the warm-up's tolerance, since facets were new to those processes.
+- At ten times the peak, three nodes answer 0.96 of it, but with a p99 of 2.1 s. We did not trace where those searches wait.
+- `WriteShedder` remains: nothing else keeps a flood of small writes from starving searches. A coordinator that holds no searched replica does not pace.
 - The served rate of a large node beyond saturation, and scans on a large shard, were not measured again.

@@ -17,7 +17,7 @@
 | Nine long steps of one search evicted the oldest. | They must belong to more than one search. |
 
 The demoted queue does not simply count searches: 64 searches of 100 tasks each could fill the memory budget, and so get simple searches refused.
-The bounds on threads and on simple and deferred tasks still apply within one search ([scheduling.md](../docs/internals/scheduling.md#overload)).
+The bounds on threads and on simple and deferred tasks still apply within one search ([the docs](../docs/internals/admission.md#overload)).
 
 **Cost.** A sub-request is 8 bytes longer, and updates one more hash table twice. That was not measured. No stored format changes.
 

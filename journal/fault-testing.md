@@ -238,7 +238,7 @@ An independent checker (a model) recorded histories of real processes, with its 
 | Find | Evidence | State |
 |---|---|---|
 | A shard with two intact voters stays without a leader | One node lost its disk, and was rolled back 15 s later. Both intact logs ended in a configuration of four voters, with both ids of that node, because a voter change adds before it removes. In simulation a second loss does this in 4 of the change's last 60 ms, and not after it. | [Fixed](node-health.md#a-second-disk-loss-during-a-repair) |
-| Phrases that look cheap delay simple searches (P4) | Three nodes of 2 cores; phrases of 20 terms with a slop, on 800 documents of 2,000 tokens. Simple p99 on another index was 10 ms alone, 59 and 79 ms beside 20 clients, and 397, 399 and 652 ms beside 150, with p50 at 61 to 96 ms. With a cheap phrase from those 150, p50 was 4 and 5 ms, and p99 189 and 23 ms. Release 0.3.0 gave 339 and 344 ms. No simple search failed; four phrases got 503 in place of 429. The cause was not found. | Open |
+| Phrases that look cheap delay simple searches (P4) | Three nodes of 2 cores; phrases of 20 terms with a slop, on 800 documents of 2,000 tokens. Simple p99 on another index was 10 ms alone, 59 and 79 ms beside 20 clients, and 397, 399 and 652 ms beside 150, with p50 at 61 to 96 ms. With a cheap phrase from those 150, p50 was 4 and 5 ms, and p99 189 and 23 ms. Release 0.3.0 gave 339 and 344 ms. No simple search failed; four phrases got 503 in place of 429. | [Reduced to 58 to 71 ms](admission.md#a-flood-of-sloppy-phrases) |
 | A joining node answered a point in time with 400 | Its empty map has feature version 3. | Fixed in a2f83360 |
 | With the serial collector, an empty node refused large bulks | `MaxNewSize=2g` left a 384 MB heap an old generation of 64 KB. | Fixed in c58813d5 |
 

@@ -1,6 +1,6 @@
 # Isolation runs of version 0.1.0
 
-These runs of the [scenarios](../docs/internals/scheduling.md#scenarios) are of commit a4a4688 and its predecessors, before
+These runs of the [scenarios](../docs/reference/benchmark.md#isolation-scenarios) are of commit a4a4688 and its predecessors, before
 [request budgets](request-budgets.md) and the present [overload control](overload.md).
 
 One node with one shard and **one copy**, on 4 cores of an AMD EPYC virtual machine with 32 GB, and the load generator on
@@ -113,3 +113,29 @@ Without a flood, three nodes deferred no task of the main job in 6 minutes at up
 At 4,000, which later takes half of its CPU, it refused **half** of those of the first 12 s. Beside 400 histograms a second it accepted 300 keyword searches a second, and refused **half** of 1,000; beside 1,200 it refused **40%** of 100.
 That last case depends on the CPU that the node gets: in four more runs of 12 s it twice refused none, at a p99 of **3 s**, and **86%** and **96%** while builds saturated its cores ([causes](bug-cold-node-sheds-searches.md#still-open)).
 With 1M listings it accepted the main job at 283 and then 566 searches a second, and refused **262** as that tripled over the next 12 s. Raise the traffic of a cluster that has served no search gradually, over about a minute.
+
+## Measured before release 0.3.0
+
+On AMD EPYC virtual machines whose hosts were shared.
+
+**Scans.** Six machines of 4 cores with 3 GB heaps hold 20M listings in two shards of three copies, and a seventh sends 3,000 searches and 6,000 updates a second. Their
+network is a user-space tunnel. Phases of 40 s alternate, from `--variant expensive,main,... --rate 3000 --description-percent 10`. No simple search or write failed.
+
+| Phase | Simple p99, ms | Write p99, ms | Scans answered | Busy cores |
+|---|---|---|---|---|
+| Without scans | 24, 28, 27 | 30, 40, 37 | | 5 |
+| With 2% scans | 32, 29, 30, 32 | 40, 36, 37, 41 | About 80% | 15 |
+
+**Expanding requests.** Three runs of `ExpandingRequestsIT`, in which three nodes with 400 MB heaps and the test share 8 cores. The tests print another
+client's search latency, and do not fail on it.
+
+| Request | The other client's p99, ms | Cause of the miss |
+|---|---|---|
+| 20 `_msearch` requests of 16 searches for 10,000 hits | **64**, under 35, **136** | One full collection, of 86 and 157 ms |
+| A 14 MB text in 30 sub-fields | **51**, and twice under 35 | Collections of up to 28 ms |
+| The other 15 | At most 36 | |
+
+`MultipliedLimitsIT` passes with seed 114 and 40 rounds on 8 cores, and the other client gets no error. Its p99 **missed** 50 ms during 81 of the 600 requests, with up to 605 ms; builds shared those cores for part of the run.
+
+**Accounting.** Beside a build without reservations, polls, overrun detection and HTTP admission, the main job used **3.2%**, **2.6%**, 0.5% and **2.5%** more CPU a search in
+[four comparisons](request-budgets.md#the-cost-of-the-accounting). The goal is 2%, and two equal nodes differ by up to 4%.

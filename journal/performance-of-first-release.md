@@ -134,5 +134,5 @@ data hit for 43%. With `-Dkavra.search.cache_bytes=0` a search takes 256 to 292 
 | Heap at 2M listings | The write buffer and the cache do not shrink with the index. Without them it is 67 to 91 B. |
 | Disk | A load ends with a merge in flight, which needs space for its output. Postings are stored for speed, at 394 B a listing. |
 
-Other pages measure [expensive searches, a write backlog and overload](../docs/internals/scheduling.md),
+Other pages measure [expensive searches, a write backlog and overload](../docs/internals/admission.md),
 [moves](../docs/internals/partitions.md) and [many nodes](capacity-of-first-release.md).

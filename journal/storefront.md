@@ -73,7 +73,7 @@ The rows are in the order of the runs, of 20 s each.
 | | 4,500 | 3,800 | 4.5 / 1,172 | 10.7 | 2.81 | 14,467 with 429 |
 
 OpenSearch held a p99 of 50 ms at no rate, so there is no ratio of sustained rates. The sustained rate of Kavra Search is 6.3 times
-OpenSearch's best rate in overload. Its p99 rises to 569 ms while 2 of 12 cores are idle; the cause was not investigated.
+OpenSearch's best rate in overload. Its p99 rises to 569 ms while 2 of 12 cores are idle; [the likely cause](admission.md#searches-that-only-look-expensive) was fixed later.
 The loads ran at 15,889 and 41,109 listings a second.
 
 Kavra Search passed every check, including the comparison with the naive model, here and on 100,000 listings.

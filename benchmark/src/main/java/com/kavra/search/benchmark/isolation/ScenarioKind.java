@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /**
- * The isolation scenarios of docs/internals/scheduling.md, and the stress scenarios of
+ * The isolation scenarios of docs/reference/benchmark.md, and the stress scenarios of
  * docs/reference/benchmark.md.
  */
 public enum ScenarioKind {
