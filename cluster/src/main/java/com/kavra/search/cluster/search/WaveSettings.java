@@ -4,7 +4,7 @@ package com.kavra.search.cluster.search;
  * When a search asks a few shards first, to get a threshold for the others. None of the limits
  * changes a result. See journal/fan-out.md.
  *
- * @param minShardCount with fewer, the first wave has one shard, whose hits give a poor threshold
+ * @param minShardCount with fewer, too few shards gain from a threshold
  * @param minShardDocumentCount a smaller shard costs less than its messages, and its sources are
  *     likely to be in memory
  * @param minShardCost a threshold saves too little on a cheaper search to pay for its round trip

@@ -24,7 +24,7 @@ enum DeliberateBug {
   USE_A_BARRIER_FROM_BEFORE_THE_SEARCH(
       new Edit(
           "cluster.search.serving.BarrierTracker",
-          "ReadMessages.isIdInRange(passedId, planningId, requestId)",
+          "ReadMessages.isIdInRange(entry.requestId, planningId, requestId)",
           "planningId != requestId")),
   VOTE_FOR_A_SHORTER_LOG(
       new Edit(

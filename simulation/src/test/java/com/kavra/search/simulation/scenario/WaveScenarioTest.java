@@ -35,8 +35,8 @@ final class WaveScenarioTest {
   private SimulatedNode coordinator;
 
   @ParameterizedTest
-  @CsvSource({"V3, 4", "V4, 3"})
-  void takesThreeRoundTripsOnceFinalized(FeatureVersion version, long expectedCount) {
+  @CsvSource({"V3, 3", "V4, 2"})
+  void takesTwoRoundTripsOnceFinalized(FeatureVersion version, long expectedCount) {
     startCluster(version);
 
     long[] counts = LongStream.generate(this::countRoundTrips).limit(40).sorted().toArray();
@@ -57,6 +57,24 @@ final class WaveScenarioTest {
     assertThat(sentTypeNames.count("read.start_barrier"))
         .isPositive()
         .isLessThan(sentTypeNames.count("search.prepared_query") / 10);
+  }
+
+  @Test
+  void busyCoordinatorTakesTwoRoundTrips() {
+    startCluster(FeatureVersion.LATEST);
+    List<Long> counts = new ArrayList<>();
+
+    for (int i = 0; i < 400; i++) {
+      long startNanos = simulator.getNowNanos();
+      var _ =
+          workload
+              .searchPage(coordinator, PAGE_SIZE)
+              .thenRun(
+                  () -> counts.add((simulator.getNowNanos() - startNanos) / ROUND_TRIP.toNanos()));
+      simulator.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(counts.subList(100, 300)).containsOnly(2L);
   }
 
   /** The searches are 5 ms apart, so the fault meets each of their phases. */

@@ -102,7 +102,7 @@ final class FanOut<Q, R> {
 
   void startBarriers() {
     if (preparation != null && !hasStarted) {
-      preparation.startBarriers(dispatcher, pendingSets, operation.affinityKey());
+      preparation.startBarriers(dispatcher, pendingSets, getAffinityKey());
     }
   }
 
@@ -110,6 +110,16 @@ final class FanOut<Q, R> {
     advance();
     hasStarted = true;
     return result;
+  }
+
+  private int getAffinityKey() {
+    return isWide() && !scope.isExpensive()
+        ? ReplicaSelector.COORDINATOR_AFFINITY
+        : operation.affinityKey();
+  }
+
+  private boolean isWide() {
+    return plan.routes().size() >= ReadMessages.MIN_WIDE_READ_SHARD_COUNT;
   }
 
   private void advance() {
@@ -160,8 +170,7 @@ final class FanOut<Q, R> {
               ? null
               : dispatcher
                   .getSelector()
-                  .selectPeer(
-                      pendingSet, operation.affinityKey(), pendingSetsByPeer, map, nowNanos);
+                  .selectPeer(pendingSet, getAffinityKey(), pendingSetsByPeer, map, nowNanos);
       if (peer != null && (!peer.isOverloaded(nowNanos) || tryTolerateQueueing(pendingSet))) {
         if (pendingSetsByPeer.containsKey(peer)
             || hasHostCapacity(peer, pendingSetsByPeer.keySet(), map)) {
@@ -309,6 +318,10 @@ final class FanOut<Q, R> {
   private List<SubRequest> recordResponse(SubRequest request, ReadResponse<R> response) {
     boolean overloaded = response.status() == ReadResponse.Status.OVERLOADED;
     long nowNanos = dispatcher.getNowNanos();
+    if (response.body() != null && !scope.isExpensive()) {
+      long transitNanos = nowNanos - request.getStartNanos() - response.timing().getTotalNanos();
+      dispatcher.getSelector().recordTransit(request.getPeer(), transitNanos, nowNanos);
+    }
     request.getPeer().recordLoad(response.queueDelayNanos(), overloaded, nowNanos);
     request.getPeer().recordServingPercent(response.servingPercent());
     List<PendingPartitions> requestSets = removeRequest(request);
@@ -380,7 +393,7 @@ final class FanOut<Q, R> {
   private boolean tryTolerateQueueing(PendingPartitions pendingSet) {
     if (!pendingSet.toleratesQueueing()
         && pendingSet.getOutstandingRequests().isEmpty()
-        && plan.routes().size() >= ReadMessages.MIN_WIDE_READ_SHARD_COUNT
+        && isWide()
         && dispatcher.getRetryBudget().tryAcquire()) {
       pendingSet.tolerateQueueing();
     }

@@ -32,6 +32,10 @@ final class PeerState {
   /** Reads that do not fit expire with their lease. */
   private static final int MAX_PENDING_RELEASE_COUNT = 1024;
 
+  /** The polling intervals of two nodes can cause this much. */
+  private static final long IGNORED_EXCESS_TRANSIT_NANOS = Duration.ofMillis(1).toNanos();
+
+  private static final int TRANSIT_SAMPLE_COUNT = 4;
   private static final int SHARD_BUCKET_COUNT = 64;
   private static final int UNKNOWN_PERCENT = -1;
 
@@ -43,6 +47,7 @@ final class PeerState {
   private volatile boolean suspected;
   private volatile long nextRecoveryProbeNanos;
   private volatile long reportedDelayNanos;
+  private volatile long excessTransitNanos;
   private volatile long reportExpiryNanos;
   private volatile boolean reportedOverloaded;
   private volatile long overloadExpiryNanos;
@@ -128,6 +133,12 @@ final class PeerState {
     reportedOverloaded = overloaded;
   }
 
+  /** Records by how much a request and its reply were longer in transit than those of all nodes. */
+  void recordExcessTransit(long excessNanos, long nowNanos) {
+    long meanNanos = nowNanos - reportExpiryNanos < 0 ? excessTransitNanos : 0;
+    excessTransitNanos = meanNanos + (excessNanos - meanNanos) / TRANSIT_SAMPLE_COUNT;
+  }
+
   boolean isOverloaded(long nowNanos) {
     // The flag is needed because the caller may have read the clock before the last report.
     return reportedOverloaded && nowNanos - overloadExpiryNanos < 0;
@@ -185,7 +196,8 @@ final class PeerState {
   }
 
   long estimateDelayNanos(long nowNanos) {
-    long knownDelayNanos = nowNanos - reportExpiryNanos < 0 ? reportedDelayNanos : 0;
+    long transitNanos = Math.max(0, excessTransitNanos - IGNORED_EXCESS_TRANSIT_NANOS);
+    long knownDelayNanos = nowNanos - reportExpiryNanos < 0 ? reportedDelayNanos + transitNanos : 0;
     return knownDelayNanos + outstandingCount.get() * DELAY_PER_OUTSTANDING_READ_NANOS;
   }
 

@@ -36,6 +36,7 @@ public final class ReadDispatcher {
   private final FanOutMetrics metrics = new FanOutMetrics();
   private final RepeatBudget retryBudget = new RepeatBudget();
   private final AtomicLong nextRequestId;
+  private final AtomicLong lastPreparationNanos = new AtomicLong();
   private final AtomicInteger activeReadCount = new AtomicInteger();
   private final Map<IndexId, CachedPlan> plans = new ConcurrentHashMap<>();
 
@@ -67,7 +68,7 @@ public final class ReadDispatcher {
     nextRequestId = new AtomicLong(random.nextLong());
     mapSource.addListener(
         map -> {
-          selector.retainNodes(map);
+          selector.recordMap(map);
           plans.clear();
         });
   }
@@ -152,6 +153,11 @@ public final class ReadDispatcher {
 
   Scheduler getScheduler() {
     return scheduler;
+  }
+
+  /** Records that a read was prepared, and returns the time since the previous one. */
+  long recordPreparation(long nowNanos) {
+    return nowNanos - lastPreparationNanos.getAndSet(nowNanos);
   }
 
   Watchdog getWatchdog() {

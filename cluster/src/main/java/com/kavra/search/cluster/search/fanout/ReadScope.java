@@ -132,8 +132,12 @@ public final class ReadScope implements Executor {
     if (plan.pointInTime() == null
         && dispatcher.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
       fanOut.prepare(preparedType);
-      barrierStart.set(
-          new BarrierStart(fanOut, dispatcher.getNowNanos() + BARRIER_START_DELAY_NANOS));
+      long nowNanos = dispatcher.getNowNanos();
+      if (dispatcher.recordPreparation(nowNanos) > 2 * BARRIER_START_DELAY_NANOS) {
+        fanOut.startBarriers(); // No other read is likely to do that in time.
+      } else {
+        barrierStart.set(new BarrierStart(fanOut, nowNanos + BARRIER_START_DELAY_NANOS));
+      }
     }
     return fanOut::start;
   }

@@ -1,8 +1,10 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -21,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  * this node and for the one that the read's affinity key selects. Thread-safe.
  */
 final class ReplicaSelector {
+  /**
+   * The affinity key that selects the same replica for all reads of this node. Their messages then
+   * share packets, and they share barriers. See journal/quarter-size.md.
+   */
+  static final int COORDINATOR_AFFINITY = Integer.MIN_VALUE;
+
+  private static final long COORDINATOR_AFFINITY_BONUS_NANOS = Duration.ofMillis(5).toNanos();
+
   /** The queue delay that is worth enduring to save a round trip and its serialization. */
   private static final long LOCAL_BONUS_NANOS = Duration.ofMillis(4).toNanos();
 
@@ -47,6 +57,7 @@ final class ReplicaSelector {
   private static final int REMOTE_SAMPLE_PERIOD = 256;
 
   private static final int DEFAULT_COPY_COUNT = 3;
+  private static final int MEAN_TRANSIT_SAMPLE_COUNT = 256;
   private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   private final Transport transport;
@@ -55,6 +66,12 @@ final class ReplicaSelector {
   private final Map<NodeId, PeerState> peers = new ConcurrentHashMap<>();
   private final AtomicInteger tieCounter;
   private final AtomicInteger sampleCounter = new AtomicInteger();
+
+  /** The number of nodes with a lower id than this one. */
+  private volatile int localRank;
+
+  /** The mean transit time of all peers. A racing update loses one sample. */
+  private volatile long meanTransitNanos;
 
   ReplicaSelector(Transport transport, SerialExecutor clock, Scheduler scheduler) {
     this.transport = transport;
@@ -79,13 +96,11 @@ final class ReplicaSelector {
     PeerState bestPeer = null;
     long bestCost = Long.MAX_VALUE;
     boolean hasAffinity = affinityKey != ReadOperation.NO_AFFINITY;
-    // Scrambled, so that ties do not fall into step with the number of shards.
-    int offset =
-        HashCommon.mix(
-                hasAffinity
-                    ? HashCommon.murmurHash3(affinityKey + pendingSet.getTarget().shardId().value())
-                    : tieCounter.getAndIncrement())
-            >>> 1;
+    long affinityBonusNanos =
+        affinityKey == COORDINATOR_AFFINITY
+            ? COORDINATOR_AFFINITY_BONUS_NANOS
+            : AFFINITY_BONUS_NANOS;
+    int offset = computeOffset(pendingSet, affinityKey);
     boolean prefersRemote =
         hasAffinity
             && chosenPeers.isEmpty()
@@ -103,7 +118,7 @@ final class ReplicaSelector {
         long cost = estimateCost(peer, map, nowNanos);
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
         cost -= peer == pendingSet.getPreparedPeer() ? PREPARED_BONUS_NANOS : 0;
-        cost -= hasAffinity && i == 0 ? AFFINITY_BONUS_NANOS : 0;
+        cost -= hasAffinity && i == 0 ? affinityBonusNanos : 0;
         cost += prefersRemote && isLocal(peer) ? 2 * LOCAL_BONUS_NANOS : 0;
         cost += index < sparedCount && !isLocal(peer) ? SPARED_VOTER_PENALTY_NANOS : 0;
         if (peer.isReplicaUnavailable(pendingSet.getTarget().shardId(), nowNanos)) {
@@ -129,9 +144,40 @@ final class ReplicaSelector {
     return peer.getNodeId().equals(transport.getLocalNodeId());
   }
 
-  /** Forgets the nodes that have left the cluster. */
-  void retainNodes(ClusterMap map) {
+  /** Forgets the nodes that have left the cluster, and ranks this one among the others. */
+  void recordMap(ClusterMap map) {
     peers.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
+    localRank = countLowerIds(Iterables.transform(map.getNodes(), NodeInfo::id));
+  }
+
+  /** Records how long a sub-request and its reply took outside {@code peer}. */
+  void recordTransit(PeerState peer, long transitNanos, long nowNanos) {
+    if (!isLocal(peer)) {
+      long meanNanos = meanTransitNanos;
+      meanTransitNanos = meanNanos + (transitNanos - meanNanos) / MEAN_TRANSIT_SAMPLE_COUNT;
+      peer.recordExcessTransit(transitNanos - meanNanos, nowNanos);
+    }
+  }
+
+  /** Returns a number whose remainder selects the preferred replica. */
+  private int computeOffset(PendingPartitions pendingSet, int affinityKey) {
+    int shardNumber = pendingSet.getTarget().shardId().value();
+    return switch (affinityKey) {
+      // Consecutive for the nodes without a replica, so that they divide evenly.
+      case COORDINATOR_AFFINITY ->
+          Math.max(0, localRank - countLowerIds(pendingSet.getReplicas())) + shardNumber;
+      // Scrambled, so that ties do not fall into step with the number of shards.
+      case ReadOperation.NO_AFFINITY -> HashCommon.mix(tieCounter.getAndIncrement()) >>> 1;
+      default -> HashCommon.mix(HashCommon.murmurHash3(affinityKey + shardNumber)) >>> 1;
+    };
+  }
+
+  private int countLowerIds(Iterable<NodeId> nodeIds) {
+    int count = 0;
+    for (NodeId nodeId : nodeIds) {
+      count += nodeId.compareTo(transport.getLocalNodeId()) < 0 ? 1 : 0;
+    }
+    return count;
   }
 
   /**

@@ -31,4 +31,8 @@ public record ReadTiming(
                   reader.readSignedVarLong(),
                   reader.readSignedVarLong(),
                   reader.readNullable(input -> new ShardId(input.readVarInt()))));
+
+  public long getTotalNanos() {
+    return barrierNanos + queueNanos + executionNanos;
+  }
 }

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.query;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.WaveSettings;
@@ -17,6 +18,7 @@ import com.kavra.search.engine.search.ShardLimits;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsSelection;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
@@ -130,7 +132,11 @@ final class QueryPhase {
       SearchedIndex index, QueryLimits limits) {
     List<ReadPlan.Route> routes = new ArrayList<>(index.plan().routes());
     Collections.rotate(routes, Arrays.hashCode(context.search().json()));
-    int firstCount = Math.ceilDiv(shardCount, FIRST_WAVE_DIVISOR);
+    // A first wave on this node takes only the round trip of its barrier.
+    NodeId localNode = context.service().getEnvironment().transport().getLocalNodeId();
+    int localIndex = Iterables.indexOf(routes, route -> route.replicas().contains(localNode));
+    Collections.swap(routes, 0, Math.max(0, localIndex));
+    int firstCount = Math.max(1, shardCount / FIRST_WAVE_DIVISOR);
     ReadPlan firstPlan = index.plan().selectRoutes(routes.subList(0, firstCount));
     ReadPlan secondPlan = index.plan().selectRoutes(routes.subList(firstCount, shardCount));
     CompletableFuture<List<NodeResult>> firstWave =

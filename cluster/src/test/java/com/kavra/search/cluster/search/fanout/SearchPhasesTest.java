@@ -118,7 +118,7 @@ class SearchPhasesTest {
     assertThat(searcher.searchedScopes)
         .hasSize(13)
         .filteredOn(scope -> scope.threshold() == null)
-        .hasSize(2);
+        .hasSize(1);
   }
 
   @ParameterizedTest
