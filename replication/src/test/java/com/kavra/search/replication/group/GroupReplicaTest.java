@@ -19,14 +19,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted scenarios on three founders and a spare node. Node 0 leads at first. */
 final class GroupReplicaTest {
@@ -249,26 +247,6 @@ final class GroupReplicaTest {
       simulator.waitFor(follower.getGroup().awaitReadBarrier());
     }
     assertThat(questionCount.get()).isBetween(200, 240);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void busyBarrierOnASlowNetworkDoesNotWaitForAPausedPeer(int pausedIndex) {
-    group.network.setMinDelay(Duration.ofMillis(5));
-    List<Duration> waits = new ArrayList<>();
-    simulator.schedule(Duration.ofMillis(400), group.nodes.get(pausedIndex).process::pause);
-    for (int i = 0; i < 5_000; i++) {
-      long startNanos = simulator.getNowNanos();
-      var _ =
-          follower
-              .getGroup()
-              .awaitReadBarrier()
-              .thenRun(() -> waits.add(Duration.ofNanos(simulator.getNowNanos() - startNanos)));
-      simulator.runFor(Duration.ofNanos(100_000));
-    }
-    simulator.runFor(Duration.ofMillis(100));
-
-    assertThat(Collections.max(waits.subList(3_500, 5_000))).isLessThan(Duration.ofMillis(16));
   }
 
   @Test

@@ -49,18 +49,13 @@ final class BarrierRound {
     return voters;
   }
 
-  /** Returns whether this node is one of the voters. */
-  boolean isVoter() {
-    return voters.current().contains(localNode);
-  }
-
   long getStartNanos() {
     return startNanos;
   }
 
   /** Marks as asked, and returns, just enough voters for a majority, {@code preferred} first. */
   List<NodeId> selectFirstPeers(@Nullable NodeId preferred) {
-    int peerCount = voters.getMajoritySize() - (isVoter() ? 1 : 0);
+    int peerCount = voters.getMajoritySize() - (voters.current().contains(localNode) ? 1 : 0);
     int firstPosition =
         preferred == null
             ? Math.floorMod(localNode.hashCode(), Math.max(1, answers.length))

@@ -31,7 +31,6 @@ public final class BarrierRoundScheduler {
   private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
 
   private static final long MIN_ANSWER_NANOS = 250_000;
-  private static final long SLOW_ANSWER_NANOS = Duration.ofMillis(2).toNanos();
 
   /** A request for one peer's applied index, on behalf of one round. */
   record Question(LeaderlessBarrier barrier, BarrierRound round, NodeId peer) {}
@@ -80,11 +79,6 @@ public final class BarrierRoundScheduler {
       }
     }
     startRounds();
-  }
-
-  /** Returns whether answers take so long that rounds are rare, and delay reads noticeably. */
-  boolean areAnswersSlow() {
-    return medianAnswerNanos >= SLOW_ANSWER_NANOS;
   }
 
   /** Slow answers, as from peers that poll, space the rounds by nearly a round trip. */

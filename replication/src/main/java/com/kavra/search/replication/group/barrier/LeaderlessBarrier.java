@@ -37,9 +37,6 @@ public final class LeaderlessBarrier implements ReadBarrier {
   /** Readers that accumulate on a replica this far behind a peer fail, and use another replica. */
   private static final int MAX_LAG_ENTRY_COUNT = 32;
 
-  /** On a slow network, the earliest answers are worth further messages to this many readers. */
-  private static final int MIN_WAITER_COUNT_TO_ASK_ALL = 4;
-
   private static final CompletableFuture<Void> PASSED = CompletableFuture.completedFuture(null);
 
   private final GroupId groupId;
@@ -133,12 +130,7 @@ public final class LeaderlessBarrier implements ReadBarrier {
       lastWaiterCount = unsentWaiterCount;
       unsentWaiterCount = 0;
       rounds.add(round);
-      List<NodeId> peers =
-          lastWaiterCount >= MIN_WAITER_COUNT_TO_ASK_ALL
-                  && round.isVoter()
-                  && scheduler.areAnswersSlow()
-              ? round.selectRemainingPeers()
-              : round.selectFirstPeers(preferredPeer);
+      List<NodeId> peers = round.selectFirstPeers(preferredPeer);
       addQuestions(round, peers, questions);
       needsNoPeer = peers.isEmpty();
     }
