@@ -12,6 +12,8 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [What the changes of releases 0.3.0 and 0.4.0 cost](cost-of-fixes.md)
 - [A load generator for two billion listings](distributed-benchmark.md)
 - [The first run with two billion listings](full-size.md)
+- [A quarter of the target on separate machines](quarter-size.md)
+- [Power loss on separate machines](power-loss.md)
 - [Bottlenecks that appeared with scale](scale-bottlenecks.md)
 - [What limits the main job over minutes](sustained-rate.md)
 - [One node under a full-size cluster's load](node-benchmark.md)

@@ -1,7 +1,49 @@
 # The first run with two billion listings
 
-[docs/operations/capacity.md](../docs/operations/capacity.md) has the results. The build was a7064eb2, which lacks later work: heap bitmaps of frequent terms,
+The build was a7064eb2, which lacks later work: heap bitmaps of frequent terms,
 and exports that do not sleep while searches queue.
+
+## Results
+
+One run of [`kavra bench full-size`](../docs/reference/benchmark.md#several-generator-processes), from 16 generator processes.
+
+| Set-up | |
+|---|---|
+| Nodes | 160 AMD EPYC virtual machines: 4 cores, 16 GB of memory, a 6 GB heap. Processor speeds differ by up to two times. |
+| Index | 56 shards of up to 39M listings, in two generations; a partition's size triggered the rollover |
+| Listings | Descriptions at 5% of their length (`--description-percent 5`), so a listing has about 300 bytes and not 1,000 |
+| Each node | Up to 12.7 GB of files for about 9 GB of page cache, so fetches and title updates read the disk |
+| Network | A user-space tunnel. Under load it took 0.9 cores of each node, which the figures below exclude, and a round trip took 4 to 6 ms (p99 16 to 23). |
+
+All rows have 300,000 updates a second.
+
+| Traffic | Searches a second | Search p50 / p99, ms | Write p50 / p99, ms | Refused | Node cores |
+|---|---|---|---|---|---|
+| Main job, 5 minutes | 4,000 | 88 / 213 | 106 / 582 | 0.06% of searches | 203 |
+| Main job, 15 s | 6,000 offered | 436 / 856 | 285 / 1,073 | A quarter of searches | 262 |
+| Main job, 40 s | 3,000 | 78 / 178 | 95 / 274 | None | 169 |
+| The same with 2% wildcard, prefix and facet scans | 3,000 | 111 / 254 | 114 / 245 | 92% of the scans | 318 |
+
+- **No row meets the limit of 50 ms.** A search waits for several round trips to each of 56 shards.
+- The write buffer did not grow in the 5 minutes, and no write failed.
+- A shard's leader was killed and restarted during a warm-up, and another node was paused for 20 s. Neither made a request through the
+  other nodes fail. Requests did fail in that run's last 5 s, which [an unplanned fault spoiled](#what-went-wrong).
+- No answer was wrong. Afterwards, with a third machine lost for good, the count, the sums of three columns and 20 searches equalled a scan of all
+  2 billion listings.
+- The bulk load stored 2.3M listings a second on 160 nodes, and 1.0M on 40. Its last merges took another 4 minutes.
+
+### Cores for the full search rate
+
+A search took 51 ms of node CPU with its share of the updates. **The goal is 17 ms.**
+
+| Work | Measured | At 150,000 searches a second |
+|---|---|---|
+| Query and fetch, on all shards | 30 ms a search | 4,500 cores |
+| The rest of a search | About 7 ms, from the rise in CPU between 3,000 and 4,000 a second; uncertain | About 1,100 cores |
+| 300,000 updates a second | About 60 cores | About 60 cores |
+
+The machines were short of memory, and at this rate their caches stayed almost empty. With warm caches and no disk reads,
+[one shard takes about 290 µs](../docs/internals/search.md#measuring), which would be 14 ms on 48 shards before any transport.
 
 ## Rehearsals
 

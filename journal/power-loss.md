@@ -33,3 +33,13 @@ The tenth cluster ran a build without the fsync of its shards' logs, and failed 
 - On these disks any fsync also saves all creations and renames, and no block is half written. [`FaultyDisk`](directory-fsync.md) covers directories.
 - An fsync took under a millisecond, so an acknowledgement that only just precedes its fsync would rarely show.
 - The clusters shared one file system, where one's fsync may have saved another's data early. The control shows that it did not save the logs.
+
+## An earlier release
+
+Six machines of 4 cores held 2M listings under 1,500 searches and 3,000 updates a second. Each power loss dropped the unsynced data.
+No answer was wrong, and the index equalled the naive model afterwards.
+
+| Fault | Through the other nodes |
+|---|---|
+| One leader loses power, and the other is paused for 19 s | No failed request. Search p99 at most 46 ms in each 5 s; the slowest write took 963 ms. |
+| All three replicas of a shard lose power, and restart at once | Searches waited or failed for 10 s. No write failed. |

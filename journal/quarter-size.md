@@ -77,6 +77,15 @@ and a latency is the median of its seconds. The last two columns are sums over a
 
 The transport threads spend half of their time in system calls. Sleeping, and waking workers, takes more of that than sending and receiving.
 
+`bin/measure-fan-out` at 15,000 searches a second through four coordinators, four periods of one run each, the new build first:
+
+| | Packets a search | CPU outside query and fetch, µs |
+|---|---|---|
+| Before (a54e77f9) | 7.0, 9.4, 11.5, 11.2 | 938, 978, 981, 979 |
+| B, C and F | 6.9, 5.5, 5.3, 7.0 | 968, 931, 858, 935 |
+
+Under one packet a search is a bare acknowledgement now, so suppressing those was not tried.
+
 ## Faults
 
 | Cluster | Faults | Failed requests through other nodes | Slowest write, s |

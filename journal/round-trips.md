@@ -1,5 +1,7 @@
 # Three round trips for a two-wave search
 
+A [first wave on the coordinator](quarter-size.md#a-search-of-13-shards) later made them two.
+
 ## Problem
 
 A two-wave search took five round trips in sequence: the first wave and its barrier, the second wave and its barrier, and the fetch.
