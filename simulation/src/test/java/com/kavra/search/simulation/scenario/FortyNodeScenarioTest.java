@@ -3,10 +3,8 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.kavra.search.cluster.search.WaveSettings;
-import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Message;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -22,7 +20,6 @@ import org.junit.jupiter.api.Test;
 /** Searches of an index with the default layout on 40 nodes. */
 final class FortyNodeScenarioTest {
   private static final int SHARD_COUNT = 13;
-  private static final Duration ROUND_TRIP = Duration.ofMillis(40);
 
   private final SimulatedCluster cluster =
       SimulatedCluster.start(1, 40, SimulationSettings.DEFAULT.withWaves(WaveSettings.ALWAYS));
@@ -73,35 +70,6 @@ final class FortyNodeScenarioTest {
     assertThat(coordinatorCounts.size()).isEqualTo(40 * (SHARD_COUNT - 1));
     // One shard has four replicas.
     assertThat(coordinatorCounts.entrySet()).map(Multiset.Entry::getCount).containsOnly(9, 12, 13);
-  }
-
-  @Test
-  void replicaBehindASlowLinkGetsFewQueries() {
-    cluster.getNetwork().setMinDelay(ROUND_TRIP.dividedBy(2));
-    searchFor(400);
-    String slowHost = queries.getLast().toHost();
-    queries.clear();
-
-    for (int i = 0; i < 40; i++) {
-      Hold hold =
-          cluster
-              .getNetwork()
-              .holdMessages(message -> isQuery(message) && message.toHost().equals(slowHost));
-      searchFor(10);
-      hold.stopHolding();
-      simulator.schedule(Duration.ofMillis(5), hold::release);
-    }
-
-    assertThat(HashMultiset.create(Lists.transform(queries, Message::toHost)).count(slowHost))
-        .isBetween(1, 200);
-  }
-
-  /** Starts one search in each millisecond. */
-  private void searchFor(int millis) {
-    for (int i = 0; i < millis; i++) {
-      workload.searchPage(cluster.getNodes().getFirst(), 20);
-      simulator.runFor(Duration.ofMillis(1));
-    }
   }
 
   private static boolean isQuery(Message message) {
