@@ -33,6 +33,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Sorting on a column that is being updated](sorting.md)
 - [Range filters on columns that are being updated](range-filters.md)
 - [Looking numbers up](numeric-lookups.md)
+- [Timing each feature with new values](feature-benchmark.md)
 - [The cost of a new fuzzy text](fuzzy-expansion.md)
 - [The search indexes on real titles](search-indexes-on-real-titles.md)
 

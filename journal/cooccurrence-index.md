@@ -105,6 +105,20 @@ nothing, and gain nothing. At 2M listings as the only shard, the index alone tak
 The first writer assumed 40 bytes of heap for each document of a lead, and reserved nothing for the forward index. Building the forward index now counts each lead's pairs, which
 costs one addition a posting. A lead whose pairs do not fit the merge's steps gets no index, and a merge that cannot reserve the forward index writes no file.
 
+## Rare words and phrases
+
+At 42M listings in two segments, a query took 393, 205, 210, 179, 175, 154, 156 and 174 µs in successive rounds of 200,000 searches, on a busy machine. Its profile
+was flat: tiers 26%, scans 17%, counts 13%, looking terms up 12%, and no method over 9%. Three changes followed. The figures are from one pair of simultaneous runs with the
+limits of one of 13 shards, which gave equal answers. All other searches were 3% faster in the second process too.
+
+| Change | Searches | Before, µs | After, µs | Probes |
+|---|---|---|---|---|
+| A rare lead probes only the other words, and its tiers give the documents with that word alone | Any of three or more words, by relevance | 381 | 334 | 6,970 to 4,490 |
+| A recurring phrase is cached if the intersection of its words is small, and built from that | Two-word phrases, by relevance / by a column | 589 / 696 | 554 / 582 | |
+| The binary searches of a batch in a list take their steps together | | | Not measured alone | |
+
+Together that is about 2% of the mean. We had expected 10%. Both kinds grow with the segment, but 150M was not measured.
+
 ## Wrong guesses
 
 - **That the slices would give five times.** The estimate priced a probe at 5 ns. It is 11 in a bitmap and about 28 in a checked list.
@@ -116,7 +130,8 @@ costs one addition a posting. A lead whose pairs do not fit the merge's steps ge
 
 - One record for the small pairs of 16 neighbouring terms: an estimated fifth of the file.
 - Choosing the indexed fields by the searches that they get.
-- Any-word searches with a word below one document in 32,768 evaluate all its documents: about 450 µs at 150M, for 6% of the searches.
+- Any-word searches with a word below one document in 32,768 still probe the other words with all its documents.
+- Looking all terms of a search up together, so that their cache misses overlap: an estimated 2%.
 - Counting a phrase of two frequent words still compares positions in ten times as many documents as it counts.
 - Fuzzy words and `tie_breaker` have no `ScoreSum`, and function scores use only the intersection.
 - A ranking under a rare keyword filter still evaluates about 900 candidates. Only its enumeration lets the filter lead, which cut the documents listed for such
