@@ -38,6 +38,16 @@ noticed, and the test of the index checked only that it was built. `NumericLooku
 `cardinality` had the same array as the facet. A hash table in its place took 113 ms against 64 in runs that are not comparable; the profile then showed the cache
 misses on the terms, which a batch now overlaps.
 
+With only the numeric rows and 12,000 searches of each, a `term` took 179 µs and 50 `terms` 738, of which 100 were parsing. The goal for the latter is 500; the machine was as busy.
+
+## Beside OpenSearch
+
+2M listings, one run at a load average of 50 to 65. The median of the 95 rows took a quarter of OpenSearch's CPU. Six missed half: `get` and `wildcard` (ratio 1.1),
+`regexp` (1.5), `match_bool_prefix`, and numeric ranges of a day and a week (1.8 to 1.9). Before the fix of the lookups, six rows were slower than OpenSearch.
+
+Counts differed in seven rows. With `max_expansions` 500, 40 fuzzy texts and 40 phrase prefixes all agreed. Under `min_score`, the six differences that we
+inspected had scores 0.1 to 0.4% apart, as OpenSearch counts deleted documents in its statistics.
+
 ## Untried
 
 - An infix `wildcard` reads the whole dictionary. The letter bitmaps of [fuzzy words](fuzzy-expansion.md) could select its terms.

@@ -119,4 +119,4 @@ Scripts are the largest gap: Shopware sorts and filters advanced prices with Pai
 We took a profile of one node under the main job, with 66,938 samples, after `nested` was added and before the suggesters were. The frames whose names belong to
 nested fields, collapsing, rescoring, explanations, templates, `copy_to` or scrolls are on the stacks of 0.7% of them. That misses checks
 inside other methods, and no build without the features was compared. One search at a time takes
-[30 to 50 µs longer](../docs/reference/compatibility.md#speed-of-each-feature) than in release 0.1.0, for a reason that is not established.
+30 to 50 µs longer than in release 0.1.0, for a reason that is not established.
