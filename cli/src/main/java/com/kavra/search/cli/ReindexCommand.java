@@ -88,7 +88,9 @@ final class ReindexCommand implements Callable<Integer> {
   private String startTask(RestClient client) throws IOException {
     String destinationPath = "/" + RestClient.escapePathSegment(destination);
     if (definitionFile != null) {
-      client.put(destinationPath, readDefinition(definitionFile)).requireSuccess();
+      client
+          .put(destinationPath + "?include_aliases=false", readDefinition(definitionFile))
+          .requireSuccess();
     }
     RestResponse response =
         client.post(

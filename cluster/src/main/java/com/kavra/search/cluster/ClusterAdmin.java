@@ -53,6 +53,9 @@ public interface ClusterAdmin {
                         parsed, mappings, Maps.toMap(aliases, _ -> AliasOptions.NONE))));
   }
 
+  /** Creates an index without the aliases of {@code definition} and of the matching templates. */
+  CompletableFuture<Void> createIndexWithoutAliases(String name, IndexDefinition definition);
+
   /** Stores a template. With {@code mustBeNew}, fails instead of replacing one. */
   CompletableFuture<Void> putTemplate(IndexTemplate template, boolean mustBeNew);
 

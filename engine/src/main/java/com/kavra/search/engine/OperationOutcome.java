@@ -47,10 +47,10 @@ public sealed interface OperationOutcome {
   }
 
   /** Returns the answer for the client that wrote {@code id} to {@code index}. */
-  default WriteOutcome toWriteOutcome(String index, String id) {
+  default WriteOutcome toWriteOutcome(String index, String id, long primaryTerm) {
     return switch (this) {
       case Success(WriteResult result, long version, long sequenceNumber, byte[] source) ->
-          new WriteOutcome.Success(index, id, result, version, sequenceNumber, source);
+          new WriteOutcome.Success(index, id, result, version, sequenceNumber, primaryTerm, source);
       case Failure(KavraException error) -> new WriteOutcome.Failure(error);
       case MappingRequired _ -> throw new IllegalStateException("the write must be sent again");
     };

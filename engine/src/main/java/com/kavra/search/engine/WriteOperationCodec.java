@@ -22,6 +22,7 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
   private static final int IF_SEQ_NO = 1;
   private static final int EXTERNAL_VERSION = 2;
   private static final int IN_JOB = 3;
+  private static final int COPIED_VERSION = 4;
 
   @Override
   public void write(BinaryWriter writer, WriteOperation operation) {
@@ -105,6 +106,8 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
           writer.writeByte(IF_SEQ_NO).writeVarLong(seqNo).writeVarLong(primaryTerm);
       case WriteCondition.ExternalVersion(long version, boolean allowEqual) ->
           writer.writeByte(EXTERNAL_VERSION).writeVarLong(version).writeBoolean(allowEqual);
+      case WriteCondition.CopiedVersion(long version) ->
+          writer.writeByte(COPIED_VERSION).writeVarLong(version);
       case WriteCondition.InJob inJob -> {
         JobTag.CODEC.write(writer.writeByte(IN_JOB), inJob.tag());
         writeCondition(writer, inJob.condition());
@@ -119,6 +122,7 @@ final class WriteOperationCodec implements Codec<WriteOperation> {
       case IF_SEQ_NO -> new WriteCondition.IfSeqNo(reader.readVarLong(), reader.readVarLong());
       case EXTERNAL_VERSION ->
           new WriteCondition.ExternalVersion(reader.readVarLong(), reader.readBoolean());
+      case COPIED_VERSION -> new WriteCondition.CopiedVersion(reader.readVarLong());
       case IN_JOB -> new WriteCondition.InJob(JobTag.CODEC.read(reader), readCondition(reader));
       default -> throw new IllegalArgumentException("unknown write condition tag " + tag);
     };

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.cli.KavraCommand;
 import com.kavra.search.client.RestResponse;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -129,6 +130,92 @@ final class JobsIT {
   }
 
   @Test
+  void liveReindexReplacesAHigherVersionOfTheDestination() {
+    post("/priced/_doc/0?version=5&version_type=external", "{'n': 5}").requireSuccess();
+    post("/emptied/_doc/0?version=5&version_type=external", "{'n': 5}").requireSuccess();
+    cluster.getClient(0).delete("/emptied/_doc/0").requireSuccess();
+
+    runLiveReindex("/_kavra/priced/reindex/emptied?delete_source");
+
+    assertThat(get("/emptied/_doc/0").get("_version").asInt()).isEqualTo(5);
+    post("/priced/_doc/0?version=6&version_type=external", "{'n': 6}").requireSuccess();
+  }
+
+  @Test
+  void conditionFromBeforeALiveReindexOverwritesNoLaterWrite() {
+    createIndex("stock-0", "{'aliases': {'stock': {}}}");
+    fillIndex("stock", 1);
+    for (String destination : List.of("stock-1", "stock-2")) {
+      JsonNode outdated = get("/stock/_doc/0");
+      replaceStockIfUnchanged(outdated).requireSuccess();
+      createIndex(destination, "{}");
+
+      runLiveReindex("/_kavra/stock/reindex/" + destination);
+
+      assertThat(get("/" + destination + "/_doc/0").get("_seq_no"))
+          .isEqualTo(outdated.get("_seq_no"));
+      assertThat(replaceStockIfUnchanged(outdated).status()).isEqualTo(409);
+    }
+    post("/stock/_mapping", "{'properties': {'added': {'type': 'long'}}}").requireSuccess();
+    JsonNode hit =
+        post("/stock/_search", "{'seq_no_primary_term': true}").requireSuccess().at("/hits/hits/0");
+    replaceStockIfUnchanged(replaceStockIfUnchanged(hit).requireSuccess()).requireSuccess();
+    replaceStockIfUnchanged(
+            post("/stock/_update/0?_source=true", "{'doc': {'n': 2}}").requireSuccess().get("get"))
+        .requireSuccess();
+    assertThat(post("/stock/_update_by_query", "").requireSuccess().get("updated").asInt())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void reindexCommandOmitsTheAliasesOfTemplates(@TempDir Path directory) throws IOException {
+    post(
+            "/_index_template/shop",
+            "{'index_patterns': ['shop-*'], 'template': {'aliases': {'shop': {}}, 'mappings': {'properties': {'n': {'type': 'keyword'}}}}}")
+        .requireSuccess();
+    fillIndex("shop-1", 2);
+
+    int exitCode =
+        KavraCommand.createCommandLine()
+            .execute(
+                "reindex",
+                "shop",
+                "shop-2",
+                "--definition=" + Files.writeString(directory.resolve("definition.json"), "{}"),
+                "--url=" + cluster.getClient(0).baseUrl());
+
+    assertThat(get("/shop").propertyNames()).containsExactly("shop-2");
+    assertThat(get("/shop").at("/shop-2/mappings/properties/n/type").asString())
+        .isEqualTo("keyword");
+    assertThat(exitCode).isZero();
+  }
+
+  @Test
+  void destinationOfALiveReindexAcceptsNoWriteThatTheTaskWouldDelete() {
+    createIndex("active", "{'aliases': {'served': {}}}");
+    fillIndex("active", 1);
+    createIndex("reserved", "{}");
+    String taskId =
+        post("/_kavra/served/reindex/reserved?requests_per_second=0.001", "")
+            .requireSuccess()
+            .get("task")
+            .asString();
+
+    List<RestResponse> responses =
+        List.of(
+            post("/reserved/_doc/new", "{}"),
+            post("/_reindex", "{'source': {'index': 'active'}, 'dest': {'index': 'reserved'}}"),
+            post(
+                "/_aliases",
+                "{'actions': [{'remove': {'index': 'active', 'alias': 'served'}}, {'add': {'index': 'reserved', 'alias': 'served'}}]}"));
+    post("/_tasks/" + taskId + "/_cancel?wait_for_completion=true", "").requireSuccess();
+
+    assertThat(responses).extracting(RestResponse::status).containsOnly(403);
+    assertThat(get("/served").propertyNames()).containsExactly("active");
+    post("/reserved/_doc/new", "{}").requireSuccess();
+  }
+
+  @Test
   void liveReindexThatCannotCopyADocumentChangesNoAlias() {
     createIndex("lenient", "{'aliases': {'current': {}}}");
     fillIndex("lenient", 2);
@@ -202,6 +289,35 @@ final class JobsIT {
 
     assertThat(response.status()).as(response.body()).isEqualTo(expectedStatus);
     assertThat(response.getErrorReason()).contains(expectedReason);
+  }
+
+  @Test
+  void remoteReindexWritesEachDocumentOfAnIdThatRepeatsInAPage() {
+    for (int version = 1; version <= 3; version++) {
+      post("/daily-%d/_doc/0?version=%<d&version_type=external".formatted(version), "{}")
+          .requireSuccess();
+      post(
+              "/daily-%d/_doc/1?version=%d&version_type=external".formatted(4 - version, version),
+              "{}")
+          .requireSuccess();
+    }
+    String body =
+        """
+        {'source': {'index': 'daily-*', 'remote': {'host': 'http://127.0.0.1:%d', 'username': 'migrator', 'password': '%s'}},
+         'dest': {'index': 'merged', 'version_type': 'external'}, 'conflicts': 'proceed'}"""
+            .formatted(remote.getAddress().getPort(), PASSWORD);
+
+    String taskId =
+        post("/_reindex?wait_for_completion=false", body).requireSuccess().get("task").asString();
+
+    assertThat(
+            listCounts(
+                get("/_tasks/" + taskId + "?wait_for_completion").get("response"),
+                "total",
+                "created"))
+        .containsExactly(6, 2);
+    assertThat(get("/merged/_doc/0").get("_version").asInt()).isEqualTo(3);
+    assertThat(get("/merged/_doc/1").get("_version").asInt()).isEqualTo(3);
   }
 
   @Test
@@ -285,6 +401,13 @@ final class JobsIT {
                     .replace("PORT", String.valueOf(remote.getAddress().getPort()))
                     .replace("PASSWORD", PASSWORD),
                 index));
+  }
+
+  private static RestResponse replaceStockIfUnchanged(JsonNode document) {
+    return post(
+        "/stock/_doc/0?if_seq_no=%s&if_primary_term=%s"
+            .formatted(document.get("_seq_no"), document.get("_primary_term")),
+        "{'n': 1}");
   }
 
   private static JsonNode runLiveReindex(String path) {

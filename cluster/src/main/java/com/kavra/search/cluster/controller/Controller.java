@@ -285,6 +285,8 @@ final class Controller {
                 received.getId(), request, received.computeDeadline(REQUEST_TIMEOUT));
     CompletableFuture<ClusterMap> commit =
         switch (change) {
+          case JobChange.Register(Job job) when job.findReservedIndex().isPresent() ->
+              schemaChanger.apply(planner -> JobPlanner.planLiveRegistration(planner, job));
           case JobChange.Register(Job job) ->
               commitOnce(received, map -> JobPlanner.planRegistration(map, job));
           case JobChange.TakeOver takeOver ->

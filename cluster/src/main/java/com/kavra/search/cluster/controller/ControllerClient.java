@@ -42,6 +42,7 @@ import com.kavra.search.transport.Transport;
 import com.kavra.search.transport.TransportException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -116,6 +117,17 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> createIndex(String name, IndexDefinition definition) {
     return sendChange(() -> defineIndex(name, definition));
+  }
+
+  @Override
+  public CompletableFuture<Void> createIndexWithoutAliases(
+      String name, IndexDefinition definition) {
+    return sendChange(
+        () -> {
+          ControllerRequest.CreateIndex create = defineIndex(name, definition);
+          return new ControllerRequest.CreateIndex(
+              create.index().withAliasOptions(Map.of()), List.of(), create.templateHash());
+        });
   }
 
   @Override

@@ -45,6 +45,14 @@ final class JobPlanner {
     return List.of(new MapChange.PutJob(job));
   }
 
+  /** A map with the new epoch of the destination also has the job, which reserves that index. */
+  static void planLiveRegistration(SchemaChangePlanner planner, Job job) {
+    ClusterMap map = planner.getMap();
+    planner.getPreparations().addAll(planRegistration(map, job));
+    planner.advanceEpoch(
+        resolveIndex(map, requireNonNull(requireNonNull(job.plan()).destination())));
+  }
+
   static List<MapChange> planTakeOver(ClusterMap map, JobChange.TakeOver takeOver) {
     Job job = resolveAttempt(map, takeOver.jobId(), takeOver.attempt());
     return List.of(

@@ -103,6 +103,7 @@ final class SchemaChangePlanner {
               source.getAliasOptions(alias),
               null));
     }
+    updatedIndices.computeIfPresent(destination.id(), (_, next) -> next.asReplacementOf(source));
     checkWriteIndices();
     refusesPreviousEpoch = true;
   }
@@ -281,6 +282,7 @@ final class SchemaChangePlanner {
     List<String> missingAliases = new ArrayList<>();
     for (AliasAction action : actions) {
       if (action.type() == AliasAction.Type.ADD) {
+        resolveAliasTargets(action).forEach(map::checkNotReservedByJob);
         addAlias(action);
       } else if (action.type() == AliasAction.Type.REMOVE
           && !removeAliases(action)

@@ -23,7 +23,6 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -266,34 +265,19 @@ final class LiveReindex {
             });
   }
 
-  /**
-   * An id that is created again after its tombstone has expired has a lower version than its copy.
-   */
   private CompletableFuture<Void> writeDocuments(
       List<JobWriter.Write> writes, boolean isBatchWork) {
-    List<JobWriter.Write> unversioned = new ArrayList<>();
-    return writer
-        .writeAll(
-            writes,
-            isBatchWork,
-            (write, outcome) -> {
-              switch (outcome) {
-                case WriteOutcome.Success success ->
-                    attempt.incrementCount(JobCounter.fromResult(success.result()));
-                case WriteOutcome.Failure(KavraException error)
-                    when error.getType() == ErrorType.VERSION_CONFLICT
-                        && write.condition() instanceof WriteCondition.ExternalVersion ->
-                    unversioned.add(
-                        new JobWriter.Write(write.id(), write.action(), WriteCondition.NONE));
-                case WriteOutcome.Failure(KavraException error) ->
-                    attempt.addFailure(destination, write.id(), error);
-              }
-            })
-        .thenCompose(
-            _ ->
-                unversioned.isEmpty()
-                    ? completedFuture(null)
-                    : writeDocuments(unversioned, isBatchWork));
+    return writer.writeAll(
+        writes,
+        isBatchWork,
+        (write, outcome) -> {
+          switch (outcome) {
+            case WriteOutcome.Success success ->
+                attempt.incrementCount(JobCounter.fromResult(success.result()));
+            case WriteOutcome.Failure(KavraException error) ->
+                attempt.addFailure(destination, write.id(), error);
+          }
+        });
   }
 
   private CompletableFuture<Void> runCutover() {
@@ -375,9 +359,11 @@ final class LiveReindex {
         : Optional.empty();
   }
 
-  /** Keeps {@code _version}, by which pipelines with external versions refuse late events. */
+  /**
+   * Keeps {@code _version}, by which pipelines with external versions refuse late events. It
+   * decreases if an id is created again after its tombstone has expired.
+   */
   private static JobWriter.Write createVersionedWrite(String id, WriteAction action, long version) {
-    return new JobWriter.Write(
-        id, action, new WriteCondition.ExternalVersion(version, /* allowEqual= */ true));
+    return new JobWriter.Write(id, action, new WriteCondition.CopiedVersion(version));
   }
 }

@@ -2,8 +2,11 @@ package com.kavra.search.cluster.job;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -60,7 +63,6 @@ final class QueryJob {
         .whenCompleteAsync((_, _) -> countEarlierResults(_ -> true), context.executor());
   }
 
-  /** Each batch is a stage, because the remote order is unknown. */
   CompletableFuture<Void> processRemote(RemoteSource source) {
     JobWriter writer = createWriter();
     AtomicBoolean isExhausted = new AtomicBoolean();
@@ -72,15 +74,31 @@ final class QueryJob {
               .callWithAccount(account -> attempt.readWithRetries(account, source::readPage))
               .thenCompose(
                   page ->
-                      writePage(page, writer)
+                      writeRemotePage(page, writer)
                           .thenCompose(
                               _ -> {
                                 isExhausted.set(page.isEmpty());
-                                attempt.cursor = new JobCursor(attempt.cursor.stage() + 1, null);
                                 return attempt.finishBatch(
                                     startNanos, Lists.transform(page, FetchedDocument::id));
                               }));
         });
+  }
+
+  /**
+   * Each batch is a stage, because the remote order is unknown. A stage writes an id once, so the
+   * documents of several remote indices that share an id go into successive batches.
+   */
+  private CompletableFuture<Void> writeRemotePage(List<FetchedDocument> page, JobWriter writer) {
+    Multiset<String> seenIds = HashMultiset.create();
+    Deque<List<FetchedDocument>> batches =
+        new ArrayDeque<>(
+            Multimaps.asMap(Multimaps.index(page, document -> seenIds.add(document.id(), 1)))
+                .values());
+    return context.repeatUntil(
+        batches::isEmpty,
+        () ->
+            writePage(batches.remove(), writer)
+                .thenRun(() -> attempt.cursor = new JobCursor(attempt.cursor.stage() + 1, null)));
   }
 
   private CompletableFuture<Void> collectReceipts() {

@@ -67,9 +67,13 @@ public record SearchResponse(
 
   /** One hit: its index's name, its score and sort values, and the document of the same version. */
   public record Hit(
-      String index, RankedHit rank, FetchedDocument document, Map<String, InnerHits> innerHits) {
-    public Hit(String index, RankedHit rank, FetchedDocument document) {
-      this(index, rank, document, Map.of());
+      String index,
+      long primaryTerm,
+      RankedHit rank,
+      FetchedDocument document,
+      Map<String, InnerHits> innerHits) {
+    public Hit(String index, long primaryTerm, RankedHit rank, FetchedDocument document) {
+      this(index, primaryTerm, rank, document, Map.of());
     }
   }
 

@@ -91,7 +91,8 @@ public record RestoreOptions(
         changed.settings(),
         changed.schema(),
         List.copyOf(aliases.keySet()),
-        aliases);
+        aliases,
+        source.predecessorCount());
   }
 
   private IndexMetadata applySettingChanges(IndexMetadata source) {

@@ -77,7 +77,9 @@ final class WriteRouter implements ShardChannel.Listener {
           needsFields = true;
         }
         case ItemResult.Finished(OperationOutcome outcome) -> {
-          WriteOutcome result = outcome.toWriteOutcome(validated.index().name(), validated.id());
+          WriteOutcome result =
+              outcome.toWriteOutcome(
+                  validated.index().name(), validated.id(), validated.index().getPrimaryTerm());
           write.setOutcome(filterSource(result, validated.index().schema().mapping()));
           group.bulk().recordOutcome(result);
         }

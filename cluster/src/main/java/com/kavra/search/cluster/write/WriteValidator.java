@@ -16,6 +16,7 @@ import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.ParsedSize;
 import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.Mapping;
@@ -146,6 +147,11 @@ final class WriteValidator {
       }
       return null;
     }
+    if (!(write.request.condition() instanceof WriteCondition.InJob inJob)
+        || inJob.tag().needsReceipt()) {
+      // Only a live reindex writes without receipts.
+      map.checkNotReservedByJob(index);
+    }
     if (index.settings().isWriteBlocked()) {
       throw ErrorType.INDEX_BLOCKED.createException(
           "index [%s] blocked by: [FORBIDDEN/8/index write (api)];", index.name());
@@ -176,10 +182,11 @@ final class WriteValidator {
       String id, PendingWrite write, IndexMetadata index) {
     WriteRequest request = write.request;
     WriteAction action = request.action();
+    WriteCondition condition = translateCondition(request, id, index);
     if (action instanceof WriteAction.Update update) {
       ParsedDocument patch = parseDocument(write, index, update.patch());
       return patch.dynamicUpdate() == null && isFullyMapped(write, index, update.upsert())
-          ? WriteOperation.createUpdate(id, update, request.condition(), patch)
+          ? WriteOperation.createUpdate(id, update, condition, patch)
           : null;
     }
     if (action instanceof WriteAction.ScriptedUpdate update) {
@@ -187,7 +194,7 @@ final class WriteValidator {
           ? WriteOperation.createScriptedUpdate(
               id,
               update.withMaxNestedCount(getMaxNestedCount(index)),
-              request.condition(),
+              condition,
               index.schema().mapping())
           : null;
     }
@@ -198,8 +205,24 @@ final class WriteValidator {
           case WriteAction.Update _, WriteAction.ScriptedUpdate _, WriteAction.Delete _ -> null;
         };
     return isFullyMapped(write, index, source)
-        ? WriteOperation.create(id, action, request.condition())
+        ? WriteOperation.create(id, action, condition)
         : null;
+  }
+
+  /** Returns the condition for the shard. A request with an index id has read that same index. */
+  private static WriteCondition translateCondition(
+      WriteRequest request, String id, IndexMetadata index) {
+    if (index.predecessorCount() == 0
+        || request.indexId() != null
+        || !(request.condition() instanceof WriteCondition.IfSeqNo(long seqNo, long primaryTerm))) {
+      return request.condition();
+    }
+    if (primaryTerm != index.getPrimaryTerm()) {
+      throw ErrorType.VERSION_CONFLICT.createException(
+          "[%s]: version conflict, required seqNo [%d], primary term [%d]. index [%s] has primary term [%d] since a live reindex",
+          id, seqNo, primaryTerm, index.name(), index.getPrimaryTerm());
+    }
+    return new WriteCondition.IfSeqNo(seqNo, WriteCondition.PRIMARY_TERM);
   }
 
   private ParsedDocument parseDocument(PendingWrite write, IndexMetadata index, byte[] json) {

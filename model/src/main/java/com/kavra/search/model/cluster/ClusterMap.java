@@ -54,6 +54,7 @@ public final class ClusterMap {
   final Map<Long, Job> jobs;
   final Map<Long, AppliedRequest> appliedRequests;
   private final List<IndexId> fencedIndices;
+  private final List<IndexId> reservedIndices;
   private final IndexNameResolver nameResolver;
 
   ClusterMap(long version, ClusterMapBuilder builder) {
@@ -80,6 +81,8 @@ public final class ClusterMap {
     snapshotJobs = builder.snapshotJobs.freeze();
     jobs = builder.jobs.freeze();
     fencedIndices = jobs.values().stream().flatMap(job -> job.findFencedIndex().stream()).toList();
+    reservedIndices =
+        jobs.values().stream().flatMap(job -> job.findReservedIndex().stream()).toList();
     appliedRequests = builder.appliedRequests.freeze();
     nameResolver = new IndexNameResolver(indices.values());
   }
@@ -385,6 +388,17 @@ public final class ClusterMap {
   /** Returns whether writes to an index must wait for the cutover of a live reindex. */
   public boolean isWriteFenced(IndexId indexId) {
     return fencedIndices.contains(indexId);
+  }
+
+  /**
+   * Throws a 403 if a live reindex would overwrite or delete a client's writes to {@code index}.
+   */
+  public void checkNotReservedByJob(IndexMetadata index) {
+    if (reservedIndices.contains(index.id())) {
+      throw ErrorType.INDEX_BLOCKED.createException(
+          "index [%s] is the destination of a live reindex, and accepts no write or alias until that task ends; [GET /_tasks] shows it",
+          index.name());
+    }
   }
 
   /** Returns the definition that a pending change gives an index, or else the published one. */

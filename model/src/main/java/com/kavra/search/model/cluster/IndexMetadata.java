@@ -10,6 +10,7 @@ import com.google.common.collect.Maps;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.IndexSetting;
@@ -26,6 +27,7 @@ import java.util.Set;
  * @param open false while the index is being created, when requests cannot address it
  * @param slotCount the partitions in each generation, fixed for the life of the index
  * @param aliasOptions those of {@code aliases} that have any; empty below feature version 4
+ * @param predecessorCount the length of the chain of live reindexes that led to this index
  */
 public record IndexMetadata(
     IndexId id,
@@ -37,7 +39,9 @@ public record IndexMetadata(
     IndexSchema schema,
     List<String> aliases,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, AliasOptions> aliasOptions) {
+        Map<String, AliasOptions> aliasOptions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long predecessorCount) {
 
   /** Every map update decodes its own copy, which may hold megabytes of synonyms. */
   private static final Interner<IndexSettings> SETTINGS = Interners.newWeakInterner();
@@ -64,7 +68,7 @@ public record IndexMetadata(
             null,
             FeatureVersion.LATEST);
     return new IndexMetadata(
-        id, name, creationEpochMillis, false, slotCount, settings, schema, List.of(), Map.of());
+        id, name, creationEpochMillis, false, slotCount, settings, schema, List.of(), Map.of(), 0);
   }
 
   /** Returns the slot of a document id. */
@@ -82,6 +86,29 @@ public record IndexMetadata(
     return Math.min(getCopyCount(), settings.getIntValue(IndexSetting.MAX_VOTERS));
   }
 
+  /**
+   * Distinguishes a {@code _seq_no} of this index from an equal one of an index that it has
+   * replaced.
+   */
+  public long getPrimaryTerm() {
+    return WriteCondition.PRIMARY_TERM + predecessorCount;
+  }
+
+  /** Returns this definition with a primary term above that of {@code source}. */
+  public IndexMetadata asReplacementOf(IndexMetadata source) {
+    return new IndexMetadata(
+        id,
+        name,
+        creationEpochMillis,
+        open,
+        slotCount,
+        settings,
+        schema,
+        aliases,
+        aliasOptions,
+        source.predecessorCount + 1);
+  }
+
   /** Returns this definition, open and with {@code initialAliases}, at the same epoch. */
   public IndexMetadata asOpen(List<String> initialAliases) {
     return new IndexMetadata(
@@ -93,7 +120,8 @@ public record IndexMetadata(
         settings,
         schema,
         initialAliases,
-        aliasOptions);
+        aliasOptions,
+        predecessorCount);
   }
 
   public AliasOptions getAliasOptions(String alias) {
@@ -102,12 +130,30 @@ public record IndexMetadata(
 
   public IndexMetadata withAliasOptions(Map<String, AliasOptions> newOptions) {
     return new IndexMetadata(
-        id, name, creationEpochMillis, open, slotCount, settings, schema, aliases, newOptions);
+        id,
+        name,
+        creationEpochMillis,
+        open,
+        slotCount,
+        settings,
+        schema,
+        aliases,
+        newOptions,
+        predecessorCount);
   }
 
   public IndexMetadata withSchema(IndexSchema newSchema) {
     return new IndexMetadata(
-        id, name, creationEpochMillis, open, slotCount, settings, newSchema, aliases, aliasOptions);
+        id,
+        name,
+        creationEpochMillis,
+        open,
+        slotCount,
+        settings,
+        newSchema,
+        aliases,
+        aliasOptions,
+        predecessorCount);
   }
 
   /** See {@link IndexSchema#withFeatureVersion}. */
@@ -117,7 +163,16 @@ public record IndexMetadata(
 
   public IndexMetadata withSettings(IndexSettings newSettings) {
     return new IndexMetadata(
-        id, name, creationEpochMillis, open, slotCount, newSettings, schema, aliases, aliasOptions);
+        id,
+        name,
+        creationEpochMillis,
+        open,
+        slotCount,
+        newSettings,
+        schema,
+        aliases,
+        aliasOptions,
+        predecessorCount);
   }
 
   /** Returns the definition of the next epoch. */
@@ -149,6 +204,7 @@ public record IndexMetadata(
         newSettings,
         newSchema,
         newAliases,
-        Maps.filterKeys(aliasOptions, Set.copyOf(newAliases)::contains));
+        Maps.filterKeys(aliasOptions, Set.copyOf(newAliases)::contains),
+        predecessorCount);
   }
 }

@@ -19,14 +19,15 @@ public sealed interface WriteOutcome {
       WriteResult result,
       long version,
       long seqNo,
+      long primaryTerm,
       byte @Nullable [] source)
       implements WriteOutcome {
     public Success(String index, String id, WriteResult result, long version, long seqNo) {
-      this(index, id, result, version, seqNo, null);
+      this(index, id, result, version, seqNo, WriteCondition.PRIMARY_TERM, null);
     }
 
     public Success withSource(byte[] newSource) {
-      return new Success(index, id, result, version, seqNo, newSource);
+      return new Success(index, id, result, version, seqNo, primaryTerm, newSource);
     }
   }
 

@@ -49,6 +49,15 @@ public record Job(
         : Optional.of(plan.sources().getFirst().id());
   }
 
+  /** Returns the destination of a live reindex until its swap. Only this job may write to it. */
+  public Optional<IndexId> findReservedIndex() {
+    return plan != null
+            && plan.request().action() instanceof JobAction.Replace
+            && state.cutover() != JobState.Cutover.SWAPPING
+        ? Optional.ofNullable(plan.destination()).map(JobIndex::id)
+        : Optional.empty();
+  }
+
   public Job withState(JobState newState) {
     return new Job(
         id,

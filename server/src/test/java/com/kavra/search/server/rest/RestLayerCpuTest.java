@@ -15,6 +15,7 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
@@ -159,6 +160,7 @@ class RestLayerCpuTest {
       byte[] source = ("{\"title\":\"" + "x".repeat(1000) + "\"}").getBytes(UTF_8);
       return new SearchResponse.Hit(
           "listings",
+          WriteCondition.PRIMARY_TERM,
           new RankedHit(0, rank, 9.87f / (float) (rank + 1), rank, new IndexId(1), List.of()),
           new FetchedDocument(Integer.toString(1_000_000 + rank), 1, 1, source, Map.of()));
     }

@@ -13,7 +13,13 @@ public sealed interface GetResult {
 
   /** The document is live. {@code source} is its JSON. */
   record Found(
-      String index, String id, long version, long seqNo, byte[] source, SourceFilter mappedSource)
+      String index,
+      String id,
+      long version,
+      long seqNo,
+      long primaryTerm,
+      byte[] source,
+      SourceFilter mappedSource)
       implements GetResult {
     /** Returns what both the mapping and {@code requested} select of the source. */
     public byte[] filterSource(SourceFilter requested) {

@@ -187,6 +187,7 @@ public final class GetService {
             id,
             document.version(),
             document.sequenceNumber(),
+            index.getPrimaryTerm(),
             source,
             index.schema().mapping().getOptions().getSourceFilter());
   }

@@ -12,12 +12,14 @@ import com.kavra.search.cluster.search.fanout.RetentionCheck;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.result.AggregationResult;
+import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsResolver;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.SearchRequest;
 import java.util.ArrayList;
@@ -207,7 +209,7 @@ final class ResultPhases {
 
   private CompletableFuture<Boolean> fetchHits(
       NodeResult result, List<RankedHit> hits, Map<RankedHit, SearchResponse.Hit> fetched) {
-    String indexName = result.getIndex().plan().index().name();
+
     return nodes.sendFollowUp(
         result,
         QueryMessages.FETCH,
@@ -217,8 +219,13 @@ final class ResultPhases {
             Streams.forEachPair(
                 hits.stream(),
                 documents.stream(),
-                (hit, document) ->
-                    fetched.put(hit, new SearchResponse.Hit(indexName, hit, document))));
+                (hit, document) -> fetched.put(hit, createHit(result, hit, document))));
+  }
+
+  private static SearchResponse.Hit createHit(
+      NodeResult result, RankedHit hit, FetchedDocument document) {
+    IndexMetadata index = result.getIndex().plan().index();
+    return new SearchResponse.Hit(index.name(), index.getPrimaryTerm(), hit, document);
   }
 
   private SearchResponse assembleResponse(
@@ -231,10 +238,7 @@ final class ResultPhases {
     for (RankedHit hit : page) {
       NodeResult result = results.get(ReplyMerge.getResultIndex(hit));
       hits.add(
-          new SearchResponse.Hit(
-              result.getIndex().plan().index().name(),
-              hit,
-              requireNonNull(result.findDocument(ReplyMerge.getHitIndex(hit)))));
+          createHit(result, hit, requireNonNull(result.findDocument(ReplyMerge.getHitIndex(hit)))));
     }
     if (results.size() > 1 && !hits.isEmpty() && request.source().fetch()) {
       context.service().getDocumentSizes().recordPage(page.getFirst().indexId(), hits);

@@ -491,6 +491,9 @@ final class OperationApplier {
     long currentVersion = current == null ? 0 : current.getVersion();
     switch (operation.condition()) {
       case WriteCondition.None _ -> {}
+      case WriteCondition.CopiedVersion(long version) -> {
+        return version;
+      }
       case WriteCondition.InJob _ ->
           throw new IllegalStateException("the shard must remove the tag of a job");
       case WriteCondition.IfSeqNo condition -> checkSequenceNumber(condition);

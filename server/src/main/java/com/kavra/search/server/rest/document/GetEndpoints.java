@@ -9,7 +9,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.codec.JsonCursor;
-import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.server.http.ErrorJson;
 import com.kavra.search.server.http.RawJson;
@@ -240,7 +239,7 @@ public final class GetEndpoints {
       case GetResult.Found found -> {
         json.writeNumberProperty("_version", found.version())
             .writeNumberProperty("_seq_no", found.seqNo())
-            .writeNumberProperty("_primary_term", WriteCondition.PRIMARY_TERM)
+            .writeNumberProperty("_primary_term", found.primaryTerm())
             .writeBooleanProperty("found", true);
         if (filter.fetch()) {
           RawJson.writeValue(json.writeName("_source"), found.filterSource(filter));

@@ -2,7 +2,6 @@ package com.kavra.search.server.rest.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.SourceFilter;
@@ -118,7 +117,7 @@ final class WriteResponses {
             + ",\"_seq_no\":"
             + success.seqNo()
             + ",\"_primary_term\":"
-            + WriteCondition.PRIMARY_TERM
+            + success.primaryTerm()
             + suffix;
     RawJson.writeValue(json, text.getBytes(UTF_8));
   }
@@ -130,7 +129,7 @@ final class WriteResponses {
         : ",\"get\":{\"_seq_no\":"
             + success.seqNo()
             + ",\"_primary_term\":"
-            + WriteCondition.PRIMARY_TERM
+            + success.primaryTerm()
             + ",\"found\":true,\"_source\":"
             + new String(sourceFilter.apply(success.source(), () -> {}), UTF_8)
             + "}";

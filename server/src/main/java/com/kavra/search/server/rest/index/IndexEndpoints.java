@@ -49,7 +49,7 @@ public final class IndexEndpoints {
     TimeoutEnforcer timeouts = new TimeoutEnforcer();
     router.register(
         createRoute(Role.ADMIN, "PUT", "/{index}")
-            .withParameters("wait_for_active_shards")
+            .withParameters("wait_for_active_shards", "include_aliases")
             .withBody(),
         timeouts.limitHandler(this::createIndex));
     router.register(
@@ -116,8 +116,10 @@ public final class IndexEndpoints {
         JsonCursor.parse(
             request.getBody().length == 0 ? new byte[] {'{', '}'} : getDefinitionBody(request),
             cursor -> IndexDefinition.read(cursor, "create index"));
-    return createTimedAdmin(request)
-        .createIndex(name, definition)
+    ClusterAdmin timedAdmin = createTimedAdmin(request);
+    return (request.getBoolean("include_aliases", true)
+            ? timedAdmin.createIndex(name, definition)
+            : timedAdmin.createIndexWithoutAliases(name, definition))
         .thenApply(
             _ ->
                 RestResponse.ofJson(

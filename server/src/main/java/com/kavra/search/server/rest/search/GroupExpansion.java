@@ -107,7 +107,9 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
                 ? inner
                 : new SearchResponse.InnerHits(inner.options(), 0, Float.NaN, List.of()));
       }
-      hits.add(new SearchResponse.Hit(hit.index(), hit.rank(), hit.document(), innerHits));
+      hits.add(
+          new SearchResponse.Hit(
+              hit.index(), hit.primaryTerm(), hit.rank(), hit.document(), innerHits));
     }
     return page.withHits(page.totalHits(), hits);
   }

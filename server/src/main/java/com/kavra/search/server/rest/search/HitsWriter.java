@@ -9,7 +9,6 @@ import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.NestedElement;
-import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.search.Collapse;
 import com.kavra.search.model.search.InnerHitsRequest;
 import com.kavra.search.model.search.SearchRequest;
@@ -85,7 +84,7 @@ record HitsWriter(
     }
     if (request.seqNoPrimaryTerm()) {
       json.writeNumberProperty("_seq_no", document.seqNo())
-          .writeNumberProperty("_primary_term", WriteCondition.PRIMARY_TERM);
+          .writeNumberProperty("_primary_term", hit.primaryTerm());
     }
     writeScore(json.writeName("_score"), hit.rank().score());
     if (document.source() != null) {
@@ -170,7 +169,8 @@ record HitsWriter(
           Streams.zip(
                   inner.hits().stream(),
                   inner.documents().stream(),
-                  (rank, document) -> new SearchResponse.Hit(hit.index(), rank, document))
+                  (rank, document) ->
+                      new SearchResponse.Hit(hit.index(), hit.primaryTerm(), rank, document))
               .toList();
       new HitsWriter(json.writeObjectPropertyStart(inner.name()), format, options)
           .writeHits(new TotalHits(inner.hitCount(), true), inner.maxScore(), elements);

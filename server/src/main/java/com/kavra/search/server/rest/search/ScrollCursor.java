@@ -152,6 +152,7 @@ record ScrollCursor(
 
   private SearchResponse.Hit hideAddedKeys(SearchResponse.Hit hit) {
     List<SortValue> values = shownKeyIndexes.stream().map(hit.rank().sortValues()::get).toList();
-    return new SearchResponse.Hit(hit.index(), hit.rank().withSortValues(values), hit.document());
+    return new SearchResponse.Hit(
+        hit.index(), hit.primaryTerm(), hit.rank().withSortValues(values), hit.document());
   }
 }

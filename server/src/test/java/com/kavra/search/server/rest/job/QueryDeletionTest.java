@@ -25,6 +25,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
@@ -133,7 +134,10 @@ final class QueryDeletionTest {
             .map(
                 id ->
                     new SearchResponse.Hit(
-                        INDEX.name(), rank, new FetchedDocument(id, 1, 0, null, Map.of())))
+                        INDEX.name(),
+                        WriteCondition.PRIMARY_TERM,
+                        rank,
+                        new FetchedDocument(id, 1, 0, null, Map.of())))
             .toList());
   }
 
@@ -180,7 +184,7 @@ final class QueryDeletionTest {
     }
     deletedIds.add(request.id());
     return new OperationOutcome.Success(WriteResult.DELETED, 2, 1)
-        .toWriteOutcome(request.index(), request.id());
+        .toWriteOutcome(request.index(), request.id(), WriteCondition.PRIMARY_TERM);
   }
 
   private final class PageCoordinator implements SearchCoordinator {

@@ -15,6 +15,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.QueryParser;
@@ -204,6 +205,7 @@ final class SearchSequenceTest {
                 number ->
                     new SearchResponse.Hit(
                         index.name(),
+                        WriteCondition.PRIMARY_TERM,
                         rank,
                         new FetchedDocument(idPrefix + number, 1, 0, null, Map.of())))
             .toList();
