@@ -17,7 +17,6 @@ coordinator has missed, and serving the latter is wrong.
 | Treat an explicit mapping that only appends like a dynamic one | It can add a sub-field to a column, which an update in place under the previous epoch may not index. |
 | A refused coordinator confirms with the metadata group that the change is still pending, and repeats its read under the pending epoch | Correct for reads while that group has a majority, at one more round trip each. Not for writes, which could pass a block that is published meanwhile. |
 
-**Reads, in 0.4.0.** `PendingEpochReads` is the third option, for changes that keep the mapping and the analyzers. The confirmation runs beside the repeated
-sub-requests, and no message changes. It also spares searches the wait at the fence and the swap of a [live reindex](jobs.md).
+**Reads, in 0.4.0.** `PendingEpochReads` is the third option, for changes that keep the mapping and the analyzers. The confirmation [follows the last reply](bug-search-of-swapped-alias-sees-later-writes.md), and no message changes. It also spares searches the wait at the fence and the swap of a [live reindex](jobs.md).
 
 **Test.** `SchemaStallScenarioTest`. Its `writeSucceedsWhileAnAliasRemovalIsStalled` is expected to fail.

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.membership.MembershipMessages;
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.ShardId;
@@ -17,9 +18,11 @@ import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.workload.InsertWorkload;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +131,39 @@ final class SchemaStallScenarioTest {
 
     assertThat(client.node().getMap().getSchemaChanges()).isNotEmpty();
     assertThat(client.awaitStatus(client.startSearch("live"))).isEqualTo(404);
+  }
+
+  @Test
+  void delayedSearchOfARemovedAliasSeesNoLaterWrite() {
+    Hold stall = stallAliasRemoval();
+    long expectedCount = client.countDocuments("live");
+    long publishedEpoch = cluster.getIndex().schema().epoch();
+    Hold repeatedReads =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ReadRequest<?> request
+                        && request.schemaEpoch() > publishedEpoch);
+    List<CompletableFuture<Long>> counts =
+        cluster.getNodes().stream()
+            .map(node -> InsertWorkload.countDocuments(node.getClusterNode(), "live"))
+            .toList();
+    scenario.waitUntilHeld(repeatedReads);
+    simulator.runFor(Duration.ofMillis(20));
+
+    stall.release();
+    simulator.waitUntil(() -> cluster.getIndex().aliases().isEmpty());
+    for (int id = 20; id < 28; id++) {
+      scenario.indexDocument(controller.node(), "id-" + id);
+    }
+    repeatedReads.release();
+
+    for (CompletableFuture<Long> count : counts) {
+      if (client.awaitStatus(count) != 404) {
+        assertThat(count).isCompletedWithValue(expectedCount);
+      }
+    }
   }
 
   private Hold stallAliasRemoval() {

@@ -139,7 +139,7 @@ final class FanOut<Q, R> {
       if (pendingEpochReads != null) {
         var _ =
             pendingEpochReads
-                .getConfirmation()
+                .confirmUnpublished()
                 .handleAsync(
                     (_, failure) ->
                         failure == null

@@ -6,16 +6,20 @@ import com.kavra.search.model.mapping.IndexSchema;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one {@link FanOut} read the shards that have applied a change of their index which is not
  * published, such as a stalled alias swap. A shard cannot know whether a change is published, so
- * the result counts only once the metadata group has confirmed, during the read, that it is not. No
- * write had then been acknowledged under the new names. Confined to its {@link ReadScope}.
+ * the result counts only once the metadata group has confirmed, after the last reply, that it is
+ * not. No reply then contains a write that followed the publication. Confined to its {@link
+ * ReadScope}.
  */
 final class PendingEpochReads {
   private final Set<PendingPartitions> selectedSets = new HashSet<>();
-  private final CompletableFuture<Void> confirmation;
+  private final ReadScope scope;
+  private final IndexMetadata index;
+  private @Nullable CompletableFuture<Void> confirmation;
 
   /**
    * Throws a {@link StaleSchemaException} unless {@code map} has a pending change that affects no
@@ -23,11 +27,8 @@ final class PendingEpochReads {
    */
   PendingEpochReads(ReadScope scope, ClusterMap map, IndexMetadata index) {
     checkPending(map, index);
-    confirmation =
-        scope
-            .confirmLatestMap()
-            .exceptionally(_ -> ClusterMap.EMPTY)
-            .thenAccept(latest -> checkPending(latest, index));
+    this.scope = scope;
+    this.index = index;
   }
 
   /** Returns the sets that are requested with the next epoch. Modifiable. */
@@ -35,7 +36,15 @@ final class PendingEpochReads {
     return selectedSets;
   }
 
-  CompletableFuture<Void> getConfirmation() {
+  /** Call after the last reply. Fails with a {@link StaleSchemaException} unless confirmed. */
+  CompletableFuture<Void> confirmUnpublished() {
+    if (confirmation == null) {
+      confirmation =
+          scope
+              .confirmLatestMap()
+              .exceptionally(_ -> ClusterMap.EMPTY)
+              .thenAccept(latest -> checkPending(latest, index));
+    }
     return confirmation;
   }
 
