@@ -29,8 +29,8 @@ enum DeliberateBug {
   VOTE_FOR_A_SHORTER_LOG(
       new Edit(
           "replication.raft.RaftMember",
-          "? request.lastIndex() >= outline.getLastIndex()",
-          "? true")),
+          "position.compareTo(getLastPosition()) >= 0",
+          "position.term() >= getLastPosition().term()")),
   ACTIVATE_BEFORE_THE_FENCE_IS_QUORUM_APPLIED(
       new Edit(
           "cluster.move.MoveDriver",

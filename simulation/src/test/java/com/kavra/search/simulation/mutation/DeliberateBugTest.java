@@ -30,7 +30,6 @@ import org.junit.jupiter.params.provider.EnumSource;
  * and the simulation runs on those until a checker objects, so shipping code needs no switch for
  * it.
  */
-@Tag("long")
 final class DeliberateBugTest {
   private static final long MAX_SEED_COUNT = Long.getLong("kavra.seed.count", 20_000);
   private static final int SEEDS_PER_BATCH = 32;
@@ -38,6 +37,14 @@ final class DeliberateBugTest {
       Path.of(System.getProperty("kavra.project.directory"));
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
+  @ParameterizedTest
+  @EnumSource
+  void editsMatchTheSourcesAndCompile(DeliberateBug bug, @TempDir Path directory)
+      throws IOException {
+    compileEdits(bug, directory);
+  }
+
+  @Tag("long")
   @ParameterizedTest
   @EnumSource
   void isCaughtByAChecker(DeliberateBug bug, @TempDir Path directory) throws Exception {
