@@ -2,6 +2,7 @@ package com.kavra.search.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
@@ -10,6 +11,7 @@ import com.kavra.search.cluster.search.query.SearchSample;
 import com.kavra.search.model.codec.Codec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,6 +43,24 @@ final class StoredSearchesIT {
   }
 
   @Test
+  void healthTurnsGreenOnlyAfterTheWarmUp(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 2)) {
+      RestClient client = cluster.getClient(0);
+      client.put("/listings", "{\"settings\": {\"number_of_replicas\": 1}}").requireSuccess();
+      cluster.waitUntilGreen();
+      LocalNode node = cluster.getNode(1);
+      node.kill();
+      storeSearches(node, "listings");
+      await().atMost(Duration.ofMinutes(1)).until(() -> !isGreen(client));
+
+      var _ = cluster.getLocalCluster().launchNode(node, List.of());
+      await().atMost(Duration.ofMinutes(2)).until(() -> isGreen(client));
+
+      assertThat(node.getLogFile()).content().contains("Warmed up with");
+    }
+  }
+
+  @Test
   @Tag("long")
   void searchesOfALostShardEndAtTheTimeLimit(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
@@ -56,6 +76,10 @@ final class StoredSearchesIT {
       // Eight connections send a search every 5 s, for 10 s.
       assertThat(node.getLogFile()).content().containsPattern("Warmed up with [12]?\\d searches");
     }
+  }
+
+  private static boolean isGreen(RestClient client) {
+    return client.get("/_cluster/health?wait_for_status=green&timeout=100ms").status() == 200;
   }
 
   private static void storeSearches(LocalNode node, String... indexNames) {

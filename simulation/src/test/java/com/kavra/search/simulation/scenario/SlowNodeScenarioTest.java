@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.health.NodeCondition;
+import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.health.SlowNodeDetector;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.model.FeatureVersion;
@@ -160,6 +161,29 @@ final class SlowNodeScenarioTest {
     runSeconds(DETECTION_SECONDS);
 
     assertThat(scenario.getLeader()).isNotEqualTo(leader);
+  }
+
+  @Test
+  void healthIsYellowUntilANodeHasItsFullShareAndAnIdleCompiler() {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode node = scenario.getVoters().getFirst();
+    NodeHealth health = node.getClusterNode().getHealth();
+
+    health.beginWarmUp();
+    assertThat(scenario.fetchHealth()).as("during the warm-up").isEqualTo(Health.YELLOW);
+
+    health.finishWarmUp(Duration.ofSeconds(10));
+    runSeconds(8);
+    assertThat(scenario.fetchHealth()).as("during the ramp").isEqualTo(Health.YELLOW);
+
+    health.setCompiling(true);
+    runSeconds(8);
+    assertThat(health.getCondition()).isEqualTo(NodeCondition.HEALTHY);
+    assertThat(scenario.fetchHealth()).as("while compiling").isEqualTo(Health.YELLOW);
+    assertThat(fetchSummary().degradedNodes()).containsExactly(node.getId());
+
+    health.setCompiling(false);
+    assertThat(scenario.fetchHealth()).isEqualTo(Health.GREEN);
   }
 
   private void runSeconds(int seconds) {
