@@ -80,3 +80,8 @@ A repair added the new voter before it removed the lost one, and the loss of the
 returns, so removing it first costs no availability. It stays a voter for acknowledgements until the change is decided.
 Removing every silent voter first was rejected: it may return, and the group would have two voters for the whole copy.
 The first version never abandoned a joiner that lacked disk space, because the old voters were no longer all in the log. `VoterChangeScenarioTest` caught that.
+
+The new order broke the rule that a leader without a majority steps down. With a second old voter down, the leader and the new node are a majority of the log, but not
+of the voters. Writes were committed, timed out with 500 in place of 503, and health was yellow for a shard that could acknowledge none. The leader now refuses commands
+in that state, and health counts only polled voters of such a shard. Reporting the leader as not ready would do both, but move drivers and the controller assume one
+leadership a term. `RepeatedDiskLossScenarioTest` covers it.

@@ -10,6 +10,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
 import java.util.Comparator;
@@ -277,12 +278,19 @@ final class LoadReports implements ReplicaStates {
 
   /**
    * Returns whether {@code shard} has a leader and may have an active majority. A voter that the
-   * controller cannot poll counts, because a leader without a majority steps down.
+   * controller cannot poll counts, because a leader without a majority steps down, unless a new
+   * node has replaced a superseded voter in its log.
    */
-  boolean isAvailable(ShardInfo shard) {
+  boolean isAvailable(ClusterMap map, ShardInfo shard) {
+    boolean countsUnpolledVoters =
+        shard.getVoters().stream()
+            .noneMatch(voter -> map.getNode(voter).state() == NodeState.SUPERSEDED);
     return findLeader(shard) != null
         && shard.getVoters().stream()
-                .filter(voter -> isActive(voter, shard.id()) || !reportsByNode.containsKey(voter))
+                .filter(
+                    voter ->
+                        isActive(voter, shard.id())
+                            || (countsUnpolledVoters && !reportsByNode.containsKey(voter)))
                 .count()
             > shard.getVoters().size() / 2;
   }

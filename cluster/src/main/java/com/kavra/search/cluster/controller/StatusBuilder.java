@@ -147,7 +147,7 @@ final class StatusBuilder {
     Health health;
     if (shard.state() != ShardState.ACTIVE && !map.isInUse(shard)) {
       health = Health.GREEN;
-    } else if (!context.reports().isAvailable(shard)) {
+    } else if (!context.reports().isAvailable(map, shard)) {
       health = holdsPartitions ? Health.RED : Health.YELLOW;
     } else {
       health =

@@ -1,12 +1,16 @@
 package com.kavra.search.simulation.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.kavra.search.cluster.Health;
+import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** One node loses its disk twice, and the other two voters have no fault. */
+/** A second fault follows the loss of one of three voters' disks. */
 final class RepeatedDiskLossScenarioTest {
   /** Covers the end of a voter change, in which the Raft log has the old and the new voter. */
   private static final int FINAL_STEPS_MILLIS = 15;
@@ -24,6 +28,29 @@ final class RepeatedDiskLossScenarioTest {
   @Test
   void shardSurvivesASecondLossAfterTheRepair() {
     assertWriteSucceedsAfterSecondLoss(Duration.ofMillis(measureRepairMillis()).plusSeconds(1));
+  }
+
+  @Test
+  void shardIsRedAndRefusesWritesWhileASecondVoterIsDownDuringTheRepair() {
+    SingleShardScenario scenario = new SingleShardScenario(1, 7);
+    List<SimulatedNode> voters = scenario.getVoters();
+    scenario.restartWithEmptyDisk(voters.getFirst());
+    scenario.simulator.waitUntil(() -> scenario.getShard().membership().isChanging());
+    // The superseded voter has then left the Raft log, whose majority the new node completes.
+    scenario.simulator.runFor(Duration.ofMillis(20));
+
+    voters.get(1).crash();
+    scenario.runSeconds(10);
+
+    WriteOutcome outcome =
+        scenario.simulator.waitFor(scenario.workload.indexDocument(voters.getLast(), "id-1"));
+    assertThat(NodeClient.getStatuses(List.of(outcome))).containsExactly(503);
+    assertThat(scenario.fetchHealth()).isEqualTo(Health.RED);
+
+    voters.get(1).ensureRunning();
+    scenario.cluster.waitUntilSettled();
+    scenario.writeDocuments(1);
+    scenario.checkSettledState();
   }
 
   /** Returns when the shard's voter change has started. Every call gives the same state. */

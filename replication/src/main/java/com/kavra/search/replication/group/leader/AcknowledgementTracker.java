@@ -86,6 +86,13 @@ final class AcknowledgementTracker {
     return quorumAppliedIndex;
   }
 
+  /**
+   * Returns whether the local node and the reporting followers are a majority of {@code voters}.
+   */
+  boolean hasReportingMajority(List<NodeId> voters) {
+    return computeMajorityIndex(voters, /* localIndex= */ 0) >= 0;
+  }
+
   private long computeMajorityIndex(List<NodeId> voters, long localIndex) {
     if (voters.isEmpty()) {
       return 0;

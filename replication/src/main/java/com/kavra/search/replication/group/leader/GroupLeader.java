@@ -11,6 +11,7 @@ import com.kavra.search.replication.group.state.AppliedLog;
 import com.kavra.search.replication.group.state.ElectionId;
 import com.kavra.search.replication.group.state.GroupContext;
 import com.kavra.search.replication.group.state.GroupRecord;
+import com.kavra.search.replication.group.state.VoterState;
 import com.kavra.search.replication.log.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +76,7 @@ public final class GroupLeader<R> {
           "a command must be at most %d bytes, got %d"
               .formatted(ReplicatedGroup.MAX_COMMAND_BYTES, command.length));
     }
+    checkMajority();
     checkCapacity();
     log.append(term, new GroupRecord.Command(command).encode());
     return pendingAppends.addCommand(command.length, context.getMonotonicNanos());
@@ -195,6 +197,21 @@ public final class GroupLeader<R> {
     String message = "the leader of " + context.groupId() + " " + cause;
     pendingAppends.failAll(context.getMonotonicNanos(), message);
     voterChanger.failRequest(new OutcomeUnknownException(message));
+  }
+
+  /**
+   * Once a superseded voter has left the log, the log can commit entries that no majority of the
+   * voters can acknowledge, so its own check does not suffice.
+   */
+  private void checkMajority() {
+    VoterState state = appliedLog.getVoters();
+    List<NodeId> voters = state.isConfirmed() ? state.current() : state.previous();
+    if (!appliedLog.getLogVoters().containsAll(voters) && !tracker.hasReportingMajority(voters)) {
+      throw new RefusedException(
+          Reason.NO_MAJORITY,
+          null,
+          "no majority of the voters of " + context.groupId() + " reports to its leader");
+    }
   }
 
   private void checkCapacity() {
