@@ -98,7 +98,9 @@ public final class ScalingScenario {
     runWithFaults(this::waitForBalance);
     rollOver((plan.rolloverCount() + 1) / 3);
     waitUntil(_ -> false, plan.steadyDuration());
-    runWithFaults(() -> resizeCluster(plan.peakNodeCount(), plan.finalNodeCount()));
+    if (plan.finalNodeCount() != plan.peakNodeCount()) {
+      runWithFaults(() -> resizeCluster(plan.peakNodeCount(), plan.finalNodeCount()));
+    }
     rollOver(plan.rolloverCount() / 3);
     waitForBalance();
     waitUntil(_ -> false, plan.steadyDuration());
