@@ -21,9 +21,9 @@ A manual alias swap keeps this hazard.
 **Cause.** Only the documentation forbade such writes. The task took the surplus documents for missed deletes.
 
 **Fix.** Until the swap, coordinators refuse other writes to the destination, and the controller refuses its aliases. The registration advances its epoch, so a coordinator
-with an older map cannot write either. A write between the check that the destination is empty and the end of the starting request can still be deleted.
+with an older map cannot write either. The task then checks again that the destination is empty.
 
-**Test.** `destinationOfALiveReindexAcceptsNoWriteThatTheTaskWouldDelete`.
+**Test.** `destinationOfALiveReindexAcceptsNoWriteThatTheTaskWouldDelete`, and `LiveReindexScenarioTest.writeToTheDestinationBeforeTheRegistrationIsNotDeleted`.
 
 ## A copy got a higher `_version` than its source
 

@@ -109,14 +109,18 @@ record JobResolver(JobContext context, JobRequest request) {
                   .callWithAccount(account -> scanner.countMatches(destination, account))
                   .thenApply(
                       count -> {
-                        if (count > 0) {
-                          throw ErrorType.ILLEGAL_ARGUMENT.createException(
-                              "the destination [%s] must be empty, but has %d documents",
-                              destination.name(), count);
-                        }
+                        checkEmpty(destination, count);
                         return destination;
                       });
             });
+  }
+
+  static void checkEmpty(JobIndex destination, long documentCount) {
+    if (documentCount > 0) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the destination [%s] must be empty, but has %d documents",
+          destination.name(), documentCount);
+    }
   }
 
   private static JobIndex resolveDestination(ClusterMap map, String name, List<JobIndex> sources) {

@@ -95,7 +95,11 @@ final class LiveReindex {
 
   private CompletableFuture<Void> runStep() {
     if (attempt.changePositions == null) {
-      return copyChanges().thenCompose(_ -> attempt.storeCheckpoint());
+      // Clients could write to the destination until the registration. The job has not written yet.
+      return countDocuments(destination)
+          .thenAccept(count -> JobResolver.checkEmpty(destination, count))
+          .thenCompose(_ -> copyChanges())
+          .thenCompose(_ -> attempt.storeCheckpoint());
     }
     LiveStage stage = LiveStage.fromCursor(attempt.cursor);
     if (stage != LiveStage.FOLLOWING) {

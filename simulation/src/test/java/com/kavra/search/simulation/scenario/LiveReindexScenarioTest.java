@@ -6,6 +6,8 @@ import static com.kavra.search.simulation.scenario.JobFixture.INDEX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.job.JobService;
+import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.job.JobState;
@@ -17,6 +19,7 @@ import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.workload.AliasWorkload;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -101,6 +104,34 @@ final class LiveReindexScenarioTest {
     fixture.simulator.runFor(Duration.ofSeconds(2));
     workload.checkHistory(INDEX);
     assertThat(workload.getErrors()).isEmpty();
+  }
+
+  @Test
+  void writeToTheDestinationBeforeTheRegistrationIsNotDeleted() {
+    JobFixture fixture = createFixture(1, SimulationSettings.DEFAULT);
+    Hold registration =
+        fixture
+            .cluster
+            .getNetwork()
+            .holdMessages(message -> Scenario.getKind(message).equals("controller.request"));
+    CompletableFuture<Job> start =
+        fixture.submitJob(
+            JobFixture.createRequest(
+                new JobAction.Replace(DESTINATION, /* deletesSource= */ false), Long.MAX_VALUE),
+            ALIAS,
+            new JobService.Options(JobState.UNTHROTTLED, /* waitsForCompletion= */ false));
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(
+            fixture.client.executeBulk(
+                NodeClient.createIndexRequest(DESTINATION, "early", "{'value':7}")))
+        .containsExactly(200);
+
+    registration.release();
+    long jobId = fixture.simulator.waitFor(start).id();
+    fixture.simulator.waitUntil(() -> !fixture.cluster.getNewestMap().findJob(jobId).isActive());
+
+    assertThat(fixture.readValues(DESTINATION)).containsExactly(7L);
+    assertThat(fixture.client.getIndex(ALIAS).name()).isEqualTo(INDEX);
   }
 
   @Test
