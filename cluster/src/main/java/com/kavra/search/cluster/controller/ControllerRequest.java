@@ -39,7 +39,11 @@ sealed interface ControllerRequest {
           version.checkSupports(FeatureVersion.V4, "a template");
       case CreateIndex create when !create.index().aliasOptions().isEmpty() ->
           version.checkSupports(FeatureVersion.V4, "an alias with [filter] or [is_write_index]");
-      case CreateIndex create -> create.index().settings().checkSupportedBy(version);
+      case CreateIndex create -> {
+        create.index().settings().checkSupportedBy(version);
+        create.index().schema().mapping().checkSupported(version);
+      }
+      case PutMapping put -> put.update().mapping().checkSupported(version);
       case UpdateSettings update -> update.update().checkSupportedBy(version);
       case StartSnapshotJob start when start.job().task() instanceof SnapshotJob.Restore restore ->
           restore

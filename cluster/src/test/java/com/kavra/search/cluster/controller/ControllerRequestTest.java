@@ -11,10 +11,12 @@ import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingUpdate;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ControllerRequestTest {
   static List<ControllerRequest> listVersion4Requests() {
@@ -33,6 +35,27 @@ final class ControllerRequestTest {
             "listings",
             IndexSettings.parse(
                 Json.MAPPER.createObjectNode().put("highlight.escape_html", false))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'properties': {'a': {'type': 'search_as_you_type'}}}",
+        "{'properties': {'a': {'type': 'geo_point'}}}",
+        "{'dynamic_templates': [{'a': {'match': 'a*', 'mapping': {'type': 'search_as_you_type'}}}]}"
+      })
+  void mappingIsRefusedBeforeFinalization(String json) {
+    MappingUpdate update = MappingUpdate.parse(Json.MAPPER.readTree(json.replace('\'', '"')));
+    IndexMetadata index =
+        IndexMetadata.create(
+            new IndexId(1),
+            "listings",
+            0,
+            IndexSettings.parse(Json.MAPPER.createObjectNode()),
+            update.mapping());
+
+    requestIsRefusedBeforeFinalization(new ControllerRequest.PutMapping("listings", update));
+    requestIsRefusedBeforeFinalization(new ControllerRequest.CreateIndex(index, List.of(), 0));
   }
 
   @ParameterizedTest
