@@ -29,6 +29,8 @@ the error is thrown only when its value is read.
   error, which would have stopped a shard. Only the two global functions are parsed so.
 - Comparison with OpenSearch: a name inside a doubly nested query was listed on the root hit. Names now have a level.
   OpenSearch appears to ignore `fields` for a `doc` example; that stays a documented difference.
+- Long texts: ICU orders combining characters in quadratic time. A write with 60,000 took 7 to 9 s, and one with 120,000 got 500 after 25 s.
+  A run may now have 1,024. A limit on the character filter's buffer was tried and removed: it refused periodic text, and 1M letters took only 0.7 s.
 
 ## Other decisions
 

@@ -27,9 +27,9 @@ final class IcuComponents {
     parameters.checkSupported("method", "mode");
     Normalizer2 normalizer = getNormalizer(parameters, "method");
     return new AnalysisChain(
-        List.of(reader -> new ICUNormalizer2CharFilter(reader, normalizer)),
+        List.of(reader -> normalizeChars(reader, normalizer)),
         ICUTokenizer::new,
-        List.of(ICUFoldingFilter::new),
+        List.of(stream -> normalizeTokens(stream, ICUFoldingFilter.NORMALIZER)),
         List.of());
   }
 
@@ -40,12 +40,20 @@ final class IcuComponents {
 
   static UnaryOperator<Reader> createCharFilter(ComponentParameters parameters) {
     Normalizer2 normalizer = createNormalizer(parameters);
-    return reader -> new ICUNormalizer2CharFilter(reader, normalizer);
+    return reader -> normalizeChars(reader, normalizer);
   }
 
   static UnaryOperator<TokenStream> createFilter(ComponentParameters parameters) {
     Normalizer2 normalizer = createNormalizer(parameters);
-    return stream -> new ICUNormalizer2Filter(stream, normalizer);
+    return stream -> normalizeTokens(stream, normalizer);
+  }
+
+  private static Reader normalizeChars(Reader reader, Normalizer2 normalizer) {
+    return new ICUNormalizer2CharFilter(IcuInputLimiter.limitChars(reader, normalizer), normalizer);
+  }
+
+  private static TokenStream normalizeTokens(TokenStream stream, Normalizer2 normalizer) {
+    return new ICUNormalizer2Filter(IcuInputLimiter.limitTokens(stream, normalizer), normalizer);
   }
 
   private static Normalizer2 createNormalizer(ComponentParameters parameters) {

@@ -71,6 +71,29 @@ final class Version4AnalysisTest {
         .hasMessageContaining("at most 1000000 characters");
   }
 
+  @ParameterizedTest
+  @CsvSource({"\u0301\u0316", "\ud834\udd85\ud834\udd65"})
+  void icuAnalyzerRefusesARunThatTakesQuadraticTime(String unit) {
+    TextAnalyzer analyzer =
+        IndexAnalyzers.forSettings(AnalysisSettings.EMPTY).getAnalyzer("icu_analyzer");
+    String run = unit.repeat(500);
+
+    assertThatThrownBy(() -> analyzer.listTokens(List.of("a" + run + run)))
+        .hasMessageContaining("ICU normalization accepts at most");
+    assertThat(analyzer.listTokens(List.of("a" + run))).isNotEmpty();
+    assertThat(analyzer.listTokens(List.of(("Oak" + unit + " Chest ").repeat(10_001))))
+        .hasSize(20_002);
+  }
+
+  @Test
+  void icuFilterRefusesALongRunOfCombiningCharacters() {
+    assertThatThrownBy(
+            () ->
+                analyzeText(
+                    Definition.ofType("keyword"), "icu_normalizer", "\u0301\u0316".repeat(513)))
+        .hasMessageContaining("at most 1024 consecutive combining");
+  }
+
   @Test
   void searchAsYouTypeImpliesShingleFields() {
     Mapping mapping = parseField("{'type': 'search_as_you_type', 'analyzer': 'stop'}");
