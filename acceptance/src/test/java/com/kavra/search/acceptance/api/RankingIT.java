@@ -71,16 +71,45 @@ final class RankingIT {
   @Test
   void pointInTimeKeepsItsVersionOfTheExample() {
     createIndex("pinned");
-    String id =
-        postJson(0, "/pinned/_search/point_in_time?keep_alive=1m", "")
-            .requireSuccess()
-            .get("pit_id")
-            .asString();
+    String id = createPointInTime("pinned");
     postJson(0, "/pinned/_doc/0", "{'title':'changed'}").requireSuccess();
 
     assertThat(listIds(postJson(1, "/_search", "{'pit':{'id':'" + id + "'}," + SIMILAR + "}")))
         .hasSize(9);
     assertThat(listIds(postJson(1, "/pinned/_search", "{" + SIMILAR + "}"))).isEmpty();
+  }
+
+  @Test
+  void aliasFilterOfAPointInTimeDoesNotRestrictTheExample() {
+    createIndex("both");
+    String id = createPointInTime("both-expensive");
+
+    assertThat(listIds(postJson(1, "/_search", "{'pit':{'id':'" + id + "'}," + SIMILAR + "}")))
+        .containsExactlyInAnyOrder("48", "54");
+  }
+
+  @Test
+  void aliasFilterRefusesAName() {
+    createIndex("named");
+
+    assertThat(
+            postJson(
+                    0,
+                    "/_aliases",
+                    "{'actions':[{'add':{'index':'named','alias':'all','filter':{'match_all':{'_name':'a'}}}}]}")
+                .body())
+        .contains("[filter] does not support [_name]");
+  }
+
+  @Test
+  void seedKeepsItsOrderWhenTheFieldIsWidened() {
+    createIndex("widened");
+    String search =
+        "{'query':{'function_score':{'query':{'exists':{'field':'title'}},'random_score':{'seed':1,'field':'price'}}}}";
+    List<String> expected = listIds(postJson(0, "/widened/_search", search));
+    postJson(0, "/widened/_doc/fraction", "{'price':0.5}").requireSuccess();
+
+    assertThat(listIds(postJson(0, "/widened/_search", search))).hasSize(10).isEqualTo(expected);
   }
 
   @Test
@@ -111,6 +140,13 @@ final class RankingIT {
                             .formatted(id, id % 6, id))
                 .collect(Collectors.joining()))
         .requireSuccess();
+  }
+
+  private static String createPointInTime(String name) {
+    return postJson(0, "/" + name + "/_search/point_in_time?keep_alive=1m", "")
+        .requireSuccess()
+        .get("pit_id")
+        .asString();
   }
 
   private static List<String> listIds(RestResponse response) {

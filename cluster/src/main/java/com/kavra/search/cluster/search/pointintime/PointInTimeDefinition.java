@@ -78,6 +78,18 @@ public record PointInTimeDefinition(
         .aliasFilter;
   }
 
+  /** Returns the definition that reads all documents of the same snapshots. */
+  public PointInTimeDefinition withoutAliasFilters() {
+    return new PointInTimeDefinition(
+        expression,
+        creationEpochMillis,
+        indices.stream()
+            .map(
+                index ->
+                    new PinnedIndex(index.metadata, null, index.documentCount, index.snapshots))
+            .toList());
+  }
+
   /** Returns the plan that reads the index at {@code indexOrdinal}. */
   public ReadPlan createPlan(int indexOrdinal, PointInTimeReference reference) {
     PinnedIndex index = indices.get(indexOrdinal);

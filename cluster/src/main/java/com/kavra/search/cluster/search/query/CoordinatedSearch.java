@@ -76,7 +76,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
           .resolveDefinition(scope, map, pointInTime)
           .thenCompose(
               definition -> {
-                target = definition;
+                target =
+                    requestedTarget instanceof MoreLikeThisPhase.ExampleTarget
+                        ? definition.withoutAliasFilters()
+                        : definition;
                 nowMillis = definition.creationEpochMillis();
                 return runPhases(scope, map);
               });

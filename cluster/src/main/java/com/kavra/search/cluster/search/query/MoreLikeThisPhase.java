@@ -19,12 +19,14 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.query.MoreLikeThis;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.PointInTimeReference;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -33,6 +35,15 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record MoreLikeThisPhase(
     QueryService service, ReadScope scope, ParsedSearch search, List<ReadPlan> plans) {
+  /** The indices of the examples. An alias filter restricts the hits, but not the examples. */
+  record ExampleTarget(String expression, @Nullable PointInTimeReference pointInTime)
+      implements IndexTarget {
+    @Override
+    public @Nullable PointInTimeReference findPointInTime() {
+      return pointInTime;
+    }
+  }
+
   /**
    * Returns the search of each of {@code plans}. {@code target} is that of the client's request.
    */
@@ -105,16 +116,14 @@ record MoreLikeThisPhase(
     indexNames
         .keySet()
         .forEach(reference -> body.withArray("/query/ids/values").add(reference.id()));
-    // An alias filter restricts the hits, but not the examples.
-    IndexTarget unfiltered =
-        () ->
-            indexNames.values().stream()
-                .flatMap(List::stream)
-                .distinct()
-                .collect(Collectors.joining(","));
+    String expression =
+        indexNames.values().stream()
+            .flatMap(List::stream)
+            .distinct()
+            .collect(Collectors.joining(","));
     CompletableFuture<SearchResponse> response =
         service.search(
-            target.findPointInTime() == null ? unfiltered : target,
+            new ExampleTarget(expression, target.findPointInTime()),
             ParsedSearch.parseDerived(body),
             scope.getMemoryAccount());
     scope.runOnClose(() -> response.cancel(false));

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.script;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.math.DoubleMath;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.search.cache.LeafContext;
@@ -88,6 +89,10 @@ record RandomFunction(long seed, @Nullable FieldMapping field) implements Comput
         ? Long.MIN_VALUE
         : switch (values.getFirst()) {
           case Long number -> number;
+          // Widening a field from long to double must not change the hash.
+          case Double number
+              when DoubleMath.isMathematicalInteger(number) && Math.abs(number) < 0x1p63 ->
+              number.longValue();
           case Double number -> Double.doubleToLongBits(number);
           case Instant date -> date.toEpochMilli();
           case Object value -> DocumentIds.computeHash(value.toString());
