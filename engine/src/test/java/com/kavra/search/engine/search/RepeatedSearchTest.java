@@ -140,6 +140,8 @@ final class RepeatedSearchTest {
             .toList()
             .toString();
     assertThat(SearchQuery.class.getPermittedSubclasses())
+        // The coordinator replaces it by terms, so no shard runs it.
+        .filteredOn(type -> type != SearchQuery.Similar.class)
         .allMatch(
             type -> Pattern.compile("\\b" + type.getSimpleName() + "\\[").matcher(queries).find());
   }
