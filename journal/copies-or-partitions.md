@@ -69,11 +69,21 @@ One run on the same machine, with fixed steps of 10 s in place of the rate searc
 - All six sampled nodes merged at once. Their dead shares differ, but at this update rate by less than a merge takes. Staggering them was not tried.
 - A profile of one follower under 36,000 updates a second was flat. Its largest entries were `UndoLog.revertBlock`, 4%, and `ValueBuckets.advanceSearch`, 1%.
 
+## Five minutes, and the copies
+
+A second run offered 32,400 searches and 16,200 updates a second for 300 s. **It answered 25,759, with a p99 of 227 ms, and refused the rest.** A search took 908 µs, against 660 above.
+The machine's cores waited 1,028 s for their host, against 181 s in the first run, and refusals fell to a quarter in the last 40 s. The build was also newer, and the nodes had had less
+traffic to warm up. The causes were not separated. The independent clusters were not run again.
+
+In the first run, growth at 6,000 searches a second had a search p99 of 27 ms and a write p99 of 485 ms over 80 s. Nine downloads of up to 200 MB/s each shared the disk of the voters' logs.
+Nodes of one host now share that limit. The second run had 36 and 70 ms over 150 s, and settled in 176 s instead of 99. One of the first 19 windows passed 50 ms.
+Five of the next 11 did, probably as the replicas caught up and warmed up.
+
 ## What copies can give
 
 A copy takes about 20 µs an update ([search-replicas.md](search-replicas.md#results)). With two updates a search, 12 copies add 360 µs to the 600 of three.
 So by estimate one cluster reaches about 60% of four independent ones that each apply a quarter of the updates, and no number of groups does much better.
-Reaching 90% needs under 4 µs an update on a search replica, which means shipping segments. With a fixed update rate, as at full size, this limit does not arise.
+Reaching 90% needs under 4 µs an update on a search replica, which means shipping segments. With a fixed update rate, as at full size, this limit is much weaker.
 
 ## Corrections of the planner
 

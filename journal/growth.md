@@ -63,6 +63,10 @@ Every copy applies every update, so the two updates of each search cost four tim
 No simple search or write failed, and the naive model agreed. At 160 processes the machine was 80 to 90% busy, with up to 109 runnable threads. The larger young
 generation was not adopted: it adds 144 MB to each node, and the second host was also quieter.
 
+Two runs of release 0.4.0 were cut off by a time limit just before their reports, so **neither gave latencies, error counts or a comparison with the model**. The first balanced 180 s after
+the last join, and shrank in 116 s. The second grew with one kill and one pause, and balanced in 156 s; health stayed yellow for 124 s after the restart, cause unknown.
+Neither logged an error response to a simple search, probe or write. Timeouts are not logged.
+
 ## `stand-in`
 
 40 machines of 4 cores, growing from one process each to four, with two kills and two pauses of 10 s. On 40 nodes search p99 was 36 ms. The

@@ -54,9 +54,9 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Growth
 
-- `bin/bench-growth` [missed by far](copies-or-partitions.md#the-first-measurement-missed-by-far), and was not repeated after the cost model was corrected.
-- A split takes copies from the old groups before their partitions have moved. Warm-up searches count as load. In two fault runs the planner saw few searches despite the load.
-- 160 and 320 real processes have not run with this planner. The read barrier's cost with 12 copies is unmeasured.
+- `bin/bench-growth` [misses 90%](copies-or-partitions.md#the-corrected-planner): about 55% with two updates a search. At a fixed update rate 89% held for 10 s, and 90% failed for 5 minutes on a contended host. Repeat both halves on a quiet one.
+- All copies of a shard run their large merges together. p99 passes 50 ms late in a growth, probably while new copies catch up and warm up.
+- `stand-in-local` [balances](growth.md#stand-in-local), but has no latency figure for 0.4.0, with or without `--fault`. Allow 12 minutes a run. `--index-setting index.number_of_replicas=` has not run.
 
 ## Upgrades
 
