@@ -140,3 +140,11 @@ large searches and points in time, while indexing is paused and resumed. Merges 
 A heap dump of 427 MB had 37 MB in the unused ends of regions, of which 13 behind fetched sources and 8 behind term statistics. The latter are still not counted.
 A node exited at 477 MB, so the margin is small, and two runs do not prove it. The next suspect is a remote shard's reply, which is decoded before its search reserves it.
 On 1 GB no node exited in two runs. The accounts held at most 826 of 864 MB, and a full collection left at most 865.
+
+### Expected replies of a paused leader
+
+An attempt holds its 4 MB until its reply, or its timeout of 5 s. On three nodes of 512 MB with 30 shards, one node was paused while 90 clients updated one document each.
+Its ten shards took the coordinator's whole account, and with `_source=true` every client waited 3.9 to 5.0 s, in two runs. Without that parameter the other shards' clients waited at most 0.14 s, and the paused node's 0.85 s.
+
+Releasing the bytes of a stalled attempt would remove the bound just when replies are slow. So the attempts on one route hold only as much as stays free, and a shard that has
+waited 500 ms for that memory looks for a new leader. `ReturnedSourceScenarioTest` covers both.

@@ -3,7 +3,6 @@ package com.kavra.search.cluster.write;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.scheduler.SerialExecutor;
-import com.kavra.search.scheduler.memory.HeapAccount;
 import java.time.Duration;
 
 /** What the router and its channels share. */
@@ -12,4 +11,4 @@ record ChannelContext(
     ClusterMapSource mapSource,
     SerialExecutor executor,
     Duration sessionIdleTimeout,
-    HeapAccount expectedSources) {}
+    ExpectedSourceMemory expectedSources) {}

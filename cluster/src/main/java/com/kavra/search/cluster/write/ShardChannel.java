@@ -45,9 +45,6 @@ final class ShardChannel {
   /** A paused leader never answers, so after this long the replicas are asked for a new one. */
   private static final long STALL_THRESHOLD_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** A log entry returns about 2 MB of sources, which are copied out of its reply. */
-  private static final int EXPECTED_SOURCE_BYTES = 4 << 20;
-
   private static final Duration SOURCE_MEMORY_POLL_INTERVAL = Duration.ofMillis(2);
 
   private static final long NO_SESSION = -1;
@@ -154,10 +151,10 @@ final class ShardChannel {
     refuseGroupsOverSourceLimit();
     List<QueuedGroup> postponedGroups = new ArrayList<>();
     while (!queue.isEmpty()) {
-      if (awaitsSourceBatch(queue.element().group())) {
+      if (awaitsSourceBatch(queue.element().group(), route)) {
         postponedGroups.add(queue.remove());
       } else {
-        sendAttempt(createBatch(), route);
+        sendAttempt(createBatch(route), route);
       }
     }
     queue.addAll(postponedGroups);
@@ -172,9 +169,9 @@ final class ShardChannel {
     }
   }
 
-  private boolean awaitsSourceBatch(WriteGroup group) {
+  private boolean awaitsSourceBatch(WriteGroup group, LeaderRoute route) {
     return group.bulk().returnsSource()
-        && (hasSourceBatch() || context.expectedSources().isAtLimit());
+        && (hasSourceBatch() || !context.expectedSources().hasRoomForReply(route));
   }
 
   private boolean hasSourceBatch() {
@@ -193,7 +190,7 @@ final class ShardChannel {
     }
   }
 
-  private OutstandingBatch createBatch() {
+  private OutstandingBatch createBatch(LeaderRoute route) {
     long schemaEpoch = queue.element().group().getIndex().schema().epoch();
     List<WriteGroup> groups = new ArrayList<>();
     boolean isRetriedDelete = queue.element().isRetriedDelete();
@@ -201,7 +198,7 @@ final class ShardChannel {
     while (!queue.isEmpty()
         && queue.element().group().getIndex().schema().epoch() == schemaEpoch
         && queue.element().isRetriedDelete() == isRetriedDelete
-        && !awaitsSourceBatch(queue.element().group())) {
+        && !awaitsSourceBatch(queue.element().group(), route)) {
       int groupBytes = queue.element().group().computeEncodedBytes();
       if (!groups.isEmpty() && batchBytes + groupBytes > MAX_BATCH_BYTES) {
         break;
@@ -228,8 +225,10 @@ final class ShardChannel {
     batch.lastAttemptNanos = executor.getMonotonicNanos();
     // The callback must not keep the requests of an expired batch on the heap.
     long sequenceNumber = batch.batch.sequenceNumber();
-    long expectedBytes = sequenceNumber == sourceBatchSequenceNumber ? EXPECTED_SOURCE_BYTES : 0;
-    context.expectedSources().addBytes(expectedBytes);
+    boolean returnsSources = sequenceNumber == sourceBatchSequenceNumber;
+    if (returnsSources) {
+      context.expectedSources().reserveReply(route);
+    }
     var _ =
         context
             .shardClient()
@@ -238,7 +237,9 @@ final class ShardChannel {
                 reply ->
                     executor.execute(
                         () -> {
-                          context.expectedSources().addBytes(-expectedBytes);
+                          if (returnsSources) {
+                            context.expectedSources().releaseReply(route);
+                          }
                           handleReply(sequenceNumber, route, attemptNumber, reply);
                         }));
   }
@@ -462,7 +463,13 @@ final class ShardChannel {
     }
     boolean isOpeningStalled =
         openingRoute != null && nowNanos - openingStartNanos >= STALL_THRESHOLD_NANOS;
+    // The attempts of other shards to a paused leader may hold all the memory of its route.
+    boolean isSourceMemoryStalled =
+        isSourceMemoryPollScheduled
+            && !queue.isEmpty()
+            && nowNanos - queue.element().startNanos() >= STALL_THRESHOLD_NANOS;
     if (isOpeningStalled
+        || isSourceMemoryStalled
         || outstanding.values().stream()
             .anyMatch(
                 batch ->

@@ -97,12 +97,13 @@ public final class WriteCoordinator {
         new AdmissionQueue(new WriteAdmission(settings.maxPendingBytes(), nowNanos), executor);
 
     validator = new WriteValidator(new DocumentIdGenerator(random));
+    ExpectedSourceMemory expectedSources = new ExpectedSourceMemory(heap.expectedSources);
     Function<SerialExecutor, Pipeline> pipelineFactory =
         owner -> {
           WriteRouter router =
               new WriteRouter(
                   new ChannelContext(
-                      shardClient, mapSource, owner, sessionIdleTimeout, heap.expectedSources),
+                      shardClient, mapSource, owner, sessionIdleTimeout, expectedSources),
                   new SchemaResolver(
                       validator, mapSource, admin, new StoredDataReader(searches, owner), owner));
           PendingBulk.Context bulkContext =

@@ -282,6 +282,17 @@ final class BulkOrderScenarioTest {
 
   private static WriteCoordinator startCoordinator(
       SimulatedCluster cluster, ClusterMapSource mapSource) {
+    return startCoordinator(cluster, mapSource, HeapAccounts.createForProcess());
+  }
+
+  /** Starts a coordinator in a process of its own. */
+  static WriteCoordinator startCoordinator(SimulatedCluster cluster, HeapAccounts heap) {
+    ClusterMap map = cluster.getNewestMap();
+    return startCoordinator(cluster, new ReplacedMapSource(map, map, new AtomicInteger()), heap);
+  }
+
+  private static WriteCoordinator startCoordinator(
+      SimulatedCluster cluster, ClusterMapSource mapSource, HeapAccounts heap) {
     SplittableRandom random = cluster.getSimulator().getRandom();
     NodeId nodeId = NodeId.generate(random);
     SimulatedProcess process = cluster.getSimulator().startProcess("coordinator");
@@ -294,7 +305,7 @@ final class BulkOrderScenarioTest {
                 transport.setAddress(node.getId(), SimulatedNetwork.getAddress(node.getName())));
     SerialExecutor executor = process.createSerialExecutor();
     return new WriteCoordinator(
-        HeapAccounts.createForProcess(),
+        heap,
         new ShardClient(transport, mapSource, executor),
         mapSource,
         NodeClient.connectToController(cluster).getAdmin(),
