@@ -138,6 +138,7 @@ With 8M listings, the size of the young generation hardly changed a pause. With 
 1.5 GB copied 103 MB, although that run also had updates. So we made `-XX:MaxNewSize=2g` a default, and took that back: the option also applies to small heaps.
 With 384 MB and the serial collector it left an old generation of 64 KB, and the node refused every bulk over 1 MB. So the launchers add it only above 10 GB, where G1's minimum of 20% passes 2 GB. `bin/kavra` asks a JVM for the heap's size, in 0.1 s, instead of parsing
 sizes and container limits itself. Heaps between 3.3 and 10 GB were not compared.
+At first `bin/kavra` missed a small heap in an option file, and `kavra cluster` one in `KAVRA_JAVA_OPTS`, which brought the 64 KB back. `DistributionIT` covers both.
 
 `kavra bench node` with 10M listings and a 40 GB heap on 24 idle cores, in three alternating runs. The host delayed the first run of the left column most.
 

@@ -12,9 +12,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the documented commands from the archive, unpacked outside the checkout. */
 final class DistributionIT {
+  private static final String PRINT_FLAGS = "-XX:+PrintCommandLineFlags";
+  private static final String YOUNG_GENERATION_LIMIT = "-XX:MaxNewSize=" + (2L << 30);
+
   @TempDir private static Path directory;
   private static String launcher;
 
@@ -69,6 +74,48 @@ final class DistributionIT {
           .contains("holds several releases");
     } finally {
       Files.delete(oldJar);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "KAVRA_JAVA_OPTS=-XX:MaxRAM=64g, true",
+    "KAVRA_JAVA_OPTS=-XX:MaxRAM=64g -Xmx384m, false",
+    "KAVRA_JAVA_OPTS=-XX:MaxRAM=64g @small.options, false",
+    "KAVRA_JAVA_OPTS=-XX:MaxRAM=64g -XX:VMOptionsFile=small.options, false",
+    "KAVRA_JAVA_OPTS=-XX:MaxRAM=16g @large.options, true",
+    "JAVA_TOOL_OPTIONS=-XX:MaxRAM=64g -Xmx384m, false",
+    "JDK_JAVA_OPTIONS=-XX:MaxRAM=16g -Xmx12g, true"
+  })
+  void nodeLimitsTheYoungGenerationOnlyOfALargeHeap(String variable, boolean isLimited)
+      throws Exception {
+    Files.writeString(directory.resolve("small.options"), "\"-Xmx384m\"");
+    Files.writeString(directory.resolve("large.options"), "-Xss1m -Xmx12g\n# -Xmx384m\n");
+
+    String output =
+        runCommand("env", "_JAVA_OPTIONS=" + PRINT_FLAGS, variable, launcher, "node", "--help");
+
+    assertThat(output.contains(YOUNG_GENERATION_LIMIT)).as(output).isEqualTo(isLimited);
+  }
+
+  @Test
+  void clusterDoesNotLimitTheYoungGenerationOfAnOverriddenHeap() throws Exception {
+    try {
+      runCommand(
+          "env",
+          "KAVRA_JAVA_OPTS=-Xms384m -Xmx384m " + PRINT_FLAGS,
+          "sh",
+          "-c",
+          "\"$0\" cluster start --dir h --nodes 1 --heap 12g --base-port $1",
+          launcher,
+          TestCluster.findBasePort(1));
+
+      assertThat(directory.resolve("h/node-0/node.log"))
+          .content()
+          .contains("-XX:MaxHeapSize=" + (384 << 20))
+          .doesNotContain(YOUNG_GENERATION_LIMIT);
+    } finally {
+      runCommand(launcher, "cluster", "stop", "--dir", "h");
     }
   }
 

@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the JVM and its options for a node, from the share of the machine that it has. */
@@ -18,6 +19,8 @@ final class NodeCommandLine {
   private static final long MIN_HEAP_MEGABYTES = 512;
 
   private static final long MAX_SMALL_HEAP_MEGABYTES = 10 << 10;
+  private static final Pattern HEAP_OR_FILE_OPTION =
+      Pattern.compile("^(-Xmx|-XX:MaxHeapSize|-XX:VMOptionsFile|@)");
   private static final String SHARED_OPTIONS_FILE_NAME = "shared-node.options";
 
   private NodeCommandLine() {}
@@ -43,7 +46,7 @@ final class NodeCommandLine {
     List<String> jvmOptions = new ArrayList<>();
     if (hasDedicatedCores(settings, nodeCount)) {
       jvmOptions.add(installation.getOptionFileArgument("dedicated-node.options"));
-      if (heapMegabytes > MAX_SMALL_HEAP_MEGABYTES) {
+      if (heapMegabytes > MAX_SMALL_HEAP_MEGABYTES && !mayOverrideWithSmallHeap()) {
         jvmOptions.add(installation.getOptionFileArgument("large-heap.options"));
       }
       jvmOptions.add("-XX:ActiveProcessorCount=" + countCoresPerNode(settings, nodeCount));
@@ -100,12 +103,21 @@ final class NodeCommandLine {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(installation.getOptionFileArgument("jvm.options"));
     command.addAll(jvmOptions);
-    Splitter.on(' ')
-        .omitEmptyStrings()
-        .split(System.getenv().getOrDefault("KAVRA_JAVA_OPTS", ""))
-        .forEach(command::add);
+    command.addAll(listUserOptions());
     command.addAll(List.of("com.kavra.search.cli.KavraCommand", subcommand));
     return command;
+  }
+
+  private static List<String> listUserOptions() {
+    return Splitter.on(' ')
+        .omitEmptyStrings()
+        .splitToList(System.getenv().getOrDefault("KAVRA_JAVA_OPTS", ""));
+  }
+
+  /** A heap size in the user's options applies to this process too. */
+  private static boolean mayOverrideWithSmallHeap() {
+    return listUserOptions().stream().anyMatch(HEAP_OR_FILE_OPTION.asPredicate())
+        && Runtime.getRuntime().maxMemory() <= (MAX_SMALL_HEAP_MEGABYTES << 20);
   }
 
   /** Without {@code heap}, divides a third of the machine's memory among the nodes. */
