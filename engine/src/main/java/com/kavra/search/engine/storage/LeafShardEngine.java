@@ -125,9 +125,12 @@ final class LeafShardEngine implements ShardEngine {
   public WriteSequence startWrites(
       List<WriteOperation> operations, long timestampMillis, WriteBudget budget) {
     if (budget.heapState().reachedColumnLimitBytes() == 0
-        && isColumnLimitOverrun()
+        && context.memory().isMergeRequired()
         && operations.stream().anyMatch(WritePreparer::needsDocument)) {
-      context.memory().checkRoomForReplay();
+      mergeScheduler.finishOverdueMerges();
+      if (isColumnLimitOverrun()) {
+        context.memory().checkRoomForReplay();
+      }
     }
     mergeScheduler.getWriterActivity().recordEntry();
     BudgetMeter budgetMeter = new BudgetMeter(budget);

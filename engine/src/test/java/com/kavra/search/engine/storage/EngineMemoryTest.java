@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.OperationOutcome;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -386,6 +388,37 @@ final class EngineMemoryTest {
     assertThatThrownBy(() -> loadDocuments(engine, 6_000, ARRAY_SOURCE))
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("needs a heap of at least 219 MiB");
+  }
+
+  /** The values take 1.4 MB, but each segment takes 230 KB for its 600 columns. */
+  @Test
+  void replayWaitsForTheMergesOfSmallSegmentsThatWouldExhaustTheHeap() throws IOException {
+    factory = createFactory(HEAP_BYTES, 16 << 10);
+    ShardEngine engine = openEngine(null);
+    engine.setSchema(createSparseSchema("double"));
+
+    loadDocuments(engine, 300, FLOAT_SOURCE);
+
+    assertThat(IntStream.range(0, 300))
+        .allMatch(number -> engine.getDocumentState(PARTITION, number.toString()) != null);
+  }
+
+  @Test
+  void requiredHeapSizeIncludesWhatLowersTheColumnLimit() {
+    Function<Long, EngineMemory> createMemory =
+        heapBytes -> {
+          HeapAccounts heap = HeapAccounts.createForHeap(heapBytes);
+          heap.definitions.setUsedBytes(250 << 20);
+          return new EngineMemory(
+              EngineSettings.createDefault().withBufferLimitBytes(heapBytes / 3), heap);
+        };
+
+    Throwable error =
+        catchThrowable(() -> createMemory.apply(1024L << 20).reserveImportedColumns(400 << 20));
+    long requiredBytes =
+        Long.parseLong(error.getMessage().replaceAll(".* at least (\\d+) MiB", "$1")) << 20;
+
+    assertThat(createMemory.apply(requiredBytes).getColumnLimitBytes()).isGreaterThan(400 << 20);
   }
 
   @Test

@@ -182,9 +182,29 @@ public final class MergeScheduler {
 
   /** Blocks until the oldest flush has ended. If indexing is paused, this thread does the work. */
   public void finishOldestFlush() {
-    StartedTask flush = unfinishedFlushes.element();
-    flush.build.run();
-    finish(flush);
+    runToCompletion(unfinishedFlushes.element());
+  }
+
+  /** Blocks while this engine has over one tier of segments, and a merge of them can run. */
+  public void finishOverdueMerges() {
+    if (hasExcessSegments()) {
+      mergeBudget.runBlockingMerges(
+          () -> {
+            startDueTasks();
+            while (hasExcessSegments() && !unfinishedTasks.isEmpty()) {
+              runToCompletion(unfinishedTasks.iterator().next());
+            }
+          });
+    }
+  }
+
+  private boolean hasExcessSegments() {
+    return segmentCount > context.settings().mergeFactor();
+  }
+
+  private void runToCompletion(StartedTask started) {
+    started.build.run();
+    finish(started);
   }
 
   /** See {@link MergePlanner#findSharedDictionary}. */

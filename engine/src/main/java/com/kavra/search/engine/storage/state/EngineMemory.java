@@ -217,6 +217,14 @@ public final class EngineMemory {
     return !hasRoomForColumns(0, COLUMN_OVERRUN_RATIO * (double) maxColumnLimitBytes);
   }
 
+  /**
+   * Returns whether a replica that adds documents must first finish its merges. No refusal slows a
+   * replay, and a segment of a few documents takes far more heap than their values.
+   */
+  public boolean isMergeRequired() {
+    return !hasRoomForColumns(0, MAX_IMPORT_COLUMN_RATIO * (double) maxColumnLimitBytes);
+  }
+
   /** Returns whether the indexes that searches have built fit beside the columns. */
   boolean hasRoomForColumnIndexes() {
     return getColumnBytes() + columnIndexBytes.get() <= getColumnLimitBytes();
@@ -314,7 +322,15 @@ public final class EngineMemory {
         toMebibytes(columnBytes),
         toMebibytes(getColumnLimitBytes()),
         toMebibytes(heapBytes),
-        toMebibytes(2 * columnBytes + HeapAccounts.WRITING_BASE_BYTES / 2 * 3));
+        toMebibytes(estimateRequiredHeapBytes(columnBytes)));
+  }
+
+  /** A limit that ZGC or other stored data has lowered grows at least in proportion to the heap. */
+  private long estimateRequiredHeapBytes(long columnBytes) {
+    long limitBytes = getColumnLimitBytes();
+    return limitBytes < maxColumnLimitBytes
+        ? (long) Math.ceil((double) heapBytes * (double) columnBytes / (double) limitBytes)
+        : 2 * columnBytes + HeapAccounts.WRITING_BASE_BYTES / 2 * 3;
   }
 
   private static long toMebibytes(long byteCount) {

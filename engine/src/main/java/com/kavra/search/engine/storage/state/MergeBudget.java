@@ -3,6 +3,8 @@ package com.kavra.search.engine.storage.state;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.scheduler.memory.HeapAccount;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
 /** The disk space and heap that the running merges of a node's engines reserve. Thread-safe. */
@@ -40,6 +42,7 @@ public final class MergeBudget {
 
   private final HeapAccount account;
   private final LongSupplier heapLimitSupplier;
+  private final Lock blockingMergeLock = new ReentrantLock(/* fair= */ true);
   private final AtomicLong reclaimingBytes = new AtomicLong();
   private final AtomicLong diskSpaceRequestCount = new AtomicLong();
 
@@ -52,6 +55,19 @@ public final class MergeBudget {
   MergeBudget(HeapAccount account, LongSupplier heapLimitSupplier) {
     this.account = account;
     this.heapLimitSupplier = heapLimitSupplier;
+  }
+
+  /**
+   * Runs {@code merges} for one writer at a time. Otherwise the others would find the budget taken,
+   * and go on to add segments.
+   */
+  public void runBlockingMerges(Runnable merges) {
+    blockingMergeLock.lock();
+    try {
+      merges.run();
+    } finally {
+      blockingMergeLock.unlock();
+    }
   }
 
   /** Returns the merges that run or wait for a thread. */
