@@ -114,6 +114,21 @@ class CoreSchedulerTest {
   }
 
   @Test
+  void coldSchedulerShedsNothingWhileAQueueLastsOverASecond() {
+    try (CoreScheduler scheduler = startScheduler(1, ExpensiveWorkMode.COOPERATIVE)) {
+      for (int i = 0; i < 2500; i++) {
+        scheduler.submit(FakeTask.createSingleStep(Duration.ofMillis(1)), SearchClass.SIMPLE, 0);
+      }
+
+      // Shape 1 has no measured cost, as shape 0 had none when its first tasks were queued.
+      await()
+          .during(Duration.ofMillis(1500))
+          .failFast(() -> scheduler.shouldShedLoad(0) || scheduler.shouldShedLoad(1))
+          .until(() -> !scheduler.isSheddingLoad());
+    }
+  }
+
+  @Test
   void idleWorkersStealTheTasksOfOneShard() {
     try (CoreScheduler scheduler = startScheduler(3, ExpensiveWorkMode.COOPERATIVE)) {
       Phaser allRunning = new Phaser(3);

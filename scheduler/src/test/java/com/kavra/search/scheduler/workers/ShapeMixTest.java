@@ -396,6 +396,19 @@ final class ShapeMixTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"49, 0", "51, 1"})
+  void taskIsDemotedAfter50MillisecondsOfCpuTime(int cpuMillis, int expectedDemotedCount) {
+    Traffic search = new Traffic(1, cpuMillis, /* logDeviation= */ 0, /* cpuShare= */ 0);
+    try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
+      workers.submitShardTasks(search, /* shardCount= */ 1, Duration.ZERO);
+      workers.runFor(Duration.ofSeconds(1));
+
+      assertThat(workers.countCompletions(List.of(search))).isOne();
+      assertThat(workers.getDemotedCount()).isEqualTo(expectedDemotedCount);
+    }
+  }
+
   /** Returns shapes that together ask for {@code cpuShare} of the workers' time. */
   private static List<Traffic> generateShapes(
       SplittableRandom random, int count, double minMillis, double maxMillis, double cpuShare) {

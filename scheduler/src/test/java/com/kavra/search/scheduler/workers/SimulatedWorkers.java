@@ -49,6 +49,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   private long compilationNanos;
   private boolean isCompiling;
   private ToDoubleFunction<Traffic> slowdown = _ -> 1;
+  private int demotedCount;
   private int maxQueuedCount;
 
   SimulatedWorkers(int workerCount, RandomGenerator random) {
@@ -166,6 +167,10 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     return metrics.deferredTasks().sum();
   }
 
+  int getDemotedCount() {
+    return demotedCount;
+  }
+
   int getMaxQueuedCount() {
     return maxQueuedCount;
   }
@@ -217,6 +222,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   }
 
   private void demoteTask(TaskEntry entry) {
+    demotedCount++;
     TaskEntry evicted = expensiveQueue.addDemoted(entry, nowNanos);
     if (evicted != null) {
       evicted.rejectAsBusy("evicted");
