@@ -148,3 +148,18 @@ Its ten shards took the coordinator's whole account, and with `_source=true` eve
 
 Releasing the bytes of a stalled attempt would remove the bound just when replies are slow. So the attempts on one route hold only as much as stays free, and a shard that has
 waited 500 ms for that memory looks for a new leader. `ReturnedSourceScenarioTest` covers both.
+
+### Small segments during a replay
+
+A node of 0.3.0 with 768 MB and ZGC stored 40,000 documents of 900 `long` fields in 8 shards, 88% of its column limit, and was killed. Its replay filled the accounts, so each growing chunk got 0.5 MB,
+about one document. A segment takes 350 KB for its 900 columns, merges fell behind, and replicas stopped at 528 MB of columns with `cannot apply the rest of the log`. On overloaded cores:
+
+| Build that restarts | Replicas stopped | Time to the first count |
+|---|---|---|
+| 0.3.0 | 8 times | 112 s |
+| With the tree of accounts, two runs | In the one whose log was read | Over 110 s, when the runs were ended |
+| The same under G1 | No | 90 s |
+| A replay waits for merges from 1.2 times the limit (chosen) | No, in two runs | 232 s; the other run was ended at 151 s |
+| Also, a chunk of under 64 documents that is half columns is not flushed early | No | 178 s, on other cores |
+
+The last rule takes growing chunks past their limit, and one run does not prove its gain, so it was left out. The replay stays slow: the backlog should yield before growing chunks and merges do.
