@@ -30,6 +30,8 @@ The SDK does not retry a listing whose response breaks off: it reports malformed
 
 A commit whose response is lost fails its own retry with 412. The job then finds the finished snapshot, as after a change of controller.
 
+A credentials file that was empty for a moment, as under `command > file`, failed a snapshot or restore at once. The previous credentials now stay in use.
+
 A killed node also leaves multipart uploads, which no object listing shows. The collector aborts those of ended snapshots.
 
 `bin/test --long S3RepositoryTest` and `bin/test --long S3SnapshotIT` cause these against SeaweedFS, through a proxy that fails requests.

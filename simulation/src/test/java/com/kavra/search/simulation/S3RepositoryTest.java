@@ -21,6 +21,7 @@ import com.kavra.search.testing.SeaweedFs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -100,6 +101,20 @@ final class S3RepositoryTest extends RepositoryContract {
   @Override
   Repository openRepository() {
     return Repository.openBucket(clients, createInfo("proxied"), new StallDetector());
+  }
+
+  @Test
+  void snapshotSucceedsWhileTheCredentialsFileIsBeingReplaced() throws IOException {
+    createSnapshot("a");
+    try {
+      Files.writeString(server.getCredentialsFile(), "");
+      createSnapshot("b");
+      Files.delete(server.getCredentialsFile());
+
+      assertRestorable("b");
+    } finally {
+      server.writeCredentials(SeaweedFs.SECRET_KEY);
+    }
   }
 
   @ParameterizedTest

@@ -2,20 +2,11 @@ package com.kavra.search.cluster.snapshot.store;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.RepositoryInfo;
-import java.io.IOException;
-import java.io.Reader;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.xml.stream.XMLStreamException;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -73,7 +64,7 @@ public final class S3Clients implements AutoCloseable {
         .endpointOverride(settings.endpoint())
         .region(Region.of(settings.region()))
         .forcePathStyle(settings.pathStyleAccess())
-        .credentialsProvider(() -> readCredentials(settings.credentialsFile()))
+        .credentialsProvider(new FileCredentialsProvider(settings.credentialsFile()))
         // Not every S3 service has trailing checksums. A snapshot stores its own for each blob.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -106,24 +97,5 @@ public final class S3Clients implements AutoCloseable {
         // S3 answers 409 to one of two concurrent conditional writes.
         .retryOnException(failure -> failure instanceof S3Exception e && e.statusCode() == 409)
         .build();
-  }
-
-  /** Runs for each request, so replaced credentials need no restart. */
-  private static AwsCredentials readCredentials(Path file) {
-    Properties properties = new Properties();
-    try (Reader reader = Files.newBufferedReader(file)) {
-      properties.load(reader);
-    } catch (IOException e) {
-      throw new UncheckedIOException(new IOException("cannot read the S3 credentials: " + e));
-    }
-    String accessKey = properties.getProperty("access_key", "").strip();
-    String secretKey = properties.getProperty("secret_key", "").strip();
-    String sessionToken = properties.getProperty("session_token", "").strip();
-    if (accessKey.isEmpty() || secretKey.isEmpty()) {
-      throw new UncheckedIOException(new IOException(file + " must set access_key and secret_key"));
-    }
-    return sessionToken.isEmpty()
-        ? AwsBasicCredentials.create(accessKey, secretKey)
-        : AwsSessionCredentials.create(accessKey, secretKey, sessionToken);
   }
 }
