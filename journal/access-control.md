@@ -10,13 +10,12 @@ A storefront's key could read every index, and revoking it took a rolling restar
 | Concrete indices only | A write resolves its alias again at every retry, so the check would race with alias changes or have to travel through the write path. Each reindexing would need a new key. |
 | Names, of indices or aliases | Chosen. Only an administrator changes aliases, so the name is the grant. |
 
-`IndexScope` is checked at three points: where a search has resolved its indices, before gets, and before writes. Scroll ids
+`IndexScope` is checked at three points: where a search, a get and a write have resolved their indices. Scroll ids
 are unsigned and both kinds of id name indices, so they pass the first point like any other search. A route must be registered
 as scoped, so a new one is refused until someone has checked it.
 
 A filtered alias looks like a tenant boundary, but gets and writes ignore the filter, and a scroll id carries it in a form that the
-client can change. It therefore grants nothing. Gets and writes check that against the node's own map, so one that races with the
-creation of a filtered alias under an allowed name can pass.
+client can change. It therefore grants nothing. That needs the scope in the get and write paths after all: [a check before them raced](bug-limited-key-passes-filtered-alias.md).
 
 Not built: limited administrators. The controller resolves their patterns, and creating an index or restoring one can add aliases.
 

@@ -219,6 +219,22 @@ final class AccessControlIT {
   }
 
   @Test
+  void removalOfAnAliasEndsItsScrollButNotItsPointInTime() {
+    sendRequest(admin, "PUT /payroll/_alias/shop-paged").requireSuccess();
+    RestResponse scroll = limited.get("/shop-paged/_search?scroll=1m&size=1");
+    RestResponse pointInTime = limited.post("/shop-paged/_search/point_in_time?keep_alive=1m", "");
+    sendRequest(admin, "DELETE /payroll/_alias/shop-paged").requireSuccess();
+    sendRequest(admin, "PUT /payroll/_doc/later {}").requireSuccess();
+    String scrollId = scroll.requireSuccess().get("_scroll_id").asString();
+    String search =
+        "POST /_search {'pit':{'id':%s}}".formatted(pointInTime.requireSuccess().get("pit_id"));
+
+    assertThat(limited.get("/_search/scroll/" + scrollId).status()).isEqualTo(403);
+    assertThat(sendRequest(limited, search).requireSuccess().findValuesAsString("_id"))
+        .containsExactly("1");
+  }
+
+  @Test
   void replacedKeyIsRefusedOnItsOpenConnectionAndABadFileChangesNothing() throws IOException {
     limited.get("/").requireSuccess();
     String reference =

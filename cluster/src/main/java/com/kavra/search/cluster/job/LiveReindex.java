@@ -9,6 +9,7 @@ import com.kavra.search.engine.DocumentRevision;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
@@ -257,7 +258,8 @@ final class LiveReindex {
       Stream<String> ids, MemoryAccount account) {
     return context
         .searches()
-        .getDocuments(ids.map(id -> new GetRequest(source.name(), id)).toList(), account)
+        .getDocuments(
+            ids.map(id -> new GetRequest(source.name(), id)).toList(), IndexScope.ALL, account)
         .thenApply(
             results -> {
               for (GetResult result : results) {

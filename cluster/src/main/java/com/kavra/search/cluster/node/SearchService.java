@@ -19,6 +19,7 @@ import com.kavra.search.cluster.search.query.SearchReplay;
 import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.shard.ReadableReplica;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.memory.MemoryAccount;
@@ -77,13 +78,13 @@ public final class SearchService implements SearchCoordinator {
 
   @Override
   public CompletableFuture<List<GetResult>> getDocuments(
-      List<GetRequest> requests, MemoryAccount memoryAccount) {
-    return gets.getDocuments(requests, memoryAccount);
+      List<GetRequest> requests, IndexScope indexScope, MemoryAccount memoryAccount) {
+    return gets.getDocuments(requests, indexScope, memoryAccount);
   }
 
   /** Reads documents that are not charged to the node's memory budget. */
   public CompletableFuture<List<GetResult>> getDocuments(List<GetRequest> requests) {
-    return getDocuments(requests, MemoryBudget.createUnlimited().openAccount());
+    return getDocuments(requests, IndexScope.ALL, MemoryBudget.createUnlimited().openAccount());
   }
 
   /** See {@link ReadServer#setServingShare}. */

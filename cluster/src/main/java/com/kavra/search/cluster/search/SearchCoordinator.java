@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search;
 
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.util.List;
@@ -29,8 +30,9 @@ public interface SearchCoordinator {
 
   /**
    * Reads documents by id. The future does not fail: it has one result for each request, in order,
-   * and a failure such as an unknown index is the result of the requests that it affects.
+   * and a failure such as an index that is unknown or outside {@code indexScope} is the result of
+   * the requests that it affects.
    */
   CompletableFuture<List<GetResult>> getDocuments(
-      List<GetRequest> requests, MemoryAccount memoryAccount);
+      List<GetRequest> requests, IndexScope indexScope, MemoryAccount memoryAccount);
 }

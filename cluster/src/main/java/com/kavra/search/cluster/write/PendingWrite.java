@@ -6,6 +6,7 @@ import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
@@ -20,6 +21,9 @@ final class PendingWrite {
   private static final int OVERHEAD_BYTES = 256;
 
   final WriteRequest request;
+
+  /** Checked at each validation, because the name may resolve to another index by then. */
+  final IndexScope indexScope;
 
   /** The version of the map that gave {@link #validated} or {@link #refusal}, or neither. */
   long validatedMapVersion = -1;
@@ -111,8 +115,9 @@ final class PendingWrite {
     }
   }
 
-  PendingWrite(WriteRequest request) {
+  PendingWrite(WriteRequest request, IndexScope indexScope) {
     this.request = request;
+    this.indexScope = indexScope;
   }
 
   /** Returns the index or alias name that the writes of this one's {@link WriteGroup} share. */

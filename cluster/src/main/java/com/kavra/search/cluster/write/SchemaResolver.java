@@ -12,6 +12,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexDefinition;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
@@ -150,6 +151,12 @@ final class SchemaResolver {
       }
       if (waiting.stream().anyMatch(write -> write.refusal != null)) {
         return confirmMap();
+      }
+      if (!isMapConfirmed && !waiting.getFirst().indexScope.equals(IndexScope.ALL)) {
+        // Unlike a shard, the controller accepts a stale epoch, whose aliases may allow more.
+        return awaitChange(
+            mapSource.confirmLatestMap().thenRunAsync(() -> isMapConfirmed = true, executor),
+            error -> PendingWrite.failUnfinished(waiting, error));
       }
       IndexMetadata index = map.getNameResolver().findWriteIndex(indexName);
       return index == null ? createIndex(map) : addFields(map, index);

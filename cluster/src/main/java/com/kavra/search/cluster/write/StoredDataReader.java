@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.UnmappedPaths;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -109,7 +110,7 @@ final class StoredDataReader {
             .toList();
     MemoryAccount account = memoryBudget.openAccount();
     return searches
-        .getDocuments(requests, account)
+        .getDocuments(requests, IndexScope.ALL, account)
         .thenAcceptAsync(
             results -> {
               for (int i = 0; i < results.size(); i++) {

@@ -69,7 +69,8 @@ final class UpdateProbes {
         PendingWrite substitute =
             new PendingWrite(
                 new WriteRequest(
-                    request.index(), request.id(), action, request.condition(), request.indexId()));
+                    request.index(), request.id(), action, request.condition(), request.indexId()),
+                write.indexScope);
         substitute.requiredIndexName = write.requiredIndexName;
         substitute.returnsRequiredMapping = returnsRequiredMapping;
         if (previous != null) {

@@ -10,6 +10,7 @@ import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.ParsingCost;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
@@ -128,12 +129,23 @@ public final class WriteCoordinator {
    */
   public CompletableFuture<List<WriteOutcome>> write(
       List<WriteRequest> requests, Duration timeout) {
-    return write(requests, timeout, /* isBatchWork= */ false);
+    return write(requests, timeout, IndexScope.ALL);
+  }
+
+  /** A write gets 403 if its name resolves to an index outside {@code indexScope}. */
+  public CompletableFuture<List<WriteOutcome>> write(
+      List<WriteRequest> requests, Duration timeout, IndexScope indexScope) {
+    return write(requests, timeout, indexScope, /* isBatchWork= */ false);
   }
 
   /** With {@code isBatchWork}, even a small request is admitted and paced as a batch write. */
   public CompletableFuture<List<WriteOutcome>> write(
       List<WriteRequest> requests, Duration timeout, boolean isBatchWork) {
+    return write(requests, timeout, IndexScope.ALL, isBatchWork);
+  }
+
+  private CompletableFuture<List<WriteOutcome>> write(
+      List<WriteRequest> requests, Duration timeout, IndexScope indexScope, boolean isBatchWork) {
     if (requests.isEmpty()) {
       return completedFuture(List.of());
     }
@@ -171,7 +183,7 @@ public final class WriteCoordinator {
     }
     List<PendingWrite> writes;
     try {
-      writes = requests.stream().map(PendingWrite::new).toList();
+      writes = requests.stream().map(request -> new PendingWrite(request, indexScope)).toList();
       validator.validateUntilSchemaChange(writes, mapSource.getMap());
     } catch (RuntimeException | Error e) {
       reservation.close();

@@ -147,6 +147,7 @@ final class WriteValidator {
       }
       return null;
     }
+    write.indexScope.checkIndex(name, index);
     if (!(write.request.condition() instanceof WriteCondition.InJob inJob)
         || inJob.tag().needsReceipt()) {
       // Only a live reindex writes without receipts.

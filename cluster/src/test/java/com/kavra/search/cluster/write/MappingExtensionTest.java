@@ -3,6 +3,7 @@ package com.kavra.search.cluster.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
@@ -39,6 +40,7 @@ final class MappingExtensionTest {
 
   private static PendingWrite createWrite(byte[] source) {
     return new PendingWrite(
-        new WriteRequest("products", "a", new WriteAction.Index(source), WriteCondition.NONE));
+        new WriteRequest("products", "a", new WriteAction.Index(source), WriteCondition.NONE),
+        IndexScope.ALL);
   }
 }

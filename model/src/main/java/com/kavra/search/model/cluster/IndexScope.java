@@ -5,7 +5,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NamePatterns;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * The names of indices and aliases that a request may use. An allowed alias allows the documents of
@@ -33,14 +32,6 @@ public record IndexScope(List<String> patterns) {
             .anyMatch(alias -> allowsName(alias) && index.getAliasOptions(alias).filter() == null);
   }
 
-  /** Returns whether a get or a write may address {@code name}. */
-  public boolean allowsDocuments(String name, Supplier<ClusterMap> mapSupplier) {
-    return this == ALL
-        || (allowsName(name)
-            && mapSupplier.get().getNameResolver().findIndices(name).stream()
-                .allMatch(this::allowsIndex));
-  }
-
   /**
    * Throws a 403 for an exact name in {@code expression} that is not allowed, even if it is
    * unknown.
@@ -60,7 +51,14 @@ public record IndexScope(List<String> patterns) {
    * Throws a 403 that names only {@code expression}, unless all its {@code indices} are allowed.
    */
   public void checkIndices(String expression, List<IndexMetadata> indices) {
-    if (this != ALL && !indices.stream().allMatch(this::allowsIndex)) {
+    for (IndexMetadata index : indices) {
+      checkIndex(expression, index);
+    }
+  }
+
+  /** Throws a 403 that names only {@code expression}, unless {@code index} is allowed. */
+  public void checkIndex(String expression, IndexMetadata index) {
+    if (!allowsIndex(index)) {
       throw createForbiddenException(expression);
     }
   }

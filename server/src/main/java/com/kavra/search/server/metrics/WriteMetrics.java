@@ -3,6 +3,7 @@ package com.kavra.search.server.metrics;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.scheduler.DurationHistogram;
@@ -27,10 +28,10 @@ public final class WriteMetrics {
 
   /** Calls {@link WriteCoordinator#write}, and records the outcomes. */
   public CompletableFuture<List<WriteOutcome>> writeDocuments(
-      List<WriteRequest> requests, Duration timeout) {
+      List<WriteRequest> requests, Duration timeout, IndexScope indexScope) {
     long startNanos = System.nanoTime();
     return coordinator
-        .write(requests, timeout)
+        .write(requests, timeout, indexScope)
         .thenApply(
             outcomes -> {
               latency.recordDuration(System.nanoTime() - startNanos);

@@ -44,7 +44,7 @@ public final class RestApi {
     new TemplateEndpoints(mapSource, admin).register(router);
     new AnalyzeEndpoint(mapSource).register(router);
     writeEndpoints.register(router);
-    new GetEndpoints(searchCoordinator, () -> mapSource.getMap()).register(router);
+    new GetEndpoints(searchCoordinator).register(router);
     jobEndpoints.register(router);
     new TaskEndpoints(mapSource, admin).register(router);
     new SearchEndpoints(mapSource, searchCoordinator).register(router);

@@ -32,7 +32,8 @@ final class WarmUpWriter implements AutoCloseable {
       throws IOException {
     Router router = new Router();
     new WriteEndpoints(
-            (writes, timeout) -> coordinator.write(pinWrites(writes, getMap.get()), timeout),
+            (writes, timeout, indexScope) ->
+                coordinator.write(pinWrites(writes, getMap.get()), timeout, indexScope),
             _ -> {},
             getMap,
             _ -> {})

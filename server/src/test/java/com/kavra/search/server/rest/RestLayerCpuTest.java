@@ -15,6 +15,7 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
@@ -65,7 +66,8 @@ class RestLayerCpuTest {
   void printsCpuForEachRequestKind() throws IOException {
     Router router = new Router();
     new SearchEndpoints(null, new FixedSearchCoordinator()).register(router);
-    new WriteEndpoints((writes, _) -> acknowledge(writes), _ -> {}, () -> ClusterMap.EMPTY, _ -> {})
+    new WriteEndpoints(
+            (writes, _, _) -> acknowledge(writes), _ -> {}, () -> ClusterMap.EMPTY, _ -> {})
         .register(router);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     String bulk =
@@ -176,7 +178,7 @@ class RestLayerCpuTest {
 
     @Override
     public CompletableFuture<List<GetResult>> getDocuments(
-        List<GetRequest> requests, MemoryAccount memoryAccount) {
+        List<GetRequest> requests, IndexScope indexScope, MemoryAccount memoryAccount) {
       throw new UnsupportedOperationException("only searches are timed");
     }
   }

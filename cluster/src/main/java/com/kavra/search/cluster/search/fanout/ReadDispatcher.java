@@ -217,8 +217,10 @@ public final class ReadDispatcher {
       } else if (failure.getType() == ErrorType.INDEX_NOT_FOUND && !mapRefreshed) {
         // The index may have been created through a node that has a newer map.
         retryIfMapChanges(scope.confirmLatestMap(), usedMap, failure);
-      } else if (failure.getType().getHttpStatus() == 400 && !mapRefreshed) {
-        // So may a field that the request needs.
+      } else if ((failure.getType().getHttpStatus() == 400
+              || failure.getType() == ErrorType.FORBIDDEN)
+          && !mapRefreshed) {
+        // So may a field that the request needs, or an alias that allows its API key.
         retryIfMapChanges(mapSource.refreshMap(), usedMap, failure);
       } else {
         result.completeExceptionally(failure);

@@ -21,6 +21,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
@@ -69,7 +70,7 @@ public final class GetService {
 
   /** Returns one result for each request, in order. The future does not fail. */
   public CompletableFuture<List<GetResult>> getDocuments(
-      List<GetRequest> requests, MemoryAccount memoryAccount) {
+      List<GetRequest> requests, IndexScope indexScope, MemoryAccount memoryAccount) {
     Map<String, Set<String>> idsByIndex = new LinkedHashMap<>();
     for (GetRequest request : requests) {
       idsByIndex.computeIfAbsent(request.index(), _ -> new LinkedHashSet<>()).add(request.id());
@@ -84,8 +85,10 @@ public final class GetService {
             : dispatcher
                 .confirmLatestMap()
                 .thenCompose(
-                    map -> readKnownIndices(unknown, map.getNameResolver(), memoryAccount));
-    return readKnownIndices(idsByIndex, names, memoryAccount)
+                    map ->
+                        readKnownIndices(
+                            unknown, map.getNameResolver(), indexScope, memoryAccount));
+    return readKnownIndices(idsByIndex, names, indexScope, memoryAccount)
         .thenCompose(
             results ->
                 lateReads.handle(
@@ -113,11 +116,15 @@ public final class GetService {
   }
 
   private CompletableFuture<Map<GetRequest, GetResult>> readKnownIndices(
-      Map<String, Set<String>> idsByIndex, IndexNameResolver names, MemoryAccount memoryAccount) {
+      Map<String, Set<String>> idsByIndex,
+      IndexNameResolver names,
+      IndexScope indexScope,
+      MemoryAccount memoryAccount) {
     return Futures.collectWithConcurrency(
             Maps.filterKeys(idsByIndex, name -> !names.findIndices(name).isEmpty()).entrySet(),
             MAX_CONCURRENT_READ_COUNT,
-            entry -> readIndex(entry.getKey(), List.copyOf(entry.getValue()), memoryAccount))
+            entry ->
+                readIndex(entry.getKey(), List.copyOf(entry.getValue()), indexScope, memoryAccount))
         .thenApply(
             indexResults -> {
               Map<GetRequest, GetResult> results = new HashMap<>();
@@ -127,12 +134,12 @@ public final class GetService {
   }
 
   private CompletableFuture<Map<GetRequest, GetResult>> readIndex(
-      String name, List<String> ids, MemoryAccount memoryAccount) {
+      String name, List<String> ids, IndexScope indexScope, MemoryAccount memoryAccount) {
     return dispatcher
         .<Map<GetRequest, GetResult>>runRead(
             ReadMessages.DEFAULT_TIMEOUT,
             memoryAccount,
-            (scope, map) -> readSlots(scope, map, name, ids))
+            (scope, map) -> readSlots(scope, map, name, ids, indexScope))
         .exceptionally(
             failure -> {
               Map<GetRequest, GetResult> results = new HashMap<>();
@@ -145,11 +152,12 @@ public final class GetService {
   }
 
   private CompletableFuture<Map<GetRequest, GetResult>> readSlots(
-      ReadScope scope, ClusterMap map, String name, List<String> ids) {
+      ReadScope scope, ClusterMap map, String name, List<String> ids, IndexScope indexScope) {
     IndexMetadata index = map.getNameResolver().findSingleIndex(name);
     if (index == null) {
       throw IndexNameResolver.createNotFoundException(name);
     }
+    indexScope.checkIndex(name, index);
     List<Integer> slots = ids.stream().map(index::computeSlot).distinct().toList();
     return scope
         .readPartitions(

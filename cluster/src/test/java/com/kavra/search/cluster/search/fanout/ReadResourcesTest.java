@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.get.GetService;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.time.Duration;
@@ -67,7 +68,7 @@ final class ReadResourcesTest {
 
     List<GetResult> results =
         cluster.simulator.waitFor(
-            gets.getDocuments(requests, coordinator.memoryBudget.openAccount()));
+            gets.getDocuments(requests, IndexScope.ALL, coordinator.memoryBudget.openAccount()));
 
     assertThat(results)
         .hasSize(10_000)

@@ -6,7 +6,6 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.SourceFilter;
@@ -25,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -38,10 +36,8 @@ public final class GetEndpoints {
   private record Item(GetRequest request, SourceFilter filter) {}
 
   private final SearchCoordinator coordinator;
-  private final Supplier<ClusterMap> mapSupplier;
 
-  public GetEndpoints(SearchCoordinator coordinator, Supplier<ClusterMap> mapSupplier) {
-    this.mapSupplier = mapSupplier;
+  public GetEndpoints(SearchCoordinator coordinator) {
     this.coordinator = coordinator;
   }
 
@@ -158,12 +154,12 @@ public final class GetEndpoints {
     Set<String> forbiddenNames =
         gets.stream()
             .map(GetRequest::index)
-            .filter(name -> !scope.allowsDocuments(name, mapSupplier))
+            .filter(name -> !scope.allowsName(name))
             .collect(Collectors.toSet());
     List<GetRequest> allowed =
         gets.stream().filter(get -> !forbiddenNames.contains(get.index())).toList();
     return coordinator
-        .getDocuments(allowed, request.getMemoryAccount())
+        .getDocuments(allowed, scope, request.getMemoryAccount())
         .thenApply(
             results -> {
               Iterator<GetResult> remaining = results.iterator();

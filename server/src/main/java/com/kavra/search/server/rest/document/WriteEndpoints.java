@@ -55,7 +55,8 @@ public final class WriteEndpoints {
   /** The contract of {@link WriteCoordinator#write}. */
   @FunctionalInterface
   public interface Coordinator {
-    CompletableFuture<List<WriteOutcome>> write(List<WriteRequest> requests, Duration timeout);
+    CompletableFuture<List<WriteOutcome>> write(
+        List<WriteRequest> requests, Duration timeout, IndexScope indexScope);
   }
 
   private final Coordinator coordinator;
@@ -129,7 +130,7 @@ public final class WriteEndpoints {
   private CompletableFuture<RestResponse> writeDocument(RestRequest request, WriteKind kind) {
     Options options = Options.read(request);
     String index = request.getPathVariable("index");
-    if (!request.getIndexScope().allowsDocuments(index, mapSupplier)) {
+    if (!request.getIndexScope().allowsName(index)) {
       throw request.getIndexScope().createForbiddenException(index);
     }
     WriteBuilder builder = new WriteBuilder(kind, index);
@@ -160,7 +161,7 @@ public final class WriteEndpoints {
     IndexScope scope = request.getIndexScope();
     items.replaceAll(
         item ->
-            scope.allowsDocuments(item.index(), mapSupplier)
+            scope.allowsName(item.index())
                 ? item
                 : new BulkItem.Invalid(
                     item.kind(),
@@ -192,8 +193,8 @@ public final class WriteEndpoints {
   private CompletableFuture<List<WriteOutcome>> startWrites(
       RestRequest request, List<WriteRequest> writes, Duration timeout) {
     return WriteCoordinator.isSlowToValidate(mapSupplier.get(), writes, request.getBody().length)
-        ? request.startSlowWrite(() -> coordinator.write(writes, timeout))
-        : coordinator.write(writes, timeout);
+        ? request.startSlowWrite(() -> coordinator.write(writes, timeout, request.getIndexScope()))
+        : coordinator.write(writes, timeout, request.getIndexScope());
   }
 
   /** Returns an outcome for each item, given those of the valid items. */

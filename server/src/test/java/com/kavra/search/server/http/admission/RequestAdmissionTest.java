@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.search.SearchCoordinator;
-import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.scheduler.ExpensiveWorkMode;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SchedulerConfig;
@@ -112,7 +111,7 @@ class RequestAdmissionTest {
     Router router = new Router();
     SearchCoordinator coordinator = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
     new SearchEndpoints(null, coordinator).register(router);
-    new GetEndpoints(coordinator, () -> ClusterMap.EMPTY).register(router);
+    new GetEndpoints(coordinator).register(router);
     HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri);
     request.headers().add("Host", "localhost");
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);

@@ -24,6 +24,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
@@ -215,7 +216,7 @@ final class QueryDeletionTest {
 
     @Override
     public CompletableFuture<List<GetResult>> getDocuments(
-        List<GetRequest> requests, MemoryAccount memoryAccount) {
+        List<GetRequest> requests, IndexScope indexScope, MemoryAccount memoryAccount) {
       throw new UnsupportedOperationException("a deletion reads no document by id");
     }
   }

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
@@ -61,7 +62,7 @@ final class ScrollDisconnectTest implements SearchCoordinator {
 
   @Override
   public CompletableFuture<List<GetResult>> getDocuments(
-      List<GetRequest> requests, MemoryAccount memoryAccount) {
+      List<GetRequest> requests, IndexScope indexScope, MemoryAccount memoryAccount) {
     throw new UnsupportedOperationException("a scroll reads no document by id");
   }
 }
