@@ -4,8 +4,8 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Worse than 0.3.0
 
-- A first bulk load is [a quarter slower](cost-of-fixes.md). The warm-up explains most of its CPU, but not its rate: bisect. The main job takes up to 5% more CPU on a small index.
-- [Batch writes](admission.md#open) beside searches get too little capacity. Their 16 slots are shared by all indices, and one large document counts as a batch.
+- A first bulk load of 2M listings is [a fifth slower](cost-of-fixes.md), because the synthetic warm-up takes 45 s of CPU on each node. Without it, nodes are cold after a load.
+- [Batch writes](admission.md#open) beside searches get too little capacity.
 - [Some searches of real titles](search-indexes-on-real-titles.md#speed), above all phrases with `collapse`. Only four of the 52 slower shapes were profiled.
 - [Cold nodes of 2 cores](restart-warm-up.md#on-an-idle-machine) miss 50 ms after a load or a crash, and in a few windows of a restart. Larger nodes are unmeasured.
 - A node once left service with no injected fault, and nothing checks that the others can carry its traffic.
@@ -13,10 +13,13 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 ## Lost data, wrong answers and crashes
 
 - A recovery without its import's files once counted no document, and passed nine repeats. A clash of ports is suspected, and not proven.
-- Pages can repeat or skip a hit when a shard is emptied (`VersionSwitchTest`). The fix changes checkpoints and exports.
-- A stalled alias swap or mapping change still blocks healthy shards.
-- Updates that [return their source](bug-update-source.md) hold about 2 MB for each shard outside any limit.
-- `ColumnsFile.measureColumns` ignores a delta that widens a column, and so reserves half of its heap. From reading only.
+- Scores can [shift between pages](bug-pages-differ-during-version-change.md) when a shard's last partition retires. The fix for moves has not run on real nodes.
+- One run of `々` can hold a writer for 13 s in Kuromoji. It needs a limit before the release, since analysis is part of the log format.
+- An unseeded `random_score` draws a new seed for the inner hits of `collapse`, and apparently for each page of a scroll.
+- Some `more_like_this` scores differ from OpenSearch's: by 1% with `boost_terms`, and 21% on a keyword with several values.
+- A malformed Kuromoji dictionary rule gets an unclear 400.
+- A stalled alias swap still blocks writes to healthy shards, and a stalled mapping change reads too.
+- With [all accounts full](memory-limits.md#all-accounts-at-once), a 512 MB heap has about 8 MB to spare. Token streams, fuzzy indexes, send queues and the dictionary of Kuromoji are in no account.
 - A `long` that 0.1.0 inferred [truncates](bug-old-inferred-long-truncates.md) until the operator sets `coerce` to false.
 - [Percentiles](composite-and-percentiles.md) of skewed dates are hours off, where OpenSearch's are minutes off.
 - Unexplained, each seen once: the 503 after a repeated recovery; "The replica of shard-N failed" for three shards in a fault run; a run of `bench node` whose updates all failed.
@@ -27,13 +30,15 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - [On a quiet machine](cooccurrence-index.md#result), 42M listings in two segments take 197 µs against a goal of 170.
 - At 150M listings a sub-request falls below 350 µs only after some 600,000 searches, and without updates. With them, a busy machine gave 431 µs on the workers and 547 in all.
 - Searches sorted by a column take about half of the time. Then come phrase counts, any-word searches with a rare word, and probes of category and brand filters.
-- Allocation matters at 24 cores, and no site has over 5% of it. `-XX:MaxNewSize=2g` saves a tenth of the CPU there, but [cannot be the default](pauses.md#the-young-generation-of-a-large-heap) yet.
+- Allocation matters at 24 cores, and no site has over 5% of it.
+- A segment gets its co-occurrence file only by a rewrite. On a 32 GiB disk, the largest segment of 38M listings [never gets it](quarter-size.md). Untried: writing that file alone.
+- Each coordinator now keeps to one replica of a shard, and the first wave has one shard. What the lost cache affinity and the weaker threshold cost on large shards is unmeasured.
 - The co-occurrence file adds half to a shard's size. Its cost when the page cache lacks it is unmeasured. See its [untried options](cooccurrence-index.md#untried).
 - No change was measured by itself at 150M. Plain Lucene was not run on the same shard.
 - A fuzzy text costs 2.9 to 7.7 times a plain one at 20M listings, against a goal of 3 ([options](fuzzy-expansion.md)).
-- [Searches by location](geo-points.md#speed) are 2 to 4 times as fast as OpenSearch's at 3M, against a goal of 5 at 20M.
+- [Some features](feature-benchmark.md) are not twice as fast as in OpenSearch. Searches by location miss five times, and 50 numeric ids took 738 µs on a busy machine, against 500.
+- The p99 of the main job beside a [job](jobs.md) is unmeasured on a quiet machine. A live reindex followed only 2,000 changes a second, since one node runs one batch at a time.
 - Numeric scripts run at about 60% of the rate of partial updates, against a goal of 80%.
-- Untimed: `composite`, `percentiles`, `date_range` and alias filters.
 - `SearchCostModel` was not calibrated again after the new indexes.
 
 ## One large node
@@ -45,29 +50,31 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Overload and health
 
-- **P4 is missed** beside a [flood of sloppy phrases](fault-testing.md), as in 0.3.0. The cause is unknown.
-- [Storefront](storefront.md) p99 jumps from 39 ms at 2,500 requests a second to 569 ms at 3,000, with 2 of 12 cores idle.
-- No scenario holds 50 ms in every window. Sale bursts queue for up to 1.7 s, and at ten times its peak a node answers a third of that peak.
-- A flood with the shape of cheap searches gets those refused.
+- **P4 is missed** beside a [flood of sloppy phrases](admission.md#a-flood-of-sloppy-phrases), with a p99 of 58 to 71 ms.
+- The [storefront](storefront.md) was not compared with OpenSearch again after its searches began to use idle cores.
+- Sale bursts queue for up to 1.7 s. At ten times the peak, one node answers half of it, and three have a p99 of 2.1 s. Indexing lag has a write p99 of 62 ms.
+- Untried: 2% scans on a large shard, and a flood of single documents of up to 1 MB, which are ordinary writes.
+- When the host takes half of its CPU, a node alternates between slow and ready.
 - `WriteShedder` remains.
-- One key can take all of a node's points in time, and no metric counts them.
 
 ## Growth
 
-- `bin/bench-growth` [misses 90%](copies-or-partitions.md#the-corrected-planner): about 55% with two updates a search. At a fixed update rate 89% held for 10 s, and 90% failed for 5 minutes on a contended host. Repeat both halves on a quiet one.
+- `bin/bench-growth` [misses 90%](copies-or-partitions.md#the-corrected-planner): about 55% with two updates a search. At a fixed update rate 89% held for 10 s, and 90% failed for 5 minutes on a contended host. A search took 908 µs there against 660 before, so a regression is not excluded. Repeat both halves on a quiet one.
 - All copies of a shard run their large merges together. p99 passes 50 ms late in a growth, probably while new copies catch up and warm up.
 - `stand-in-local` [balances](growth.md#stand-in-local), but has no latency figure for 0.4.0, with or without `--fault`. Allow 12 minutes a run. `--index-setting index.number_of_replicas=` has not run.
 
 ## Upgrades
 
-- **`RollingUpgradeIT` failed once**, on product code on which it had passed: a write through a ready node was not acknowledged. The test did not record the response.
-- A roll from 0.3.0 can [delay writes by a second](feature-versions.md#the-roll-as-a-benchmark). No run at half of peak load has reached the finalization.
+- **`RollingUpgradeIT` [failed once](feature-versions.md#one-failed-write).** The suspected cause is removed, but the failure was never reproduced.
+- A roll from 0.3.0 can [delay writes by a second](feature-versions.md#the-roll-as-a-benchmark). The scenario takes 1,150 s, and has reached the finalization only on overloaded cores, so its latency is unmeasured.
 - Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps, a second JDK, and the console's panel.
 - The co-occurrence file has no golden, and format 4 has no fixtures.
 
 ## Tests
 
-- A reviewer found two changes of the admission tests weaker: `slowEventLoopOfAColdProcessAdmitsSearches` went with its rule, and `ShapeMixTest` bounds the p99 of ordinary traffic where it allowed no deferral.
+- Not run since the last changes to their code: `AllAccountsIT`, the last four mutations of `DeliberateBugTest`, and the [power losses](power-loss.md).
+- No test notices the removal of the barrier in `LiveReindex.copyChanges`. `RandomRequestsIT -Drule=ranking_search` fails on two documented differences.
+- ICU and Kuromoji were not compared with OpenSearch, nor the hits of `search_as_you_type`. No split with search replicas ran under faults on real processes.
 - No test forces the race in `SharedBuilds`, starts a small heap with another collector, or fills the disk of a copy that the planner added.
 - `CooccurrenceSearchTest` misses `>=` for `>` in `PrefixTierSource.isRankingComplete`.
 - `ResidentTerm`, used from 8M documents, is checked only by the benchmark's hash of answers.
@@ -82,10 +89,7 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Not started
 
-- By-query jobs, `_reindex`, `_tasks` and live reindexing.
 - S3 with instance roles, and against a remote service; administrators that are limited to indices; a run on Kubernetes.
 - The `script` query, `script_fields`, decay functions in scripts, `icu_transform`, ICU collation and `kuromoji_number`.
-- One memory account.
-- `kavra bench features` with new values, beside OpenSearch.
-- The run on 40 machines.
+- The run on 40 machines. It is [rehearsed](quarter-size.md).
 - Shortening the docs to 120 KB, a newcomer's walk through them, and the soak.
