@@ -17,7 +17,9 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - One run of `々` can hold a writer for 13 s in Kuromoji. It needs a limit before the release, since analysis is part of the log format.
 - An unseeded `random_score` draws a new seed for the inner hits of `collapse`, and apparently for each page of a scroll.
 - Some `more_like_this` scores differ from OpenSearch's: by 1% with `boost_terms`, and 21% on a keyword with several values.
-- A malformed Kuromoji dictionary rule gets an unclear 400.
+- After a manual alias swap, an outdated `if_seq_no` can [still match](bug-reindexing-lost-writes.md).
+- Jobs refuse `version_type: external_gt`, `source.slice`, `q` and `script: null`, which OpenSearch accepts.
+- The two snapshot errors of the known issues have no test. Reading the S3 credentials at the start should fix one.
 - A stalled alias swap still blocks writes to healthy shards, and a stalled mapping change reads too.
 - With [all accounts full](memory-limits.md#all-accounts-at-once), a 512 MB heap has about 8 MB to spare. Token streams, fuzzy indexes, send queues and the dictionary of Kuromoji are in no account.
 - A `long` that 0.1.0 inferred [truncates](bug-old-inferred-long-truncates.md) until the operator sets `coerce` to false.
@@ -74,6 +76,7 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 - Not run since the last changes to their code: `AllAccountsIT`, the last four mutations of `DeliberateBugTest`, and the [power losses](power-loss.md).
 - No test notices the removal of the barrier in `LiveReindex.copyChanges`. `RandomRequestsIT -Drule=ranking_search` fails on two documented differences.
+- Untried: S3 over HTTPS or across a partition, two clusters on one bucket, remote reindexing with TLS or faults, and `kavra recover` during a job.
 - ICU and Kuromoji were not compared with OpenSearch, nor the hits of `search_as_you_type`. No split with search replicas ran under faults on real processes.
 - No test forces the race in `SharedBuilds`, starts a small heap with another collector, or fills the disk of a copy that the planner added.
 - `CooccurrenceSearchTest` misses `>=` for `>` in `PrefixTierSource.isRankingComplete`.

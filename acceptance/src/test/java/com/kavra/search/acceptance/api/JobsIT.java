@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The REST forms of jobs and tasks. The remote cluster is a loopback server of this test. */
@@ -165,6 +166,33 @@ final class JobsIT {
         .requireSuccess();
     assertThat(post("/stock/_update_by_query", "").requireSuccess().get("updated").asInt())
         .isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("a job takes ctx.op = 'create' for a noop")
+  void createOperationOfAScriptFailsAnUpdateByQuery() {
+    createIndex("operations", "{}");
+    fillIndex("operations", 1);
+
+    RestResponse response =
+        post(
+            "/operations/_update_by_query",
+            "{'script': {'source': 'ctx.op = params.op', 'params': {'op': 'create'}}}");
+
+    assertThat(response.status()).as(response.body()).isEqualTo(400);
+  }
+
+  @Test
+  @ExpectedToFail("a shard knows no primary term but 1")
+  void conflictAfterALiveReindexNamesTheCurrentPrimaryTerm() {
+    createIndex("term-0", "{'aliases': {'term': {}}}");
+    createIndex("term-1", "{}");
+    fillIndex("term", 1);
+    runLiveReindex("/_kavra/term/reindex/term-1");
+
+    assertThat(post("/term/_doc/0?if_seq_no=99&if_primary_term=2", "{}").body())
+        .contains("version_conflict")
+        .doesNotContain("term [1]");
   }
 
   @Test

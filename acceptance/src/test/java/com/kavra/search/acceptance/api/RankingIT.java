@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Ranking features in combination with moves, aliases and paging. JSON arguments use single quotes.
@@ -56,6 +58,23 @@ final class RankingIT {
         .hasSize(60)
         .isEqualTo(expected)
         .isNotEqualTo(listIds(postJson(0, "/random/_search", search.formatted(0, 60, 8))));
+  }
+
+  @Test
+  @ExpectedToFail("the search of a group's inner hits draws another seed")
+  void unseededScoreOfACollapsedHitEqualsThatOfItsInnerHit() {
+    createIndex("unseeded");
+
+    JsonNode hit =
+        postJson(
+                0,
+                "/unseeded/_search",
+                "{'query':{'function_score':{'random_score':{}}},'collapse':{'field':'price','inner_hits':{'name':'group'}}}")
+            .requireSuccess()
+            .at("/hits/hits/0");
+
+    assertThat(hit.at("/inner_hits/group/hits/hits/0/_score").asDouble())
+        .isEqualTo(hit.get("_score").asDouble());
   }
 
   @Test

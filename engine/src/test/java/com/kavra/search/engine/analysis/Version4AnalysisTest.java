@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Logs hold texts, so the expected tokens are a part of the stored format. JSON has single quotes.
@@ -57,6 +58,15 @@ final class Version4AnalysisTest {
   void filterKeepsItsTokens(String name, String text, String expected) {
     assertThat(analyzeText(Definition.ofType("kuromoji_tokenizer"), name, text))
         .isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail("the error has only the message of an ArrayIndexOutOfBoundsException")
+  void malformedDictionaryRuleIsNamed() {
+    Definition tokenizer =
+        Definition.ofType("kuromoji_tokenizer").withValue("user_dictionary_rules", "東京");
+
+    assertThatThrownBy(() -> analyzeText(tokenizer, "lowercase", "")).hasMessageContaining("東京");
   }
 
   @Test
