@@ -116,3 +116,27 @@ so both meet the same contention. Only the rows "with" run synthetic searches. T
 
 The write path has not become slower. The warm-up costs each node about 45 s of CPU, once: 18 in the compilers, 11 in search workers, 9 in HTTP and the transport.
 It ends after 10,000 searches or a minute, so a longer load should lose the same 6 to 10 s.
+
+### Under one generator
+
+0.3.0 and dcbec4f9 alternated, both under the generator of dcbec4f9, with seeds 1, 2 and 3. A few fixes followed that commit.
+
+    bin/kavra bench small --home BUILD --cores 0-11 --load-cores 12-31 --heap 8g --warm-up-seconds 25 \
+        --rate 18000,22000 --seconds 15 --model-percent 10 --seed N
+
+| Measure | 740e0825 | dcbec4f9 |
+|---|---|---|
+| Bulk load, listings a second | 50,573; 71,555; 66,030 | 44,667; 47,170; 53,169 |
+| CPU of the load, s | 355, 245, 261 | 425, 416, 370 |
+| Time that the virtual cores waited for the host, s | 2, 0, 11 | 1, 180, 2 |
+
+| Searches a second | Commit | Search p99, ms | Write p99, ms | CPU a search, µs | Searches with 429 |
+|---|---|---|---|---|---|
+| 18,000 | 740e0825 | 19, 10, 19 | 29, 21, 28 | 559, 525, 542 | |
+| | dcbec4f9 | 19, 498, 13 | 31, 108, 22 | 581, 596, 541 | |
+| 22,000 | 740e0825 | 151, 42, 22 | 47, 29, 31 | 555, 474, 475 | 11,551; 0; 0 |
+| | dcbec4f9 | 401; 1,958; 52 | 49, 118, 28 | 548, 575, 472 | 204; 58,994; 0 |
+
+Every answer check passed. The host was contended during the second run of dcbec4f9, and the generator fell behind too. In the other two pairs, CPU a search
+differs by -1% to +4%; with all runs, the median at 18,000 is 7% higher. **0.3.0 held 22,000 twice, and dcbec4f9 never.** The median load is 29% slower, or 12 s longer.
+These runs show no gain for the main job on three nodes.

@@ -48,8 +48,36 @@ With only the numeric rows and 12,000 searches of each, a `term` took 179 µs an
 Counts differed in seven rows. With `max_expansions` 500, 40 fuzzy texts and 40 phrase prefixes all agreed. Under `min_score`, the six differences that we
 inspected had scores 0.1 to 0.4% apart, as OpenSearch counts deleted documents in its statistics.
 
+## On an idle machine
+
+08244df0 and OpenSearch 3.5 on a 32-core AMD EPYC virtual machine, with both sizes side by side for 475 s. Each node had 7 cores and a fixed heap of 8 GB, and each client 2 cores.
+OpenSearch also got huge pages and a fixed number of compiler threads, as Kavra Search has. After the load, each pass was `bench compare --reuse --warm-up-rounds 0`
+with a new seed, so a text is new only within its pass. Each pair of figures is Kavra Search, then OpenSearch.
+
+| Listings | Pass | Rounds | Geometric mean of the rows, CPU µs | Process CPU, s | Of that, JIT compilers, s |
+|---|---|---|---|---|---|
+| 2M | Start and load, 160 s | | | 282; 653 | 38; 58 |
+| | 1 | 3 | 2,320; 17,044 | 40; 109 | 17.8; 53.1 |
+| | 2 | 3 | 1,064; 7,210 | 24; 58 | 3.9; 14.9 |
+| | 3 | 3 | 1,024; 6,057 | 22; 52 | 2.3; 6.5 |
+| | 4 | 2 | 856; 5,261 | 14; 35 | 1.1; 4.2 |
+| 4M | Start and load, 213 s | | | 464; 1,066 | 39; 60 |
+| | 1 | 3 | 3,108; 34,302 | 45; 175 | 18.5; 52.6 |
+| | 2 | 3 | 1,364; 18,301 | 25; 128 | 4.3; 14.6 |
+| | 3 | 2 | 1,109; 7,190 | 15; 34 | 1.6; 5.4 |
+| | 4 | 1 | 1,057; 6,184 | 7; 16 | 0.5; 1.7 |
+
+[The table](../docs/reference/feature-speed.md) has the unweighted mean of passes 3 and 4. Neither system was fully warm. From 2M to 4M, the geometric mean
+grew 1.16 times for Kavra Search and 1.20 times for OpenSearch.
+
+- Under a ratio of 2 on 2M: numeric range of a week (1.6); date_histogram aggregation, scan (1.7); get (1.5); scripted update (1.8).
+- On 4M: wildcard (1.9); regexp (1.9); _explain (1.3); get (1.0); scripted update (1.0).
+- Single rows are noisy, since the CPU clock ticks every 10 ms. The ratio of `wildcard` on 2M was 1.4 and 3.1 in the two passes, and that of `match_phrase` on 4M was 7.9 and 1.0.
+- CPU is not latency. The `date_histogram` scan on 2M took 43 ms against OpenSearch's 38, which used more than one core for it.
+
 ## Untried
 
+- 20M listings, and enough rounds for compilation to end.
 - An infix `wildcard` reads the whole dictionary. The letter bitmaps of [fuzzy words](fuzzy-expansion.md) could select its terms.
 - `composite` over all documents reads them all, at 20 ns each. The page's last key could restrict the query.
 - `date_histogram` over a range takes 25 ns a document. The value index could count whole buckets.
