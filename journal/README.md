@@ -125,4 +125,5 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 
 - [Simulation](simulation.md)
 - [Fault testing on real processes](fault-testing.md)
+- [Review of the tests that release 0.4.0 changed](test-review.md)
 - [Suspected bugs that did not appear](refuted-suspicions.md)

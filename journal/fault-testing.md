@@ -271,3 +271,76 @@ Of 163 on b3691e93, 158 passed. Four more need Ratis, and passed with the built-
 | [Recovery without an import's files](bug-recover-hangs-on-missing-import.md) | **Failed once**, with a count of 0 and "nothing to recover", and passed 9 repeats. Another test's cluster on its port would explain that and the missed set-up above; this is unproven. |
 | Cleanup of full disks | Missed its set-up with 65 MiB free, and passed a repeat |
 | Disconnect of a scroll | Its set-up expects 503 for a timeout. A copy that expects any 429 is weaker, because a refusal would satisfy it. One that requires `timeout_exception` after 12 s passed. |
+
+## Release 0.4.0 with jobs, S3 and the new fan-out
+
+A second independent checker (a model) extended that harness. No run lost an acknowledged write or gave a wrong answer. Two missed the limit for progress.
+08244df0 has the last change to the product; 5442b6a3 lacks two fixes, of limited keys and of S3 credentials. [The changed tests](test-review.md) were reviewed too.
+
+All runs shared 7 cores with each other and with other tests, at a load average of mostly 30 to 77 on 32 cores. That spoils every duration here.
+
+### Promises
+
+| Promise | Check |
+|---|---|
+| Durability, at most once, refusals, versions and conditions (P1) | Each response against a model; final reads on several nodes; a comparison of the copies |
+| Freshness, order, no duplicates, exact counts (P2, P3), also for aliases, write blocks, scrolls and points in time | Each hit, count, order and facet against the bounds of its time |
+| `script_score`, `_script` sorts, `random_score`, `_name` | The same. Random scores only for their matches, and for repeating in a point in time. |
+| A task survives the loss of its node, and changes each document once | Each `_update_by_query` appends its number to 2,000 documents, which are then read. |
+| A live reindex loses no write or delete, and no read is stale | Three writers read back through any node, across swaps with `delete_source`. |
+| A snapshot holds every earlier write, in a directory or in S3 | Every document of a restored copy |
+| Rolling upgrades | One history across mixed nodes and the finalization |
+| Progress within two minutes | Green health, and no moves |
+| Not checked by histories | Latency and overload (P4), growth at scale, power loss, full or failing disks, recovery, security and limited keys, `_reindex`, `more_like_this`, the new analyzers, containers, the importer and metrics. The scripts below cover some of these. |
+
+The checks of jobs detected all four kinds of corrupted history.
+
+### Histories
+
+Every run had moves and rollovers, and drew its faults from kills, stops, pauses and cuts. "Disks" adds emptied, rolled-back or damaged disks of one node. The logs show 20 resumed tasks.
+
+| Commit | Seed | Run | Faults | Moves | Acknowledged scripts | Updates by query, live reindexes | Restores read | Settled after, s |
+|---|---|---|---|---|---|---|---|---|
+| 170f9bd7 | 9301 | Two waves, 9 shards, 6 nodes | 17 | 44 | 67,200 | 1, 1 | 3 | 56 |
+| | 9302 | S3, disks | 16 | 43 | 65,139 | 1, 0 | 1 | 108 |
+| | 9303 | Upgrade from 0.3.0, two waves, disks | 17 | 228 | 86,153 | 3, 1 | 3 | 87, **158** |
+| | 9304 | Mostly jobs | 18 | 58 | 1,161 | 9, 6 | 0 | 2 |
+| 5442b6a3 | 9311 | Default settings, S3, disks | 15 | 217 | 46,063 | 1, 0 | 0 | 96 |
+| | 9312 | Two waves, 9 shards, 6 nodes | 26 | 80 | 70,411 | 4, 4 | 5 | 25 |
+| | 9313 | Upgrade from 0.3.0, disks | 19 | 18 | 38,822 | 3, 0 | 1 | 8, 100 |
+| 08244df0 | 9321 | Default settings, S3, disks | 24 | 208 | 83,250 | 2, 1 | 1 | **142** |
+| | 9322 | Mostly jobs | 21 | 91 | 2,295 | 12, 10 | 0 | 9 |
+| | 9323 | Two waves, disks | 11 | 31 | 46,829 | 4, 3 | 3 | 25 |
+
+Seeds 9304, 9312, 9313, 9321 and 9322 used the JVM options of small nodes, and the others those of production.
+
+**9303 and 9321 failed the limit for progress.** The harness passed them, because it starts its two minutes only once it has reset the number of copies, which itself causes moves.
+9321 ended with a kill of all nodes during a drain. It was green after 69 s, and moves and voter changes continued without a gap. Lack of CPU is the likely cause; no quiet run confirmed it.
+In 9313, loading 30,000 documents beside the searches took 86 s, far below the documented rate of paced writes. That was not investigated.
+
+### Scripts of earlier bugs
+
+Of 167, 129 passed: 90 on 5442b6a3 and 39 on 08244df0. The cleanup of full disks first missed its set-up with 65 MiB free, and passed a repeat.
+The undetected rollback failed, as its limit states.
+The expelled majority failed, as its limit states.
+The other 36 were not completed: four need Ratis, and time ran out for the rest, which are mostly those of memory and overload. A rehearsal of 20 passed on 170f9bd7.
+
+### Round trips
+
+`RoundTripIT` passed on 170f9bd7. Its p50 was 21 ms without a delay, and 60 to 64 ms with 10 ms on every link, each way: two round trips. It asserts only the hits.
+Seed 9301 was meant to have delayed links too, but the kernel lacks `netem`. Its slow peers were stopped for 150 ms of every 180.
+
+### A new snapshot in a mixed cluster
+
+Snapshots of a finalized cluster, each with one kind of field, were restored into a cluster that was being upgraded. Runs on 5442b6a3 and 08244df0 agreed. No refused restore left an index, and all succeeded after the finalization.
+
+| Controller | Receiving node | Field | Response |
+|---|---|---|---|
+| 0.3.0 | 0.3.0 | Any | 500, naming the format version |
+| 0.3.0 | 0.4.0 | `text`, `search_as_you_type` | 500, from reading the snapshot |
+| 0.3.0 | 0.4.0 | ICU analyzer | 400 |
+| 0.3.0 | 0.4.0 | `geo_point` | **503 after 25 s** |
+| 0.4.0 | 0.4.0 | Any | 400, asking for the finalization |
+
+The 503 is open, and has no test. The receiving node sends the restored mapping without checking its feature version. The controller cannot decode it and closes the connection, about 220 times as the node retries.
+The effect on other requests of that connection was not measured. `ControllerRequest` checks the mappings of new indices, and should check those of a restore.
