@@ -4,7 +4,8 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Worse than 0.3.0
 
-- A first bulk load of 2M listings is [a fifth slower](cost-of-fixes.md), because the synthetic warm-up takes 45 s of CPU on each node. Without it, nodes are cold after a load.
+- **The main job has a lower peak.** It [held 22,000 searches a second](cost-of-fixes.md) in none of three runs, and 0.3.0 in two. CPU differs by at most 4% on a quiet host, and the cause is unknown.
+- A first bulk load of 2M listings is [20 to 29% slower](cost-of-fixes.md), because the synthetic warm-up takes 45 s of CPU on each node. Without it, nodes are cold after a load.
 - [Batch writes](admission.md#open) beside searches get too little capacity.
 - [Some searches of real titles](search-indexes-on-real-titles.md#speed), above all phrases with `collapse`. Only four of the 52 slower shapes were profiled.
 - [Cold nodes of 2 cores](restart-warm-up.md#on-an-idle-machine) miss 50 ms after a load or a crash, and in a few windows of a restart. Larger nodes are unmeasured.
@@ -69,11 +70,13 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 - **`RollingUpgradeIT` [failed once](feature-versions.md#one-failed-write).** The suspected cause is removed, but the failure was never reproduced.
 - A roll from 0.3.0 can [delay writes by a second](feature-versions.md#the-roll-as-a-benchmark). The scenario takes 1,150 s, and has reached the finalization only on overloaded cores, so its latency is unmeasured.
+- A restore with a `geo_point` gets 503 instead of 400 under a controller of 0.3.0, and has no test. `ControllerRequest` should check its mappings on the sender.
 - Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps, a second JDK, and the console's panel.
 - The co-occurrence file has no golden, and format 4 has no fixtures.
 
 ## Tests
 
+- Two [histories](fault-testing.md) on an overloaded machine missed the two-minute limit of progress. [Seven tests are weaker](test-review.md) than in 0.3.0.
 - Not run since the last changes to their code: `AllAccountsIT`, the last four mutations of `DeliberateBugTest`, and the [power losses](power-loss.md).
 - No test notices the removal of the barrier in `LiveReindex.copyChanges`. `RandomRequestsIT -Drule=ranking_search` fails on two documented differences.
 - Untried: S3 over HTTPS or across a partition, two clusters on one bucket, remote reindexing with TLS or faults, and `kavra recover` during a job.
