@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the simulations of an operator's larger tasks for a few seeds. See
- * docs/internals/simulation.md.
+ * docs/internals/testing.md.
  */
 final class OperationsSimulationTest {
   @ParameterizedTest(name = "seed {0}")

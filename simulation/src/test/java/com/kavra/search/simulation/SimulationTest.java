@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Runs {@link RandomRun} for many seeds. See docs/internals/simulation.md. */
+/** Runs {@link RandomRun} for many seeds. See docs/internals/testing.md. */
 final class SimulationTest {
   private static final int MAX_FAILURE_COUNT = Integer.getInteger("kavra.max.failures", 5);
 

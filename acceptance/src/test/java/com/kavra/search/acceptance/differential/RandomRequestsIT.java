@@ -35,8 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Sends random mappings, writes, analyses and searches to OpenSearch and to three shards whose
- * partitions move meanwhile, and compares the responses. docs/reference/compatibility.md has the
- * options.
+ * partitions move meanwhile, and compares the responses. docs/internals/testing.md has the options.
  */
 class RandomRequestsIT {
   private static final String RECORDING = "differential/opensearch-responses.json.gz";

@@ -1,6 +1,6 @@
 /**
  * Compiles search requests and executes them over a shard's snapshot. {@code
- * docs/internals/search.md} describes the stages.
+ * journal/details/search.md} describes the stages.
  */
 @NullMarked
 package com.kavra.search.engine.search;

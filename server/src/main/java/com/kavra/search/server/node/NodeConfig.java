@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
- * The validated configuration of one node process. See docs/operations/cluster.md for the keys.
+ * The validated configuration of one node process. docs/reference/configuration.md has the keys.
  *
  * @param bootstrap whether to found a new cluster if the data directory is empty
  * @param stopDelay how long a stopping node fails readiness probes while it still serves requests

@@ -1,4 +1,6 @@
-# Memory
+# Heap accounts
+
+As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 
 A node counts its heap, of size H, in one tree of accounts (`HeapAccounts`; `kavra_memory_*` in `/metrics`). Each may borrow, up to its
 maximum, what the others neither use nor are guaranteed. Stored data (*) displaces the rest. A committed entry always applies: a full
@@ -19,7 +21,7 @@ voter refuses writes only through numbers that the leader puts into the entry.
 | `write_queues` | H/32 | H/8 | 429 |
 | `log`, `parsing` | H/64 | H/8 | Entries are evicted, or wait. |
 | `applied_entries`; `prepared_documents` | H/102; 0 | H/12.8; H/32 | Entries wait. |
-| `requests` | H/16 | `ordinary` H/4, `field_data_builds` 3H/8, `returned_sources` H/16 or 64 MB | [429](memory.md#requests) |
+| `requests` | H/16 | `ordinary` H/4, `field_data_builds` 3H/8, `returned_sources` H/16 or 64 MB | [429](#requests) |
 | `requests/expected_sources`, 4 MB a batch | 0 | H/16 | Updates that return `_source` wait. Those for one leader node hold only as much as stays free. |
 | `large_write_requests` | 0 | H/6 | 429 |
 | `large_allocations`, `engines/removed_leaves` | 0 | None | A committed document waits up to 1 s for requests to end. |
@@ -30,7 +32,7 @@ voter refuses writes only through numbers that the leader puts into the entry.
 ## Requests
 
 The requests on a node share a quarter of its heap. Each reserves its body, its parsed and compiled forms, postings, buckets,
-documents, highlights, the replies of other nodes and its response. [storage.md](storage.md) describes what a
+documents, highlights, the replies of other nodes and its response. [storage.md](../../docs/internals/storage.md) describes what a
 write may expand to on a replica.
 
 | Condition | Result |
@@ -73,4 +75,4 @@ A node uses G1, and gives each collector thread cores of its own. A young collec
 busy one of 2 cores for about 15 ms.
 
 With a heap of 4 GB and half of its CPU free, a node under `KAVRA_JAVA_OPTS='-XX:-UseG1GC -XX:+UseZGC'` paused for 0.2 ms, at the same CPU and p99. With 2 cores and 2 GB, ZGC
-cost 14% more CPU a search and stalled allocations. [The journal](../../journal/pauses.md#collectors) has the comparison.
+cost 14% more CPU a search and stalled allocations. [The journal](../pauses.md#collectors) has the comparison.

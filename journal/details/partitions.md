@@ -1,22 +1,24 @@
 # Partitions, generations and moves
 
-A document stays for life in one logical partition: a [generation and a slot](architecture.md#glossary), written `2-117`. Partitions move whole between shards.
+As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+
+A document stays for life in one logical partition: a [generation and a slot](../../docs/internals/architecture.md#glossary), written `2-117`. Partitions move whole between shards.
 The shards' logs decide which shard owns one. The cluster map only says where to ask first, so a stale map costs a retry and never a wrong answer.
 
 ## Writes
 
-Any node validates a write, batches it to the leader of the owning shard, and [answers](../reference/guarantees.md) once a majority of the voters has stored and applied it.
+Any node validates a write, batches it to the leader of the owning shard, and [answers](../../docs/reference/guarantees.md) once a majority of the voters has stored and applied it.
 It follows leader changes and moves for 25 s, or the request's `timeout`, and confirms its map before it refuses a document.
 
 | Topic | Rule |
 |---|---|
 | Order | A bulk request is sent in chunks of at most 1 MB; after an unknown outcome, later chunks get 503. Items with one id apply in order, also through different aliases. An item that waits for a new index or field delays only that id. |
 | Changing aliases | An item can get 503 if its name comes to denote another index, and its id is in two indices or has changed names 16 times in the request. |
-| 429 | The node holds 32 MB of unanswered writes of that [class](admission.md) (a 32nd of a heap below 1 GB) or is overloaded; up to eight requests then wait for half of their timeout. Or the write buffer is full, or the leader's queue: 32 MB a shard, an eighth of the heap in all. |
+| 429 | The node holds 32 MB of unanswered writes of that [class](../../docs/internals/admission.md) (a 32nd of a heap below 1 GB) or is overloaded; up to eight requests then wait for half of their timeout. Or the write buffer is full, or the leader's queue: 32 MB a shard, an eighth of the heap in all. |
 | Retries | A coordinator has a session with each shard, whose log remembers the result of every batch that may be repeated. It ends after 10 to 20 idle minutes, or at [its memory limit](memory.md). |
 | Batching | While writes overlap, a leader starts an entry every 5 to 10 ms. A lone write does not wait. |
 | `_seq_no` | Counts the changes of one partition, across moves. Generation N counts from N × 2^34. |
-| Throughput | One thread applies a replica's log: [about 500,000 price updates a second](../../journal/write-batching.md). For more, raise `index.number_of_shards`, which slows searches. |
+| Throughput | One thread applies a replica's log: [about 500,000 price updates a second](../write-batching.md). For more, raise `index.number_of_shards`, which slows searches. |
 
 ## Generations
 
@@ -30,7 +32,7 @@ The generations of a slot share a shard where possible; each further shard costs
 
 ## Moves
 
-The [planner or an operator](../operations/cluster.md#copies-or-partitions) starts moves. The source's leader drives them, and exports a batch of up to 24 partitions in one pass.
+The [planner or an operator](../../docs/operations/cluster.md#copies-or-partitions) starts moves. The source's leader drives them, and exports a batch of up to 24 partitions in one pass.
 
 | Phase | What happens |
 |---|---|
@@ -62,4 +64,4 @@ Every step carries the move's ownership epoch and can be repeated. `CrashAtEvery
 - During a move tombstones do not expire, and the source's replicas keep about 150 bytes for each changed id.
 - A target that lacks the memory for a partition reads its sources from the disk, which slows `catching_up`.
 
-[capacity.md](../operations/capacity.md#growing-under-load) has measurements.
+[capacity.md](capacity-runs.md#growing-under-load) has measurements.

@@ -1,5 +1,7 @@
 # Speed of each feature
 
+As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+
     bin/kavra bench compare --node KAVRA_URL=PID --node OPENSEARCH_URL=PID --listings 2000000 --warm-up-rounds 6 --rounds 5
 
 This loads the same listings into one node of each system, with its default settings. The nodes take turns of 100 ms, one request at a time.
@@ -11,7 +13,7 @@ The goal for each ratio is 2. The geometric mean is 6.0 on 2M and 6.2 on 4M; **b
 
 Each size had one run, on an idle 32-core AMD EPYC virtual machine, with 7 cores and an 8 GB heap for each node. The rounds were divided among commands with `--reuse`,
 and only three were measured on 4M. Compilation still took 10% of Kavra Search's CPU and 12 to 14% of OpenSearch's. **A single row can be off by a factor of two or more**
-([runs](../../journal/feature-benchmark.md#on-an-idle-machine)). Hit counts were equal, except where [the systems differ](compatibility.md#differences)
+([runs](../feature-benchmark.md#on-an-idle-machine)). Hit counts were equal, except where [the systems differ](../../docs/reference/compatibility.md#differences)
 in their expansions (fuzzy words, `match_phrase_prefix`) or scores (`min_score`).
 
 | Feature | Kavra Search | OpenSearch 3.5 | Ratio | Ratio on 4M | Growth: Kavra Search | Growth: OpenSearch |

@@ -1,6 +1,8 @@
 # Jobs
 
-The node that receives a [job](../reference/jobs.md) runs it. The cluster map stores its plan, owner, *attempt* number and last checkpoint.
+As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+
+The node that receives a [job](../../docs/reference/jobs.md) runs it. The cluster map stores its plan, owner, *attempt* number and last checkpoint.
 If the owner is unreachable or has restarted, a node takes the next attempt, and the controller refuses the checkpoints of earlier ones.
 
 | Class | Job |

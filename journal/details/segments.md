@@ -1,6 +1,8 @@
-# Segments
+# Segments and merges
 
-A segment holds postings, ids and sources in immutable, memory-mapped [files](storage.md#files).
+As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+
+A segment holds postings, ids and sources in immutable, memory-mapped [files](../../docs/internals/storage.md#files).
 
 ## Document order
 

@@ -1,15 +1,17 @@
-# How a search runs
+# Search across shards
+
+As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 
 Any node coordinates any search, count or GET. The answer includes every write that was acknowledged
 before the request arrived, and covers each partition exactly once. Otherwise the request fails with
-413, 429 or 503; there are no partial results. [guarantees.md](../reference/guarantees.md) defines I5 to I7.
+413, 429 or 503; there are no partial results. [guarantees.md](../../docs/reference/guarantees.md) defines I5 to I7.
 
 ## Phases
 
 1. **Resolve and compile.** Index names and aliases are resolved in the node's own cluster map. A
    pattern such as `listings-*` first confirms that map with the metadata group, which costs a round trip,
    and gets 503 without a majority of that group.
-2. **Classify.** An expensive search waits for a permit ([scheduling](admission.md)).
+2. **Classify.** An expensive search waits for a permit ([scheduling](../../docs/internals/admission.md)).
 3. **Query.** One replica of each shard is chosen: on a node that the search visits anyway, else on this
    node, else the one that the search's words hash to, unless another is less loaded or faster to reach. From eight shards on, a
    coordinator prefers one fixed replica of each, so that its searches share packets and barriers. Each node gets one
@@ -34,18 +36,18 @@ verifies each of these guesses, so they never change an answer.
 Between 2 and 3% of the benchmark's searches over 16 shards ask a node again.
 
 A two-wave search of up to 15 shards takes two round trips: the barrier of the coordinator's own replica, and the second wave, whose barriers ran meanwhile. A replica may use the barrier of
-any request that the coordinator sent after it planned the wave, so under load that costs no message ([journal](../../journal/round-trips.md)).
+any request that the coordinator sent after it planned the wave, so under load that costs no message ([journal](../round-trips.md)).
 A first wave that includes another node adds a round trip. So does a fetch, which about one search in ten needs, and any whose sources are on disk.
 
 A node that receives 500 sub-requests a second polls its connections every millisecond. On one machine with twelve 2-core nodes and
-4 shards, that saves a third of the CPU and adds 5 ms to a search and 7 ms to a write ([journal](../../journal/transport.md)).
+4 shards, that saves a third of the CPU and adds 5 ms to a search and 7 ms to a write ([journal](../transport.md)).
 
 A search of 13 shards takes 0.86 to 0.94 ms of CPU outside query and fetch, and 5 to 7 packets, summed over all nodes. Those are the last three periods of one run,
 with 39 nodes on one 32-core AMD EPYC virtual machine, no updates, and 3,750 searches a second on each of four coordinators:
 
     bin/measure-fan-out 13 9000 2:1500:8 4:8000:22 4:15000:20 4:15000:8 4:15000:8 4:15000:8
 
-[Over a network](../../journal/quarter-size.md#a-search-of-13-shards), at a quarter of that rate on each coordinator, its transport and HTTP threads took 1.1 ms.
+[Over a network](../quarter-size.md#a-search-of-13-shards), at a quarter of that rate on each coordinator, its transport and HTTP threads took 1.1 ms.
 At 50,000 sub-requests a second on one connection, without updates, the cost outside query and fetch is 9.0 to 12.6 µs
 (`bin/test --long SubRequestCostIT`, three periods of one run on 6 cores).
 
@@ -141,17 +143,17 @@ still within 0.5%, so that most scores and cached rankings stay valid.
 
 The statistics of a search are a function of the logged state that it reads: each shard's counts of documents and of text changes.
 A new version applies only to states that no search has read, and so from the next write on. Pages with no write between them therefore agree,
-whichever nodes serve them ([protocol and proofs](../../journal/bug-pages-differ-during-version-change.md)). Two other events can shift scores like a write:
+whichever nodes serve them ([protocol and proofs](../bug-pages-differ-during-version-change.md)). Two other events can shift scores like a write:
 
 - A shard's last partition retires, because all its documents were deleted, in an index of under a million documents.
 - A node catches up after it could not reach the builder, or needed more than 2 s to fetch a version.
 
 After any of them, a hit near the page boundary can be repeated or skipped. A single page never has a duplicate. To read everything exactly once,
-use a [scroll or a point in time](../guide/paging.md).
+use a [scroll or a point in time](../../docs/guide/paging.md).
 
 ## Points in time
 
 Creation is an ordinary read, followed by a round that keeps the snapshots of the accepted replies in each node's `PointInTimeStore`. The id names
 one of those nodes, which also has the `PointInTimeDefinition`: the index definitions, and the node of each snapshot. A coordinator fetches that once,
 and plans with it in place of its cluster map. The phases are the usual ones, without barriers. Terms are counted on the snapshots, and the coordinator
-caches the counts ([journal](../../journal/point-in-time.md)).
+caches the counts ([journal](../point-in-time.md)).

@@ -1,5 +1,7 @@
 # Cold, slow and stopping nodes
 
+As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+
 Such a node fails `/_ready`, makes health yellow, gives up its leaderships, and serves other nodes' searches only if no other
 copy can. It keeps replicating, and returns by itself. Plan capacity for one copy of each shard being out.
 
@@ -24,7 +26,7 @@ metrics. A node that serves 1,000 searches a second writes the last 2,048 to `re
 
 ## Measured
 
-Three runs of each [stress scenario](../reference/benchmark.md#stress-scenarios), side by side on one idle 32-core AMD EPYC machine. Three nodes of
+Three runs of each [stress scenario](benchmark.md#stress-scenarios), side by side on one idle 32-core AMD EPYC machine. Three nodes of
 2 cores get 6,600 searches and 13,200 updates a second, which is 60% of the peak of release 0.3.0. **Bold** figures miss 50 ms.
 
     bin/kavra bench small --scenario slow-disk,cpu-contention,stalled-node,empty-disk,rolling-restart --rate 11000 --seconds 15 \

@@ -1,4 +1,6 @@
-# Simulation
+# The simulation
+
+As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 
 The simulation runs whole clusters on one thread, with a seeded clock, network and disk. A seed
 determines a run completely, so every failure can be replayed.
@@ -11,7 +13,7 @@ bin/test --long DeliberateBugTest  # shows that the checkers can fail
 ```
 
 `bin/test` runs 100 seeds. A failure prints its seed and the command that replays it. A seed stands for
-the same run only at the same commit. [The journal](../../journal/simulation.md#results) lists the seeds that have been run.
+the same run only at the same commit. [The journal](../simulation.md#results) lists the seeds that have been run.
 
 ## What runs
 

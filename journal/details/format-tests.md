@@ -1,0 +1,15 @@
+# Tests of stored formats and upgrades
+
+As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+
+## Tests
+
+| Test | Shows |
+|---|---|
+| `GoldenFormatTest` | Every variant of each message, entry and stored value keeps its bytes and meaning. Analyzers keep their tokens, searches their statistics keys, and log files, session tables, frames and engine files their bytes. Postings and segment metadata hold random seeds, so only their versions and lengths are compared, and only the version of the term dictionary. |
+| `UpgradeScenarioTest` | Finalization survives a crash or a cut at each step, during a move. |
+| `RollingUpgradeIT` | Processes roll forward, back and forward under a checked workload, with equal answers at each step. |
+| `CrashedLogIT`, `RatisUpgradeIT` | Killed nodes of each release open whole, with either log. |
+| `UpgradeIT`, `StoppedLogUpgradeIT` | A whole-cluster upgrade from the 0.1.0 or 0.2.0 archive that `-Dprevious.release` names |
+
+    bin/test --long RollingUpgradeIT -Dprevious.release="$(bin/build-previous-release)" -Dkavra.upgrade.nodes=5
