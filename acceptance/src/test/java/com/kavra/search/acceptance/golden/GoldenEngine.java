@@ -32,11 +32,15 @@ final class GoldenEngine implements AutoCloseable {
   private final ShardEngine engine;
 
   GoldenEngine(Path directory, IndexSchema schema) throws IOException {
+    this(directory, schema, CHUNK_DOCUMENT_COUNT);
+  }
+
+  GoldenEngine(Path directory, IndexSchema schema, int chunkDocumentCount) throws IOException {
     this.directory = directory;
     this.schema = schema;
     var settings =
         new EngineSettings(
-            CHUNK_DOCUMENT_COUNT, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30);
+            chunkDocumentCount, 1 << 24, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30);
     this.engine =
         new LeafEngineFactory(tasks::add, tasks::add, tasks::add, settings)
             .open(directory.resolve("working"), null, schema, tasks::add, () -> {});

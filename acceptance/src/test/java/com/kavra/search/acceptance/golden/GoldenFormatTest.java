@@ -92,6 +92,22 @@ final class GoldenFormatTest {
   }
 
   @Test
+  void cooccurrenceFileKeepsItsContent(@TempDir Path directory) throws IOException {
+    byte[] content = GoldenCooccurrences.writeFile(directory);
+    assertOutputs("file.cooccurrence_content", GoldenCooccurrences.decodeFile(content, directory));
+
+    List<Sample> storedFiles = GoldenFiles.readGoldens("file.cooccurrences", Sample.class);
+    if (storedFiles.isEmpty()) {
+      GoldenFiles.addGolden("file.cooccurrences", new Sample(content, Map.of()), "its bytes");
+    }
+    for (Sample storedFile : storedFiles) {
+      assertOutputs(
+          "file.cooccurrence_content",
+          GoldenCooccurrences.decodeFile(storedFile.bytes(), directory));
+    }
+  }
+
+  @Test
   void pointsKeepTheirValuesAndLiteralFormats(@TempDir Path directory) throws IOException {
     assertOutputs(
         "file.geo_point",

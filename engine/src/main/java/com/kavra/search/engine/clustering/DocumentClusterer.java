@@ -38,6 +38,15 @@ public final class DocumentClusterer {
   @GuardedBy("this")
   private long classifiedCount;
 
+  /** Records that {@code copy} has the documents of {@code original}, with the same numbers. */
+  public void recordSameOrder(LeafContent original, LeafContent copy) {
+    TrainedModel model = MODELS.getIfPresent(this);
+    RankRuns ranks = model == null ? null : model.ranksBySegment().get(original);
+    if (model != null && ranks != null) {
+      model.ranksBySegment().put(copy, ranks);
+    }
+  }
+
   /** Returns the order for a merge of all documents of {@code leaves}. */
   public DocumentOrder createOrder(List<LeafContent> leaves, Mapping mapping, StepRunner runner) {
     int ordinal = MainTextField.chooseOrdinal(leaves, mapping);

@@ -22,6 +22,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -129,13 +130,20 @@ public final class Segment implements LeafContent, IdHashIndex {
    */
   public static Map<String, String> readFileIds(Directory directory, LeafFiles files)
       throws IOException {
-    return SegmentMetadata.METADATA_FORMAT.readVersioned(
-        directory,
-        files.getFileName(SegmentMetadata.METADATA_EXTENSION),
-        (input, version) ->
-            version == SegmentUpgrader.OLD_VERSION
-                ? Map.of()
-                : SegmentMetadata.readFrom(input).getFileIds(files));
+    Map<String, String> ids =
+        SegmentMetadata.METADATA_FORMAT.readVersioned(
+            directory,
+            files.getFileName(SegmentMetadata.METADATA_EXTENSION),
+            (input, version) ->
+                version == SegmentUpgrader.OLD_VERSION
+                    ? new HashMap<>()
+                    : SegmentMetadata.readFrom(input).getFileIds(files));
+    // Each copy of a segment may write its own co-occurrence file.
+    String fileName = files.getFileName(CooccurrenceFile.EXTENSION);
+    if (ids.containsKey(fileName)) {
+      ids.put(fileName, ids.get(fileName) + "." + CooccurrenceFile.readSeed(directory, fileName));
+    }
+    return ids;
   }
 
   /** Returns whether {@code fileName} holds source records, which only fetches and updates read. */
@@ -150,6 +158,11 @@ public final class Segment implements LeafContent, IdHashIndex {
 
   public boolean hasCooccurrences() {
     return cooccurrences != null;
+  }
+
+  /** Returns the size of the co-occurrence file, or 0. */
+  public long getCooccurrenceBytes() {
+    return diskBytes - requiredDiskBytes;
   }
 
   public SourceDictionary getDictionary() {
@@ -414,6 +427,10 @@ public final class Segment implements LeafContent, IdHashIndex {
   public void delete() throws IOException {
     IOUtils.close(resources);
     workingDirectory.delete(files);
+  }
+
+  LeafFiles getFiles() {
+    return files;
   }
 
   SegmentMetadata getMetadata() {

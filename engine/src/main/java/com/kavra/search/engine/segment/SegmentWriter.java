@@ -77,7 +77,7 @@ public final class SegmentWriter {
       writePostings(selection, writers, runner);
       for (SegmentWriter writer : writers) {
         if (writesCooccurrences) {
-          writer.writeCooccurrences(runner);
+          writeCooccurrences(workingDirectory, writer.directory, writer.baseName, runner);
         }
         segments.add(Segment.open(workingDirectory, writer.listCreatedFiles()));
       }
@@ -114,7 +114,10 @@ public final class SegmentWriter {
     }
   }
 
-  private void writeCooccurrences(StepRunner runner) throws IOException {
+  /** Creates the co-occurrence file in {@code directory} for the postings with {@code baseName}. */
+  static void writeCooccurrences(
+      WorkingDirectory workingDirectory, Directory directory, String baseName, StepRunner runner)
+      throws IOException {
     try (SegmentPostings postings =
         SegmentPostings.open(
             workingDirectory.getDirectory(), baseName, workingDirectory.getDamageRecorder())) {

@@ -52,6 +52,7 @@ final class ResourceMeter {
   private final PartitionTotals totals;
   private final EngineMemory.Account account;
   private Map<Object, Long> checkpointedFileSizes = new HashMap<>();
+  private long checkpointedCooccurrenceBytes;
   private volatile Measurement measurement = new Measurement(EngineStatistics.EMPTY, false, 0);
 
   ResourceMeter(
@@ -85,6 +86,7 @@ final class ResourceMeter {
   /** Records that a checkpoint has hard links to the current segments. */
   void recordCheckpoint() {
     checkpointedFileSizes = listSegmentFileSizes();
+    checkpointedCooccurrenceBytes = sumCooccurrenceBytes();
   }
 
   /** Records that a download has hard links to {@code leaf} until the next checkpoint. */
@@ -96,7 +98,8 @@ final class ResourceMeter {
 
   /**
    * Returns whether the files that only the checkpoint has are a tenth of the size of the rest, or
-   * matter beside {@code freeDiskBytes}.
+   * matter beside {@code freeDiskBytes}. The same holds for the co-occurrence files that it lacks,
+   * which a restart would write again.
    */
   boolean isCheckpointWasteful(long freeDiskBytes) {
     Map<Object, Long> currentFileSizes = listSegmentFileSizes();
@@ -107,7 +110,8 @@ final class ResourceMeter {
     if (freeDiskBytes < SCARCE_DISK_BYTES) {
       return replacedBytes > MIN_WASTED_BYTES_ON_SCARCE_DISK;
     }
-    return replacedBytes > Math.max(MIN_WASTED_BYTES, measurement.statistics.diskBytes() / 10);
+    return Math.max(replacedBytes, sumCooccurrenceBytes() - checkpointedCooccurrenceBytes)
+        > Math.max(MIN_WASTED_BYTES, measurement.statistics.diskBytes() / 10);
   }
 
   void measure() {
@@ -191,6 +195,14 @@ final class ResourceMeter {
   private boolean hasLongValues(int fieldOrdinal) {
     List<FieldMapping> fields = mappingSupplier.get().getFields();
     return fieldOrdinal >= fields.size() || LONG_TYPES.contains(fields.get(fieldOrdinal).type());
+  }
+
+  private long sumCooccurrenceBytes() {
+    return leaves.getLeaves().stream()
+        .mapToLong(
+            leaf ->
+                leaf.getContent() instanceof Segment segment ? segment.getCooccurrenceBytes() : 0)
+        .sum();
   }
 
   private Map<Object, Long> listSegmentFileSizes() {

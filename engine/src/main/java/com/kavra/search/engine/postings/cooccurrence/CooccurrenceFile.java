@@ -9,7 +9,11 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +78,14 @@ public final class CooccurrenceFile {
       throws IOException {
     return new CooccurrenceFile(
         CheckedFile.open(directory, fileName, FORMAT, arena, damageRecorder), maxDocument);
+  }
+
+  /** Returns the random seed of a stored file's checksums, which identifies the file. */
+  public static long readSeed(Directory directory, String fileName) throws IOException {
+    try (IndexInput input = directory.openInput(fileName, IOContext.DEFAULT)) {
+      input.seek(CodecUtil.headerLength(FORMAT.name()));
+      return input.readLong();
+    }
   }
 
   /** Returns the indexes of the field with {@code fieldOrdinal}, if it has any. */

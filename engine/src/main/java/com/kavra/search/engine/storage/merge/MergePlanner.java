@@ -12,6 +12,7 @@ import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.FeatureVersion;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,9 +113,21 @@ final class MergePlanner {
         /* writesCooccurrences= */ cooccurrenceBytes > 0);
   }
 
-  /** Returns whether {@link #reserveMerge} would choose a merge under {@code workload}. */
+  /**
+   * Returns an addition or removal of a co-occurrence file, with its cost reserved, or null. Called
+   * after {@link #reserveMerge} has returned null.
+   */
+  CooccurrenceTask.@Nullable Plan reserveCooccurrenceTask(Workload workload) {
+    return findCooccurrenceRemoval(workload)
+        .or(() -> findCooccurrenceAddition(workload))
+        .filter(
+            plan -> budget.tryReserve(plan.cost(), /* isRewrite= */ false, disk.getMergeSpace()))
+        .orElse(null);
+  }
+
+  /** Returns whether a merge or a new co-occurrence file would be due under {@code workload}. */
   boolean isMergeDue(Workload workload) {
-    return !findMerge(workload).isEmpty();
+    return !findMerge(workload).isEmpty() || findCooccurrenceAddition(workload).isPresent();
   }
 
   /** Returns whether a merge may be waiting for disk space, which other work frees. */
@@ -156,15 +169,11 @@ final class MergePlanner {
                 .toList(),
             workload,
             limit);
-    merge = merge.isEmpty() ? findUnindexed(candidates, workload, limit) : merge;
     if (!merge.isEmpty() || !budget.permitsLargeRewrite()) {
       return merge;
     }
     List<Candidate<OpenLeaf>> rewrite = findRewrite(candidates, workload, limit.diskBytes());
-    List<Candidate<OpenLeaf>> wasteful =
-        candidates.stream()
-            .filter(candidate -> candidate.deadShare() > context.settings().maxDeadShare())
-            .toList();
+    List<Candidate<OpenLeaf>> wasteful = candidates.stream().filter(this::isWasteful).toList();
     return !rewrite.isEmpty() || wasteful.isEmpty()
         ? rewrite
         : findRewrite(wasteful, workload, budget.getAvailable(disk.getRewriteSpace()).diskBytes());
@@ -217,20 +226,64 @@ final class MergePlanner {
         /* writesCooccurrences= */ false);
   }
 
+  /** Finds the largest segment that lacks its co-occurrence file, and has room for it. */
+  private Optional<CooccurrenceTask.Plan> findCooccurrenceAddition(Workload workload) {
+    // The next rewrite of a wasteful or partly reclaimed segment would discard the file.
+    return listCandidates().stream()
+        .filter(candidate -> needsCooccurrences(candidate.currentCount(), workload))
+        .filter(candidate -> !isWasteful(candidate) && budget.getReclaimingBytes() == 0)
+        .map(Candidate::segment)
+        .filter(leaf -> !getSegment(leaf).hasCooccurrences() && !leaf.areCooccurrencesRemoved())
+        .map(leaf -> new CooccurrenceTask.Plan(leaf, estimateAdditionCost(getSegment(leaf))))
+        .filter(plan -> plan.cost().diskBytes() > 0)
+        .filter(plan -> plan.cost().fits(budget.getAvailable(disk.getMergeSpace())))
+        .findFirst();
+  }
+
   /**
-   * Returns the largest segment if a rewrite would give it the co-occurrence file that it lacks, or
-   * none.
+   * Finds a segment whose dead documents can be removed only in the space of its co-occurrence
+   * file.
    */
-  private List<Candidate<OpenLeaf>> findUnindexed(
-      List<Candidate<OpenLeaf>> candidates, Workload workload, Cost limit) {
-    return candidates.stream()
-        .filter(
-            candidate ->
-                !getSegment(candidate.segment()).hasCooccurrences()
-                    && candidate.mergeCost().fits(limit)
-                    && estimateCooccurrenceBytes(List.of(candidate.segment()), workload) > 0)
-        .limit(1)
-        .toList();
+  private Optional<CooccurrenceTask.Plan> findCooccurrenceRemoval(Workload workload) {
+    return budget.getMergeCount() > 0
+        ? Optional.empty()
+        : listCandidates().stream()
+            .filter(candidate -> getSegment(candidate.segment()).hasCooccurrences())
+            .filter(candidate -> isRewriteDueWithoutCooccurrences(candidate, workload))
+            .findFirst()
+            .map(candidate -> new CooccurrenceTask.Plan(candidate.segment(), Cost.NONE));
+  }
+
+  private boolean isRewriteDueWithoutCooccurrences(
+      Candidate<OpenLeaf> candidate, Workload workload) {
+    FreeDisk space =
+        disk.getRewriteSpace().addBytes(getSegment(candidate.segment()).getCooccurrenceBytes());
+    List<Candidate<OpenLeaf>> candidates = List.of(candidate);
+    return (isWasteful(candidate)
+            && !findRewrite(candidates, workload, budget.getAvailable(space).diskBytes()).isEmpty())
+        || (SpaceReclaimer.isReclaimable(candidate)
+            && reclaimer.findStep(candidates, space, context.memory().getMaxRewriteBytes())
+                != null);
+  }
+
+  private boolean isWasteful(Candidate<OpenLeaf> candidate) {
+    return candidate.deadShare() > context.settings().maxDeadShare();
+  }
+
+  private boolean needsCooccurrences(long documentCount, Workload workload) {
+    return workload == Workload.SERVING
+        && context.getFeatureVersion().isAtLeast(FeatureVersion.V4)
+        && documentCount >= COOCCURRENCE_SCALE * context.settings().minClusteredDocumentCount();
+  }
+
+  /** The file also lists the dead documents of {@code segment}. */
+  private static Cost estimateAdditionCost(Segment segment) {
+    int documentCount = segment.getDocumentCount();
+    return new Cost(
+        segment.estimateCooccurrenceBytes(documentCount),
+        (long) documentCount
+            * (SegmentTask.STEP_HEAP_BYTES_PER_DOCUMENT
+                + segment.estimateCooccurrenceHeapBytesPerDocument()));
   }
 
   /**
@@ -245,9 +298,7 @@ final class MergePlanner {
                 input -> getSegment(input).estimateCooccurrenceBytes(input.getCurrentCount()))
             .sum();
     boolean isWritten =
-        workload == Workload.SERVING
-            && context.getFeatureVersion().isAtLeast(FeatureVersion.V4)
-            && documentCount >= COOCCURRENCE_SCALE * context.settings().minClusteredDocumentCount()
+        needsCooccurrences(documentCount, workload)
             && new Cost(otherBytes + byteCount, estimateCooccurrenceHeapBytes(inputs))
                 .fits(budget.getAvailable(disk.getMergeSpace()));
     return isWritten ? byteCount : 0;
@@ -260,7 +311,7 @@ final class MergePlanner {
             input ->
                 (long) input.getCurrentCount()
                     * (BASE_HEAP_BYTES_PER_DOCUMENT
-                        + MergeTask.STEP_HEAP_BYTES_PER_DOCUMENT
+                        + SegmentTask.STEP_HEAP_BYTES_PER_DOCUMENT
                         + getSegment(input).estimateCooccurrenceHeapBytesPerDocument()))
         .sum();
   }

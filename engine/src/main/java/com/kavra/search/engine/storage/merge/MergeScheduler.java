@@ -62,7 +62,7 @@ public final class MergeScheduler {
    * so that a queued callback does not keep its inputs in memory.
    */
   private record StartedTask(
-      AtomicReference<@Nullable MergeTask> task, FutureTask<@Nullable Exception> build) {}
+      AtomicReference<@Nullable SegmentTask> task, FutureTask<@Nullable Exception> build) {}
 
   private final EngineContext context;
   private final LeafSet leaves;
@@ -115,7 +115,7 @@ public final class MergeScheduler {
     isFlushUrgent =
         countRecentFrozenChunks() > (leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE) ? 0 : 1);
     for (List<OpenLeaf> flush = findFlush(); !flush.isEmpty(); flush = findFlush()) {
-      startTask(planner.planFlush(flush, workloadDetector.getWorkload()));
+      startMergeTask(planner.planFlush(flush, workloadDetector.getWorkload()));
     }
     if (unfinishedFlushes.isEmpty()) {
       account.setFlushFailing(false);
@@ -233,17 +233,28 @@ public final class MergeScheduler {
     }
     MergePlan plan = planner.reserveMerge(workloadDetector.getWorkload());
     if (plan != null) {
-      startTask(plan);
+      startMergeTask(plan);
+    }
+    return plan != null || tryStartCooccurrenceTask();
+  }
+
+  private boolean tryStartCooccurrenceTask() {
+    CooccurrenceTask.Plan plan = planner.reserveCooccurrenceTask(workloadDetector.getWorkload());
+    if (plan != null) {
+      startTask(new CooccurrenceTask(context, plan.input(), clusterer), plan.cost());
     }
     return plan != null;
   }
 
-  private void startTask(MergePlan plan) {
+  private void startMergeTask(MergePlan plan) {
     Mapping mapping = mappingSupplier.get();
-    Cost reservedCost = plan.reservedCost();
-    MergeTask task =
+    startTask(
         new MergeTask(
-            context, plan, (contents, runner) -> clusterer.createOrder(contents, mapping, runner));
+            context, plan, (contents, runner) -> clusterer.createOrder(contents, mapping, runner)),
+        plan.reservedCost());
+  }
+
+  private void startTask(SegmentTask task, Cost reservedCost) {
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
@@ -278,14 +289,14 @@ public final class MergeScheduler {
   }
 
   private static void abandon(StartedTask started) {
-    MergeTask task = started.task.getAndSet(null);
+    SegmentTask task = started.task.getAndSet(null);
     if (task != null) {
       task.release();
     }
   }
 
   private void finish(StartedTask started) {
-    MergeTask task = started.task.getAndSet(null);
+    SegmentTask task = started.task.getAndSet(null);
     if (task != null) {
       unfinishedFlushes.remove(started);
       unfinishedTasks.remove(started);
@@ -307,7 +318,7 @@ public final class MergeScheduler {
     };
   }
 
-  private @Nullable Exception tryBuildSegment(MergeTask task, Cost reservedCost) {
+  private @Nullable Exception tryBuildSegment(SegmentTask task, Cost reservedCost) {
     try {
       try {
         HeapAccounts.getCurrent().trimCache();
@@ -324,7 +335,7 @@ public final class MergeScheduler {
     }
   }
 
-  private void applyResult(MergeTask task, @Nullable Exception failure) {
+  private void applyResult(SegmentTask task, @Nullable Exception failure) {
     if (context.closed().get()) {
       task.release();
       return;

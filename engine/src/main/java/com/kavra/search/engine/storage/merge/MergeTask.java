@@ -13,32 +13,25 @@ import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.segment.SegmentWriter;
 import com.kavra.search.engine.segment.SelectedSegment;
-import com.kavra.search.engine.storage.state.ChangedDocuments;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One flush or merge. It is created on the writer thread, {@link #buildSegment builds} on an
- * indexing thread, and is {@link #install installed} on the writer thread.
+ * One flush or merge.
  *
  * <p>Writes continue on the input leaves meanwhile. The task holds no snapshot, which would keep
  * every overwritten value for its whole duration. It copies the columns last, then copies again the
  * documents that changed, until few enough remain for the writer thread to finish (I8).
  */
-final class MergeTask {
+final class MergeTask extends SegmentTask {
   private static final int MAX_CATCH_UP_ROUNDS = 8;
   private static final int MAX_CHANGES_FOR_WRITER = 1_000;
-  private static final int STEPS_PER_CANCELLATION_CHECK = 256;
-
-  /** The limit of the steps that a task and its helpers run at a time. */
-  static final int STEP_HEAP_BYTES_PER_DOCUMENT = 20;
 
   /** Creates the new order of the documents of {@code leaves}. */
   interface OrderFactory {
@@ -47,51 +40,19 @@ final class MergeTask {
 
   private record Output(OpenLeaf leaf, DocumentSelection selection) {}
 
-  private final EngineContext context;
-  private final List<OpenLeaf> inputLeaves;
   private final OrderFactory orderFactory;
   private final MergePlan plan;
-  private final List<ChangedDocuments> changedDocuments;
   private @Nullable Output output;
 
   MergeTask(EngineContext context, MergePlan plan, OrderFactory orderFactory) {
-    this.context = context;
-    this.inputLeaves = plan.inputs();
+    super(context, plan.inputs());
     this.orderFactory = orderFactory;
     this.plan = plan;
-    this.changedDocuments = inputLeaves.stream().map(OpenLeaf::startMerge).toList();
-    inputLeaves.forEach(OpenLeaf::retain);
   }
 
-  boolean isFlush() {
-    return inputLeaves.getFirst().isBuffered();
-  }
-
-  /** Returns whether an input is gone, because its partition was dropped or the engine closed. */
-  boolean isObsolete() {
-    for (OpenLeaf input : inputLeaves) {
-      if (input.isRemoved()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Writes the new segment, unless nothing in the inputs is current.
-   *
-   * @param pacers creates an action for each thread, which runs between its steps and may sleep
-   */
+  @Override
   void buildSegment(Supplier<Runnable> pacers) throws IOException {
-    checkNotObsolete();
-    long documentCount =
-        inputLeaves.stream().mapToLong(leaf -> leaf.getContent().getDocumentCount()).sum();
-    StepRunner runner =
-        new StepRunner(
-            context.indexingExecutor(),
-            context.settings().getHelperCount(documentCount),
-            documentCount * STEP_HEAP_BYTES_PER_DOCUMENT,
-            () -> createCancellationCheck(pacers.get()));
+    StepRunner runner = createRunner(pacers);
     DocumentOrder order =
         plan.isClustered()
             ? orderFactory.createOrder(
@@ -145,7 +106,7 @@ final class MergeTask {
     }
   }
 
-  /** Replaces the inputs with the new segment, in one step between two snapshots. */
+  @Override
   void install(LeafSet leaves) {
     if (output != null) {
       copyChanges(output);
@@ -168,36 +129,11 @@ final class MergeTask {
     }
   }
 
-  /** Makes the inputs available to another task. Writer thread only. */
-  void abort() {
-    inputLeaves.forEach(OpenLeaf::finishMerge);
-  }
-
-  /** Releases this task's references. Called once, on any thread. */
+  @Override
   void release() {
-    inputLeaves.forEach(OpenLeaf::release);
+    super.release();
     if (output != null) {
       output.leaf.release();
-    }
-  }
-
-  private Runnable createCancellationCheck(Runnable pacer) {
-    return new Runnable() {
-      private int stepCount;
-
-      @Override
-      public void run() {
-        if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {
-          checkNotObsolete();
-        }
-        pacer.run();
-      }
-    };
-  }
-
-  private void checkNotObsolete() {
-    if (isObsolete()) {
-      throw new CancellationException("an input of the merge was removed");
     }
   }
 

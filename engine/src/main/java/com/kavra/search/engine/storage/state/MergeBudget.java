@@ -29,7 +29,11 @@ public final class MergeBudget {
    * @param spareBytes without the space that the node needs to accept writes. Negative if it
    *     refuses them.
    */
-  public record FreeDisk(long usableBytes, long spareBytes) {}
+  public record FreeDisk(long usableBytes, long spareBytes) {
+    public FreeDisk addBytes(long byteCount) {
+      return new FreeDisk(usableBytes + byteCount, spareBytes + byteCount);
+    }
+  }
 
   /** What the log and the flushes of a node may need during a long merge, at least. */
   private static final long MIN_HEADROOM_BYTES = 4L << 30;

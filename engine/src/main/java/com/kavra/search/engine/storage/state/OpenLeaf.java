@@ -67,6 +67,8 @@ public final class OpenLeaf {
   /** Initially true, because the files of a loaded segment do not show why a document is dead. */
   private boolean mayHoldDroppedPartition = true;
 
+  private boolean areCooccurrencesRemoved;
+
   /** Not null while a flush or merge copies this leaf. */
   private @Nullable ChangedDocuments changedDocuments;
 
@@ -101,11 +103,20 @@ public final class OpenLeaf {
     contentReferences.retain();
     OpenLeaf successor =
         new OpenLeaf(content, contentReferences, newColumns, partitionOrdinals, closeExecutor);
-    successor.frozenNanos = frozenNanos;
-    successor.verifiedNanos = verifiedNanos;
-    successor.isVerificationRequested = isVerificationRequested;
-    successor.mayHoldDroppedPartition = mayHoldDroppedPartition;
+    successor.copyStateFrom(this);
     return successor;
+  }
+
+  /**
+   * Prepares this unpublished leaf to replace {@code predecessor}, which has the same documents.
+   */
+  public void copyStateFrom(OpenLeaf predecessor) {
+    predecessor.partitionOrdinals.forEach(this::addPartition);
+    frozenNanos = predecessor.frozenNanos;
+    verifiedNanos = predecessor.verifiedNanos;
+    isVerificationRequested = predecessor.isVerificationRequested;
+    mayHoldDroppedPartition = predecessor.mayHoldDroppedPartition;
+    areCooccurrencesRemoved = predecessor.areCooccurrencesRemoved;
   }
 
   public LeafContent getContent() {
@@ -235,6 +246,15 @@ public final class OpenLeaf {
 
   public void setMayHoldDroppedPartition(boolean mayHoldDroppedPartition) {
     this.mayHoldDroppedPartition = mayHoldDroppedPartition;
+  }
+
+  /** Returns whether the co-occurrence file was removed to free disk space for a rewrite. */
+  public boolean areCooccurrencesRemoved() {
+    return areCooccurrencesRemoved;
+  }
+
+  public void markCooccurrencesRemoved() {
+    areCooccurrencesRemoved = true;
   }
 
   /** Returns the searches of the engine since it has had this leaf, as of the last sample. */

@@ -1,0 +1,98 @@
+package com.kavra.search.engine.storage.merge;
+
+import com.kavra.search.engine.parallel.StepRunner;
+import com.kavra.search.engine.storage.state.ChangedDocuments;
+import com.kavra.search.engine.storage.state.EngineContext;
+import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.OpenLeaf;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+
+/**
+ * Replaces some leaves with one segment. It is created on the writer thread, {@link #buildSegment
+ * builds} on an indexing thread, and is {@link #install installed} on the writer thread.
+ */
+abstract sealed class SegmentTask permits CooccurrenceTask, MergeTask {
+  private static final int STEPS_PER_CANCELLATION_CHECK = 256;
+
+  /** The limit of the steps that a task and its helpers run at a time. */
+  static final int STEP_HEAP_BYTES_PER_DOCUMENT = 20;
+
+  final EngineContext context;
+  final List<OpenLeaf> inputLeaves;
+  final List<ChangedDocuments> changedDocuments;
+
+  SegmentTask(EngineContext context, List<OpenLeaf> inputLeaves) {
+    this.context = context;
+    this.inputLeaves = inputLeaves;
+    this.changedDocuments = inputLeaves.stream().map(OpenLeaf::startMerge).toList();
+    inputLeaves.forEach(OpenLeaf::retain);
+  }
+
+  /**
+   * Writes the new segment, unless nothing in the inputs is current.
+   *
+   * @param pacers creates an action for each thread, which runs between its steps and may sleep
+   */
+  abstract void buildSegment(Supplier<Runnable> pacers) throws IOException;
+
+  /** Replaces the inputs with the new segment, in one step between two snapshots. */
+  abstract void install(LeafSet leaves);
+
+  final boolean isFlush() {
+    return inputLeaves.getFirst().isBuffered();
+  }
+
+  /** Returns whether an input is gone, because its partition was dropped or the engine closed. */
+  final boolean isObsolete() {
+    for (OpenLeaf input : inputLeaves) {
+      if (input.isRemoved()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Makes the inputs available to another task. Writer thread only. */
+  final void abort() {
+    inputLeaves.forEach(OpenLeaf::finishMerge);
+  }
+
+  /** Releases this task's references. Called once, on any thread. */
+  void release() {
+    inputLeaves.forEach(OpenLeaf::release);
+  }
+
+  final StepRunner createRunner(Supplier<Runnable> pacers) {
+    checkNotObsolete();
+    long documentCount =
+        inputLeaves.stream().mapToLong(leaf -> leaf.getContent().getDocumentCount()).sum();
+    return new StepRunner(
+        context.indexingExecutor(),
+        context.settings().getHelperCount(documentCount),
+        documentCount * STEP_HEAP_BYTES_PER_DOCUMENT,
+        () -> createCancellationCheck(pacers.get()));
+  }
+
+  private Runnable createCancellationCheck(Runnable pacer) {
+    return new Runnable() {
+      private int stepCount;
+
+      @Override
+      public void run() {
+        if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {
+          checkNotObsolete();
+        }
+        pacer.run();
+      }
+    };
+  }
+
+  private void checkNotObsolete() {
+    if (isObsolete()) {
+      throw new CancellationException("an input of the merge was removed");
+    }
+  }
+}
