@@ -94,3 +94,22 @@ checks each field once. Any document with a long numeric array could hold a shar
 
 Later, analyzers got limits that throw a 413. A moved change is analysed under the newest mapping, so a sub-field that was added during the move could throw
 inside a log entry, and stop every replica of the target at each replay. Such a field is now omitted too.
+
+## Kuromoji
+
+A write of 240,000 `々` held a writer for 13 s on a busy machine. The budget counted sources and tokens, and such a run yields almost no token.
+One run of the tokenizer alone, on 20,000 characters of each of 38 patterns, in search mode:
+
+| Text | µs a character |
+|---|---|
+| A sentence | 0.6 |
+| Runs of `上`, or of 32 `々` and a kana | 2.3 and 1.4 |
+| Runs of `々`, `〇`, `一`, `α`, `・` or the ideographic space | 6 to 8.5 |
+
+| Option | Verdict |
+|---|---|
+| A limit on a run, as for ICU | It refuses a decorative line, and leaves 2.3 µs for each of 4M characters. |
+| A limit on one text | An array passes it. |
+| **131,072 characters in a document, and 128 bytes of the entry's budget for each** | Chosen. The charge also covers small updates of large documents. |
+
+`WriteBudgetTest` checks both. A search can now also be preempted while a tokenizer reads.

@@ -58,7 +58,9 @@ final class BuiltInAnalyzers {
           default -> createLuceneAnalyzer(parameters);
         };
     return new TextAnalyzer(
-        analyzer, isPlainStandard ? TextAnalyzer.Kind.PLAIN_STANDARD : TextAnalyzer.Kind.GENERAL);
+        analyzer,
+        isPlainStandard ? TextAnalyzer.Kind.PLAIN_STANDARD : TextAnalyzer.Kind.GENERAL,
+        parameters.getType().equals("kuromoji"));
   }
 
   private static Analyzer createLuceneAnalyzer(ComponentParameters parameters) {

@@ -135,7 +135,8 @@ record ChainDefinition(
     var normalization = new AnalysisChain.Normalization(normalizingReaders, normalizingStages);
     return new TextAnalyzer(
         new AnalysisChain(readers, tokenizerFactory, stages, normalization),
-        hasShingles ? TextAnalyzer.Kind.SHINGLES : TextAnalyzer.Kind.GENERAL);
+        hasShingles ? TextAnalyzer.Kind.SHINGLES : TextAnalyzer.Kind.GENERAL,
+        tokenizer.getType().equals("kuromoji_tokenizer"));
   }
 
   private TextAnalyzer checkArguments(TextAnalyzer analyzer) {

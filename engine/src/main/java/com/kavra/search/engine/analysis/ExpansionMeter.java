@@ -3,6 +3,7 @@ package com.kavra.search.engine.analysis;
 import com.google.common.math.IntMath;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.scheduler.CurrentTask;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -76,7 +77,14 @@ final class ExpansionMeter {
     filteredCharCount = 0;
     retainedCharCount = 0;
     reservedBytes = 0;
-    return Reader.of(copy);
+    return new FilterReader(Reader.of(copy)) {
+      @Override
+      public int read(char[] buffer, int offset, int length) throws IOException {
+        // A tokenizer may read the whole text before its next token.
+        CurrentTask.pollPreemption();
+        return super.read(buffer, offset, length);
+      }
+    };
   }
 
   /** Counts characters that a stage has produced or scanned. Throws a 413 past the limit. */

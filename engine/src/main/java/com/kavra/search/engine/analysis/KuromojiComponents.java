@@ -15,11 +15,13 @@ import org.apache.lucene.analysis.ja.JapaneseAnalyzer;
 import org.apache.lucene.analysis.ja.JapaneseBaseFormFilter;
 import org.apache.lucene.analysis.ja.JapaneseKatakanaStemFilter;
 import org.apache.lucene.analysis.ja.JapanesePartOfSpeechStopFilter;
+import org.apache.lucene.analysis.util.CSVUtil;
 
 /** The components of OpenSearch's {@code analysis-kuromoji} plugin, for Japanese. */
 final class KuromojiComponents {
   private static final String RULES = "user_dictionary_rules";
   private static final int MAX_DICTIONARY_CHAR_COUNT = 1_000_000;
+  private static final int RULE_COLUMN_COUNT = 4;
 
   /** The tokenizer compares up to this many characters at each offset of a text. */
   private static final int MAX_RULE_LENGTH = 255;
@@ -101,9 +103,23 @@ final class KuromojiComponents {
                   lengths.getSum(),
                   lengths.getMax()));
     }
+    for (String rule : parameters.getStrings(RULES)) {
+      checkColumnCount(parameters, rule);
+    }
     return new FactoryArguments(parameters)
         .acceptNames("mode")
         .setArgument("mode", parameters.getChoice("mode", "search", "normal", "extended"))
         .passLines(RULES, "userDictionary");
+  }
+
+  /** Lucene reports a missing column only as an index that is out of bounds. */
+  private static void checkColumnCount(ComponentParameters parameters, String rule) {
+    if (!rule.isBlank()
+        && !rule.startsWith("#")
+        && CSVUtil.parse(rule).length < RULE_COLUMN_COUNT) {
+      throw parameters.createError(
+          "a rule in [%s] must have the form [text,segments,readings,part of speech], got [%s]"
+              .formatted(RULES, rule));
+    }
   }
 }

@@ -45,6 +45,7 @@ public final class TextAnalyzer {
   private final Analyzer analyzer;
 
   private final Kind kind;
+  private final boolean usesKuromoji;
   private final Map<Integer, TextAnalyzer> variantsByShingleSize = new ConcurrentHashMap<>();
 
   /** The analyzers that need special treatment. */
@@ -58,10 +59,16 @@ public final class TextAnalyzer {
     SHINGLES
   }
 
-  TextAnalyzer(Analyzer analyzer, Kind kind) {
+  TextAnalyzer(Analyzer analyzer, Kind kind, boolean usesKuromoji) {
     this.analyzer = streams.wrapAnalyzer(analyzer);
 
     this.kind = kind;
+    this.usesKuromoji = usesKuromoji;
+  }
+
+  /** Returns whether a character can take 8 µs, even if it yields no token. */
+  public boolean usesKuromoji() {
+    return usesKuromoji;
   }
 
   /**
@@ -182,7 +189,9 @@ public final class TextAnalyzer {
     return size == 1
         ? this
         : variantsByShingleSize.computeIfAbsent(
-            size, _ -> new TextAnalyzer(new ShingleAnalyzer(analyzer, size), Kind.SHINGLES));
+            size,
+            _ ->
+                new TextAnalyzer(new ShingleAnalyzer(analyzer, size), Kind.SHINGLES, usesKuromoji));
   }
 
   Analyzer getLuceneAnalyzer() {

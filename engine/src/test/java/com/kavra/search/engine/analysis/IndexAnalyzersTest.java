@@ -27,7 +27,9 @@ class IndexAnalyzersTest {
   @ValueSource(longs = {1, 2, 3})
   void standardAnalyzerEqualsLuceneOnRandomText(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    TextAnalyzer expected = new TextAnalyzer(new StandardAnalyzer(), TextAnalyzer.Kind.GENERAL);
+    TextAnalyzer expected =
+        new TextAnalyzer(
+            new StandardAnalyzer(), TextAnalyzer.Kind.GENERAL, /* usesKuromoji= */ false);
     String frequentCharacters = "abZA019__..,;:''  -#*\"@[`{é";
     for (int round = 0; round < 20_000; round++) {
       StringBuilder text = new StringBuilder();
@@ -49,7 +51,10 @@ class IndexAnalyzersTest {
     String text = "The Runner's shoes, and 2 running SOCKS";
     assertThat(analyze(BUILT_IN.getAnalyzer("english"), text))
         .isEqualTo(
-            analyze(new TextAnalyzer(new EnglishAnalyzer(), TextAnalyzer.Kind.GENERAL), text));
+            analyze(
+                new TextAnalyzer(
+                    new EnglishAnalyzer(), TextAnalyzer.Kind.GENERAL, /* usesKuromoji= */ false),
+                text));
   }
 
   @Test

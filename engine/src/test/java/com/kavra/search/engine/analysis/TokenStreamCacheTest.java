@@ -26,7 +26,12 @@ final class TokenStreamCacheTest {
     public static void main(String[] arguments) {
       String token = "x".repeat(Integer.parseInt(arguments[1]));
       List<TextAnalyzer> analyzers =
-          Stream.generate(() -> new TextAnalyzer(new KeywordAnalyzer(), TextAnalyzer.Kind.GENERAL))
+          Stream.generate(
+                  () ->
+                      new TextAnalyzer(
+                          new KeywordAnalyzer(),
+                          TextAnalyzer.Kind.GENERAL,
+                          /* usesKuromoji= */ false))
               .limit((HEAP_MEBIBYTES << 19) / token.length())
               .toList();
       for (TextAnalyzer analyzer : analyzers) {

@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Logs hold texts, so the expected tokens are a part of the stored format. JSON has single quotes.
@@ -61,7 +60,6 @@ final class Version4AnalysisTest {
   }
 
   @Test
-  @ExpectedToFail("the error has only the message of an ArrayIndexOutOfBoundsException")
   void malformedDictionaryRuleIsNamed() {
     Definition tokenizer =
         Definition.ofType("kuromoji_tokenizer").withValue("user_dictionary_rules", "東京");

@@ -34,6 +34,9 @@ final class WriteBudgetTest {
   private static final String LARGE_SOURCE =
       "{\"title\":\"%s\",\"stock\":1}".formatted("word ".repeat(20_000));
 
+  private static final String JAPANESE_MAPPING =
+      "{\"properties\":{\"japanese\":{\"type\":\"text\",\"analyzer\":\"kuromoji\"}}}";
+
   private EngineHarness harness;
 
   @BeforeEach
@@ -63,6 +66,32 @@ final class WriteBudgetTest {
 
     assertThat(harness.applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
         .containsExactly(true, false, false, true, true);
+  }
+
+  @Test
+  void kuromojiCharactersCountAgainstTheBudgetWithoutYieldingTokens() {
+    harness.extendMapping(JAPANESE_MAPPING);
+    String source = "{\"japanese\":\"%s\"}".formatted("・".repeat(5000));
+    List<WriteOperation> operations =
+        Collections.nCopies(3, EngineHarness.createIndex("a", source));
+
+    assertThat(harness.applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
+        .containsExactly(true, true, false);
+  }
+
+  @Test
+  void kuromojiLimitCoversAllValuesOfADocument() {
+    harness.extendMapping(JAPANESE_MAPPING);
+    String value = '"' + "々".repeat(64 << 10) + '"';
+
+    assertThat(harness.index("a", "{\"japanese\":[%s,%<s]}".formatted(value)))
+        .isInstanceOf(OperationOutcome.Success.class);
+    assertThat(harness.index("b", "{\"japanese\":[%s,%<s,\"々\"]}".formatted(value)))
+        .isInstanceOfSatisfying(
+            OperationOutcome.Failure.class,
+            failure ->
+                assertThat(failure.error())
+                    .hasMessageContaining("at most 131072 characters in all, got 131073"));
   }
 
   @Test

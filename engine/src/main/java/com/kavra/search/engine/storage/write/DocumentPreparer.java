@@ -47,10 +47,17 @@ public final class DocumentPreparer {
   private static final int MAX_ORDINARY_TOKEN_COUNT = 64 << 10;
   private static final int MAX_ORDINARY_TEXT_BYTES = 1 << 20;
 
+  /** Takes a second at worst. */
+  private static final int MAX_KUROMOJI_CHAR_COUNT = 128 << 10;
+
+  /** At this charge, {@link #MAX_KUROMOJI_CHAR_COUNT} characters use the budget of a log entry. */
+  private static final int BUDGET_BYTES_PER_KUROMOJI_CHAR = 128;
+
   private final Mapping mapping;
   private final Supplier<IndexSchema> previousSchema;
   private final List<Optional<TextAnalyzer>> analyzersByOrdinal;
   private final BitSet searchableOrdinals = new BitSet();
+  private final BitSet kuromojiOrdinals = new BitSet();
   private final DocumentMemory memory;
   private final boolean isIndexOfEarlierRelease;
 
@@ -61,6 +68,13 @@ public final class DocumentPreparer {
     analyzersByOrdinal = mapping.getFields().stream().map(analyzers::findIndexAnalyzer).toList();
     for (FieldMapping field : mapping.getFields()) {
       searchableOrdinals.set(field.ordinal(), field.isIndexed() || field.hasDocValues());
+      kuromojiOrdinals.set(
+          field.ordinal(),
+          field.type() == FieldType.TEXT
+              && analyzersByOrdinal
+                  .get(field.ordinal())
+                  .filter(TextAnalyzer::usesKuromoji)
+                  .isPresent());
     }
     memory = new DocumentMemory(mapping);
     isIndexOfEarlierRelease = !schema.analysis().hasVersion3Rules();
@@ -99,7 +113,8 @@ public final class DocumentPreparer {
 
   /** Prepares an ordinary document, or returns null for a larger one. */
   @Nullable PreparedDocument prepareOrdinary(ParsedDocument parsed, FeatureVersion version) {
-    if (parsed.source().length > MAX_ORDINARY_JSON_BYTES) {
+    if (parsed.source().length > MAX_ORDINARY_JSON_BYTES
+        || countKuromojiChars(parsed.values()) > MAX_KUROMOJI_CHAR_COUNT) {
       return null;
     }
     List<List<FieldValue>> fields = groupByField(parsed);
@@ -114,7 +129,7 @@ public final class DocumentPreparer {
             fields,
             overflowFields,
             tokens,
-            tokens.getIndexingBytes(),
+            tokens.getIndexingBytes() + computeKuromojiBytes(parsed),
             parsed.omittedFieldOrdinals())
         : null;
   }
@@ -123,6 +138,12 @@ public final class DocumentPreparer {
    * Passes the tokens of {@code parsed} to {@code counter}, and returns whether they fit its limit.
    */
   boolean tryCountTokens(ParsedDocument parsed, TokenCounter counter, FeatureVersion version) {
+    long kuromojiCharCount = countKuromojiChars(parsed.values());
+    if (kuromojiCharCount > MAX_KUROMOJI_CHAR_COUNT) {
+      throw ErrorType.TOO_LARGE.createException(
+          "the fields of a document that Kuromoji analyzes may have at most %d characters in all, got %d",
+          MAX_KUROMOJI_CHAR_COUNT, kuromojiCharCount);
+    }
     for (List<FieldValue> values : groupByField(parsed)) {
       try {
         if (!tryAnalyzeFields(List.of(values), counter, new ArrayList<>(), version)) {
@@ -164,8 +185,22 @@ public final class DocumentPreparer {
         fields,
         overflowFields,
         tokens,
-        counter.getIndexingBytes(),
+        counter.getIndexingBytes() + computeKuromojiBytes(parsed),
         Sets.union(parsed.omittedFieldOrdinals(), excessFields.keySet()));
+  }
+
+  private long computeKuromojiBytes(ParsedDocument parsed) {
+    return BUDGET_BYTES_PER_KUROMOJI_CHAR * countKuromojiChars(parsed.values());
+  }
+
+  private long countKuromojiChars(List<FieldValue> values) {
+    if (kuromojiOrdinals.isEmpty()) {
+      return 0;
+    }
+    return values.stream()
+        .filter(value -> kuromojiOrdinals.get(value.field().ordinal()))
+        .mapToLong(value -> value.text().length())
+        .sum();
   }
 
   static List<List<FieldValue>> groupByField(ParsedDocument parsed) {
