@@ -19,4 +19,8 @@ coordinator has missed, and serving the latter is wrong.
 
 **Reads, in 0.4.0.** `PendingEpochReads` is the third option, for changes that keep the mapping and the analyzers. The confirmation [follows the last reply](bug-search-of-swapped-alias-sees-later-writes.md), and no message changes. It also spares searches the wait at the fence and the swap of a [live reindex](jobs.md).
 
-**Test.** `SchemaStallScenarioTest`. Its `writeSucceedsWhileAnAliasRemovalIsStalled` is expected to fail.
+**Writes, in 0.4.0.** We were wrong that a write needs the confirmation. The pending change is committed, so the coordinator knows both definitions.
+If a write means the same under both, it is correct on either side of the publication, and `PendingEpochWrites` repeats it under the pending epoch. That costs one
+more log round, only after a refusal. It excludes a write through the alias that changes, a fenced index, and a change that can still be abandoned, whose epoch could be used again.
+
+**Test.** `SchemaStallScenarioTest`. Its `writeSucceedsWhileAnAliasRemovalIsStalled` passes with its body unchanged, and `writeSucceedsWhileAnExplicitMappingIsStalled` is expected to fail.

@@ -88,8 +88,7 @@ final class SchemaCoordinator {
       }
     }
     for (SchemaChange change : map.getSchemaChanges()) {
-      if (change.updatedIndices().stream()
-          .noneMatch(index -> map.getRouting(index.id()).getGenerations().isEmpty())) {
+      if (!change.canBeAbandoned(map)) {
         context
             .tasks()
             .startTask(

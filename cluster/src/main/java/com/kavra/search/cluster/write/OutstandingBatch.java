@@ -63,7 +63,7 @@ final class OutstandingBatch {
         hasColumnUpdate |= validated.isColumnUpdate();
       }
     }
-    long schemaEpoch = groups.getFirst().getIndex().schema().epoch();
+    long schemaEpoch = groups.getFirst().getSchemaEpoch();
     batch =
         new WriteBatch(
             sessionId,

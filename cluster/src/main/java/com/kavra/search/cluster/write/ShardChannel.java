@@ -191,12 +191,12 @@ final class ShardChannel {
   }
 
   private OutstandingBatch createBatch(LeaderRoute route) {
-    long schemaEpoch = queue.element().group().getIndex().schema().epoch();
+    long schemaEpoch = queue.element().group().getSchemaEpoch();
     List<WriteGroup> groups = new ArrayList<>();
     boolean isRetriedDelete = queue.element().isRetriedDelete();
     int batchBytes = 0;
     while (!queue.isEmpty()
-        && queue.element().group().getIndex().schema().epoch() == schemaEpoch
+        && queue.element().group().getSchemaEpoch() == schemaEpoch
         && queue.element().isRetriedDelete() == isRetriedDelete
         && !awaitsSourceBatch(queue.element().group(), route)) {
       int groupBytes = queue.element().group().computeEncodedBytes();

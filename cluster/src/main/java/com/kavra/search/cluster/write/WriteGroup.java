@@ -11,8 +11,19 @@ import java.util.function.Consumer;
  * Writes of one chunk and one index or alias name that take their next step together, in request
  * order. A group is never split between batches, and all unfinished writes to one id are in one
  * group. No step receives an empty group.
+ *
+ * @param usesPendingEpoch whether this attempt carries the next epoch; see {@link
+ *     PendingEpochWrites}
  */
-record WriteGroup(PendingBulk bulk, List<PendingWrite> writes) {
+record WriteGroup(PendingBulk bulk, List<PendingWrite> writes, boolean usesPendingEpoch) {
+  WriteGroup(PendingBulk bulk, List<PendingWrite> writes) {
+    this(bulk, writes, /* usesPendingEpoch= */ false);
+  }
+
+  WriteGroup withWrites(List<PendingWrite> subset) {
+    return new WriteGroup(bulk, subset, usesPendingEpoch);
+  }
+
   /** Ends every write of this group with {@code error}. */
   void fail(KavraException error) {
     if (error.getType() == ErrorType.WRITE_OUTCOME_UNKNOWN) {
@@ -41,6 +52,10 @@ record WriteGroup(PendingBulk bulk, List<PendingWrite> writes) {
   /** Returns the index of a group that is routed to a shard; its writes share one definition. */
   IndexMetadata getIndex() {
     return writes.getFirst().getValidated().index();
+  }
+
+  long getSchemaEpoch() {
+    return getIndex().schema().epoch() + (usesPendingEpoch ? 1 : 0);
   }
 
   int computeEncodedBytes() {

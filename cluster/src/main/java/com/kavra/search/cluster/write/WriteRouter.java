@@ -105,6 +105,10 @@ final class WriteRouter implements ShardChannel.Listener {
       schemaResolver.resolveGroup(group, this::routeGroup);
       return;
     }
+    if (!group.usesPendingEpoch() && PendingEpochWrites.allowsGroup(map, group)) {
+      routeGroup(new WriteGroup(group.bulk(), group.writes(), /* usesPendingEpoch= */ true));
+      return;
+    }
     var _ = context.mapSource().refreshMap();
     var _ =
         context
@@ -135,10 +139,9 @@ final class WriteRouter implements ShardChannel.Listener {
               : writesByChannel.computeIfAbsent(channel, _ -> new ArrayList<>()))
           .add(write);
     }
-    writesByChannel.forEach(
-        (channel, writes) -> channel.addGroup(new WriteGroup(group.bulk(), writes)));
+    writesByChannel.forEach((channel, writes) -> channel.addGroup(group.withWrites(writes)));
     if (!unroutable.isEmpty()) {
-      onSchemaOutdated(new WriteGroup(group.bulk(), unroutable));
+      onSchemaOutdated(group.withWrites(unroutable));
     }
   }
 

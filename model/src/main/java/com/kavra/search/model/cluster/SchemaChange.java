@@ -15,6 +15,15 @@ public record SchemaChange(
     deletedIndices = List.copyOf(deletedIndices);
   }
 
+  /**
+   * Returns whether a new index still lacks a generation in {@code map}. No shard has received this
+   * change then, so it can be dropped, and its epochs used again.
+   */
+  public boolean canBeAbandoned(ClusterMap map) {
+    return updatedIndices.stream()
+        .anyMatch(index -> map.getRouting(index.id()).getGenerations().isEmpty());
+  }
+
   public List<IndexId> getIndexIds() {
     return Stream.concat(updatedIndices.stream().map(IndexMetadata::id), deletedIndices.stream())
         .toList();

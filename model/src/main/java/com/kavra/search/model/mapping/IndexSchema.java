@@ -76,6 +76,18 @@ public record IndexSchema(
     return ANALYSIS_SETTINGS.intern(analysis.merge(update));
   }
 
+  /**
+   * Returns whether this is the epoch after {@code previous}, and a shard gives the same result to
+   * every request that is valid under that one.
+   */
+  public boolean isEquivalentSuccessorOf(IndexSchema previous) {
+    return epoch == previous.epoch + 1
+        && featureVersion == previous.featureVersion
+        && maxResultWindow >= previous.maxResultWindow
+        && mapping.equals(previous.mapping)
+        && analysis.equals(previous.analysis);
+  }
+
   public IndexSchema withPreviousSize(Mapping.@Nullable Size newPreviousSize) {
     return new IndexSchema(
         epoch, mapping, analysis, maxResultWindow, newPreviousSize, featureVersion);

@@ -109,13 +109,59 @@ final class SchemaStallScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a write could pass a change that is published before the write applies")
   void writeSucceedsWhileAnAliasRemovalIsStalled() {
     var _ = stallAliasRemoval();
 
     for (int id = 0; id < 8; id++) {
       scenario.indexDocument(client.node(), "id-" + id);
     }
+  }
+
+  @Test
+  void writeThroughAnUnchangedAliasSucceedsWhileAnAliasRemovalIsStalled() {
+    controller
+        .getAdmin()
+        .updateAliases(List.of(new AliasAction(AliasAction.Type.ADD, INDEX, "writes")));
+    var _ = stallAliasRemoval();
+    long initialCount = client.countDocuments("live");
+
+    for (int id = 0; id < 8; id++) {
+      assertThat(
+              client.executeBulk(
+                  createIndexRequest("writes", "new-" + id, "{'value':%d}".formatted(1000 + id))))
+          .containsExactly(200);
+    }
+
+    assertThat(client.countDocuments("live")).isEqualTo(initialCount + 8);
+    assertThat(cluster.getIndex().aliases()).contains("live");
+  }
+
+  @Test
+  @ExpectedToFail("a write can have another meaning under the pending mapping")
+  void writeSucceedsWhileAnExplicitMappingIsStalled() {
+    var _ = stallChange(() -> startChange(Kind.MAPPING), Step.APPLYING_ON_THE_LAST_SHARD);
+
+    for (int id = 0; id < 8; id++) {
+      scenario.indexDocument(client.node(), "id-" + id);
+    }
+  }
+
+  @Test
+  void noWritePassesAnAliasRemovalOnceItIsPublished() {
+    Hold stall = stallAliasRemoval();
+    long initialCount = client.countDocuments(INDEX);
+    client.holdPolls();
+    stall.release();
+    simulator.waitUntil(() -> cluster.getIndex().aliases().isEmpty());
+    assertThat(client.node().getMap().getSchemaChanges()).isNotEmpty();
+
+    assertThat(
+            client.executeBulk(
+                NodeClient.createDeleteRequest("live", "id-0"),
+                NodeClient.createDeleteRequest("live", "id-1")))
+        .containsExactly(404, 404);
+
+    assertThat(controller.countDocuments(INDEX)).isEqualTo(initialCount);
   }
 
   @Test

@@ -2,7 +2,6 @@ package com.kavra.search.cluster.search.fanout;
 
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.mapping.IndexSchema;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,16 +51,8 @@ final class PendingEpochReads {
     IndexMetadata published = map.findIndex(index.id());
     if (published == null
         || published.schema().epoch() != index.schema().epoch()
-        || !hasEqualResults(index.schema(), map.getNewestDefinition(index.id()).schema())) {
+        || !map.getNewestDefinition(index.id()).schema().isEquivalentSuccessorOf(index.schema())) {
       throw new StaleSchemaException(index);
     }
-  }
-
-  private static boolean hasEqualResults(IndexSchema schema, IndexSchema next) {
-    return next.epoch() == schema.epoch() + 1
-        && next.featureVersion() == schema.featureVersion()
-        && next.maxResultWindow() >= schema.maxResultWindow()
-        && next.mapping().equals(schema.mapping())
-        && next.analysis().equals(schema.analysis());
   }
 }
