@@ -17,8 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Writes the fixture of the current stored formats for {@link StoredFormatIT}: {@code bin/test
  * --long StoredFormatGeneratorIT -Dkavra.format.version=N}. It has {@link ListingsData}, {@link
- * TopicsData} and {@link OptionsData}, log entries after a checkpoint, a restored index, and a
- * snapshot repository.
+ * TopicsData}, {@link OptionsData} and {@link StoresData}, log entries after a checkpoint, a
+ * restored index, and a snapshot repository.
  */
 @Tag("long")
 final class StoredFormatGeneratorIT {
@@ -34,9 +34,11 @@ final class StoredFormatGeneratorIT {
       ListingsData.changeListings(client, 0);
       TopicsData.createIndex(client);
       OptionsData.createIndex(client);
+      StoresData.createIndex(client);
       createSnapshot(client);
       restoreSnapshot(client, "options", "copied-");
       ListingsData.changeListings(client, 10);
+      StoresData.changeStores(client);
       List<Answer> answers = fetchAnswers(client);
       cluster.getNode(0).stop();
 
@@ -74,6 +76,7 @@ final class StoredFormatGeneratorIT {
   private static List<Answer> fetchAnswers(RestClient client) {
     List<Answer> answers = new ArrayList<>(ListingsData.fetchAnswers(client));
     answers.addAll(TopicsData.fetchAnswers(client));
+    answers.addAll(StoresData.fetchAnswers(client));
     answers.add(Answer.fetch(client, "/options/_settings", ""));
     answers.add(Answer.fetch(client, "/_snapshot/backups/_all", ""));
     // The restore is one of the answers, so StoredFormatIT repeats it.
