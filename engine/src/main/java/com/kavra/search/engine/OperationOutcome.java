@@ -1,10 +1,12 @@
 package com.kavra.search.engine;
 
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.codec.ErrorCodec;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.Mapping;
@@ -51,9 +53,30 @@ public sealed interface OperationOutcome {
     return switch (this) {
       case Success(WriteResult result, long version, long sequenceNumber, byte[] source) ->
           new WriteOutcome.Success(index, id, result, version, sequenceNumber, primaryTerm, source);
-      case Failure(KavraException error) -> new WriteOutcome.Failure(error);
+      case Failure(KavraException error) ->
+          new WriteOutcome.Failure(translatePrimaryTerm(error, id, primaryTerm));
       case MappingRequired _ -> throw new IllegalStateException("the write must be sent again");
     };
+  }
+
+  /** A shard's conflict names {@link WriteCondition#PRIMARY_TERM}, whatever the index's term is. */
+  private static KavraException translatePrimaryTerm(
+      KavraException error, String id, long primaryTerm) {
+    String prefix = "[" + id + "]: ";
+    String message = error.getMessage();
+    if (primaryTerm == WriteCondition.PRIMARY_TERM
+        || error.getType() != ErrorType.VERSION_CONFLICT
+        || !message.startsWith(prefix)) {
+      return error;
+    }
+    String format = "primary term [%d]";
+    return new KavraException(
+        error.getType(),
+        prefix
+            + message
+                .substring(prefix.length())
+                .replace(
+                    format.formatted(WriteCondition.PRIMARY_TERM), format.formatted(primaryTerm)));
   }
 
   private static void write(BinaryWriter writer, OperationOutcome outcome) {

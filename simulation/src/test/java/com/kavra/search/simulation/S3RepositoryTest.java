@@ -104,6 +104,25 @@ final class S3RepositoryTest extends RepositoryContract {
   }
 
   @Test
+  void firstUseSucceedsWhileTheCredentialsFileIsBeingReplaced() throws IOException {
+    var settings =
+        new S3ClientSettings(
+            server.getEndpoint(),
+            SeaweedFs.REGION,
+            true,
+            server.getCredentialsFile(),
+            Duration.ofSeconds(2));
+    try (S3Clients unused = new S3Clients(Map.of("direct", settings))) {
+      Files.writeString(server.getCredentialsFile(), "");
+
+      assertThat(unused.openStore(createInfo("direct"), () -> {}).listBlobs("kavra-blobs"))
+          .isEmpty();
+    } finally {
+      server.writeCredentials(SeaweedFs.SECRET_KEY);
+    }
+  }
+
+  @Test
   void snapshotSucceedsWhileTheCredentialsFileIsBeingReplaced() throws IOException {
     createSnapshot("a");
     try {

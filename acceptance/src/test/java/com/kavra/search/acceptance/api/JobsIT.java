@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.cli.KavraCommand;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The REST forms of jobs and tasks. The remote cluster is a loopback server of this test. */
@@ -169,7 +169,6 @@ final class JobsIT {
   }
 
   @Test
-  @ExpectedToFail("a job takes ctx.op = 'create' for a noop")
   void createOperationOfAScriptFailsAnUpdateByQuery() {
     createIndex("operations", "{}");
     fillIndex("operations", 1);
@@ -180,10 +179,93 @@ final class JobsIT {
             "{'script': {'source': 'ctx.op = params.op', 'params': {'op': 'create'}}}");
 
     assertThat(response.status()).as(response.body()).isEqualTo(400);
+    String script = "'script': {'source': 'ctx.op = params.op', 'params': {'op': 'create'}}";
+    assertThat(
+            post(
+                    "/_reindex",
+                    "{'source': {'index': 'operations'}, 'dest': {'index': 'operations-copy'}, %s}"
+                        .formatted(script))
+                .status())
+        .isEqualTo(400);
+    assertThat(post("/operations/_update/0", "{" + script + "}").body()).contains("noop");
   }
 
   @Test
-  @ExpectedToFail("a shard knows no primary term but 1")
+  void queryParameterSelectsTheDocumentsOfAJob() {
+    fillIndex("selected", 5);
+
+    assertThat(
+            listCounts(post("/selected/_update_by_query?q=3&df=n", "").requireSuccess(), "updated"))
+        .containsExactly(1);
+    post("/selected/_delete_by_query?q=n:1", "").requireSuccess();
+    post("/selected/_delete_by_query?q=n:2", "{'query': {'match_all': {}}}").requireSuccess();
+    assertThat(post("/selected/_delete_by_query?df=n", "").status()).isEqualTo(400);
+    post("/selected/_delete_by_query?q=", "").requireSuccess();
+    assertThat(countMatches("selected", "*")).isEqualTo(3);
+  }
+
+  @Test
+  void nullScriptIsNoScript() {
+    fillIndex("unscripted", 2);
+
+    post("/unscripted/_update_by_query", "{'script': null}").requireSuccess();
+
+    assertThat(get("/unscripted/_doc/1").get("_version").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void externalGtRequiresAHigherVersion() {
+    fillIndex("versioned", 2);
+    post("/versioned-copy/_doc/0?version=1&version_type=external_gt", "{}").requireSuccess();
+
+    JsonNode result =
+        post(
+                "/_reindex",
+                "{'conflicts': 'proceed', 'source': {'index': 'versioned'}, 'dest': {'index': 'versioned-copy', 'version_type': 'external_gt'}}")
+            .requireSuccess();
+
+    assertThat(listCounts(result, "created", "version_conflicts")).containsExactly(1, 1);
+  }
+
+  @Test
+  void liveReindexKeepsTheSourceAndVersionOfChangedDocuments() {
+    createIndex("changed-0", "{'aliases': {'changed': {}}}");
+    createIndex("changed-1", "{'mappings': {'properties': {'code': {'type': 'keyword'}}}}");
+    List<String> sources =
+        List.of(
+            "{'n': 2, 'price': 19.90, 'code': 1}",
+            "{'n': 1, 'price': 1.5, 'code': 2}",
+            "{'n': 1, 'price': 1.5, 'code': 1}",
+            "{'n': 2.5, 'price': 1.5, 'code': 1}",
+            "{'n': [2, 3], 'price': '7', 'code': 1}",
+            "{'n': null, 'price': 1e2, 'code': 1}",
+            "{'n': 2}");
+    for (int id = 0; id < sources.size(); id++) {
+      post("/changed/_doc/" + id, sources.get(2)).requireSuccess();
+    }
+    String task =
+        post("/_kavra/changed/reindex/changed-1?requests_per_second=0.001", "")
+            .requireSuccess()
+            .get("task")
+            .asString();
+    await().until(() -> countMatches("changed-1", "*") == sources.size());
+    for (int id = 0; id < sources.size(); id++) {
+      post("/changed/_doc/" + id + "?version=9&version_type=external", sources.get(id))
+          .requireSuccess();
+    }
+
+    post("/_reindex/" + task + "/_rethrottle?requests_per_second=-1", "").requireSuccess();
+    var _ = get("/_tasks/" + task + "?wait_for_completion");
+
+    for (int id = 0; id < sources.size(); id++) {
+      assertThat(cluster.getClient(0).get("/changed/_doc/" + id).body())
+          .contains("changed-1", "\"_version\":9,", sources.get(id).replace('\'', '"'));
+    }
+    assertThat(countMatches("changed", "n:2")).isEqualTo(3);
+    assertThat(countMatches("changed", "code:2")).isEqualTo(1);
+  }
+
+  @Test
   void conflictAfterALiveReindexNamesTheCurrentPrimaryTerm() {
     createIndex("term-0", "{'aliases': {'term': {}}}");
     createIndex("term-1", "{}");

@@ -1,6 +1,7 @@
 package com.kavra.search.acceptance.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestResponse;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -61,7 +61,6 @@ final class RankingIT {
   }
 
   @Test
-  @ExpectedToFail("the search of a group's inner hits draws another seed")
   void unseededScoreOfACollapsedHitEqualsThatOfItsInnerHit() {
     createIndex("unseeded");
 
@@ -137,6 +136,73 @@ final class RankingIT {
     for (String endpoint : List.of("_search?scroll=1m", "_delete_by_query")) {
       assertThat(postJson(2, "/paged/" + endpoint, "{" + SIMILAR + "}").body())
           .contains("does not support [more_like_this]");
+    }
+  }
+
+  @Test
+  void unseededScoresDescendAcrossThePagesOfAScroll() {
+    createIndex("scrolled");
+    JsonNode page =
+        postJson(
+                0,
+                "/scrolled/_search?scroll=1m",
+                "{'size':5,'sort':'_score','query':{'function_score':{'random_score':{}}}}")
+            .requireSuccess();
+    List<Double> scores = new ArrayList<>();
+    while (!page.at("/hits/hits").isEmpty()) {
+      page.at("/hits/hits").forEach(hit -> scores.add(hit.get("_score").asDouble()));
+      page =
+          postJson(
+                  scores.size() % 3,
+                  "/_search/scroll",
+                  "{'scroll':'1m','scroll_id':%s}".formatted(page.get("_scroll_id")))
+              .requireSuccess();
+    }
+
+    assertThat(scores.reversed()).hasSize(60).isSorted();
+  }
+
+  @Test
+  void jobProcessesTheUnseededSampleThatItCounted() {
+    createIndex("sampled");
+    for (int run = 0; run < 5; run++) {
+      JsonNode result =
+          postJson(
+                  0,
+                  "/sampled/_update_by_query?scroll_size=5",
+                  "{'query':{'function_score':{'random_score':{},'min_score':0.5}}}")
+              .requireSuccess();
+
+      assertThat(result.get("updated").asInt()).isEqualTo(result.get("total").asInt());
+    }
+  }
+
+  /** The expected scores follow from BM25 with 4 documents and 7 values in the field. */
+  @Test
+  void similarityOfKeywordsDependsOnTheMeanValueCountAndTheIndexSize() {
+    cluster
+        .getClient(0)
+        .put("/tagged", "{\"mappings\":{\"properties\":{\"tags\":{\"type\":\"keyword\"}}}}")
+        .requireSuccess();
+    List<String> tags = List.of("'a','b'", "'a','b','c'", "'a'", "'d'", "", "");
+    for (int id = 0; id < tags.size(); id++) {
+      postJson(0, "/tagged/_doc/" + id, "{'tags':[" + tags.get(id) + "]}").requireSuccess();
+    }
+    String search =
+        "{'query':{'more_like_this':{'fields':['tags'],'like':{'_id':'0'},'min_term_freq':1,'min_doc_freq':1,'boost_terms':%d}}}";
+    double saturation = 1 / (1 + 1.2 * (0.25 + 0.75 * 4 / 7));
+    double rareBoost = (1 + Math.log(7.0 / 3)) / (1 + Math.log(7.0 / 4));
+
+    for (int boostTerms : List.of(0, 1)) {
+      assertThat(
+              postJson(0, "/tagged/_search", search.formatted(boostTerms))
+                  .requireSuccess()
+                  .at("/hits/max_score")
+                  .asDouble())
+          .isCloseTo(
+              saturation
+                  * (Math.log1p(1.5 / 3.5) + Math.log(2) * (boostTerms == 0 ? 1 : rareBoost)),
+              within(1e-6));
     }
   }
 

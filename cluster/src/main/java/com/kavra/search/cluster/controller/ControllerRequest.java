@@ -37,18 +37,18 @@ sealed interface ControllerRequest {
       case ChangeJob _ -> version.checkSupports(FeatureVersion.V4, "a task");
       case PutTemplate _, DeleteTemplates _ ->
           version.checkSupports(FeatureVersion.V4, "a template");
-      case CreateIndex create when !create.index().aliasOptions().isEmpty() ->
-          version.checkSupports(FeatureVersion.V4, "an alias with [filter] or [is_write_index]");
-      case CreateIndex create -> {
-        create.index().settings().checkSupportedBy(version);
-        create.index().schema().mapping().checkSupported(version);
-      }
+      case CreateIndex create -> checkDefinition(create.index(), version);
+      case AutoCreateIndex create -> checkDefinition(create.index(), version);
+      case AddDynamicFields add -> add.extended().checkSupported(version);
       case PutMapping put -> put.update().mapping().checkSupported(version);
       case UpdateSettings update -> update.update().checkSupportedBy(version);
-      case StartSnapshotJob start when start.job().task() instanceof SnapshotJob.Restore restore ->
-          restore
-              .indices()
-              .forEach(index -> index.definition().settings().checkSupportedBy(version));
+      case StartSnapshotJob start
+          when start.job().task() instanceof SnapshotJob.Restore restore -> {
+        for (SnapshotJob.RestoredIndex index : restore.indices()) {
+          version.checkSupports(index.definition().schema().featureVersion(), "the snapshot");
+          checkDefinition(index.definition(), version);
+        }
+      }
       case UpdateAliases update
           when update.actions().stream()
               .anyMatch(action -> action.options() != null || action.mustExist() != null) ->
@@ -56,6 +56,14 @@ sealed interface ControllerRequest {
               FeatureVersion.V4, "an alias action with [filter], [is_write_index] or [must_exist]");
       default -> {}
     }
+  }
+
+  private static void checkDefinition(IndexMetadata index, FeatureVersion version) {
+    if (!index.aliasOptions().isEmpty()) {
+      version.checkSupports(FeatureVersion.V4, "an alias with [filter] or [is_write_index]");
+    }
+    index.settings().checkSupportedBy(version);
+    index.schema().mapping().checkSupported(version);
   }
 
   /** A request whose attempts have a short timeout, and which is repeated after any 503. */

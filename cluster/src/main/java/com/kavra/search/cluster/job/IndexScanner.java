@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The searches of a job. A page is defined by a cursor alone, so any node can read it. */
-record IndexScanner(SearchCoordinator searches, JobRequest request) {
+record IndexScanner(SearchCoordinator searches, JobRequest request, long nowMillis) {
   private static final Codec<UsedStatistics> STATISTICS_CODEC =
       Codec.ofRecord(UsedStatistics.class);
 
@@ -57,7 +57,7 @@ record IndexScanner(SearchCoordinator searches, JobRequest request) {
   CompletableFuture<Matches> countMatches(IndexTarget target, MemoryAccount account) {
     ObjectNode body = createBody(1).put("track_total_hits", true).put("_source", false);
     return searches
-        .search(target, ParsedSearch.parseDerived(body), account)
+        .search(target, ParsedSearch.parseDerived(body).withNowMillis(nowMillis), account)
         .thenApply(
             response ->
                 new Matches(
@@ -82,7 +82,10 @@ record IndexScanner(SearchCoordinator searches, JobRequest request) {
       body.putArray("search_after").add(cursor.computeMinOrderValue()).add(cursor.lastId());
     }
     return searches
-        .search(new Target(index, isBatchWork), ParsedSearch.parseDerived(body), account)
+        .search(
+            new Target(index, isBatchWork),
+            ParsedSearch.parseDerived(body).withNowMillis(nowMillis),
+            account)
         .thenApply(response -> response.hits().stream().map(SearchResponse.Hit::document).toList());
   }
 

@@ -78,7 +78,7 @@ final class JobAttempt {
     this.job = job;
     this.isRegistered = isRegistered;
     plan = requireNonNull(job.plan());
-    scanner = new IndexScanner(context.searches(), plan.request());
+    scanner = new IndexScanner(context.searches(), plan.request(), job.startEpochMillis());
     JobProgress progress = job.state().progress();
     cursor = progress.cursor();
     storedCursor = cursor;
@@ -158,6 +158,7 @@ final class JobAttempt {
   /** Like {@link #callWithRetries}. It also halves the batch size for a read that gets 413. */
   <T> CompletableFuture<T> readWithRetries(
       MemoryAccount account, Supplier<CompletableFuture<T>> read) {
+    int startSize = batchSize;
     return new RetryPolicy(this)
         .callWithRetries(
             () -> {
@@ -167,12 +168,13 @@ final class JobAttempt {
             () -> incrementCount(JobCounter.SEARCH_RETRIES))
         .exceptionallyCompose(
             failure -> {
-              if (batchSize == 1
+              if (startSize == 1
                   || plan.isRemote()
                   || KavraException.from(failure).getType() != ErrorType.TOO_LARGE) {
                 return failedFuture(failure);
               }
-              batchSize /= 2;
+              // A concurrent read may have halved it already.
+              batchSize = Math.min(batchSize, startSize / 2);
               return readWithRetries(account, read);
             });
   }

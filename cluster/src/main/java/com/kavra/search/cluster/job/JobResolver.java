@@ -18,11 +18,11 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of a new job, validates it, and counts its matches. */
-record JobResolver(JobContext context, JobRequest request) {
-  record Resolution(JobPlan plan, String description, long matchCount) {}
+record JobResolver(JobContext context, JobRequest request, long startEpochMillis) {
+  record Resolution(JobPlan plan, String description, long matchCount, long startEpochMillis) {}
 
   CompletableFuture<Resolution> resolveLocal(IndexTarget target) {
-    IndexScanner scanner = new IndexScanner(context.searches(), request);
+    IndexScanner scanner = new IndexScanner(context.searches(), request, startEpochMillis);
     return context
         .callWithAccount(account -> scanner.countMatches(target, account))
         .thenCompose(
@@ -34,7 +34,8 @@ record JobResolver(JobContext context, JobRequest request) {
                           new JobPlan(
                               request, matches.indices(), destination, /* isRemote= */ false),
                           description,
-                          matches.count());
+                          matches.count(),
+                          startEpochMillis);
               return switch (request.action()) {
                 case JobAction.Update update -> {
                   if (update.script() != null) {
@@ -70,7 +71,8 @@ record JobResolver(JobContext context, JobRequest request) {
                             new Resolution(
                                 new JobPlan(request, List.of(), index, /* isRemote= */ true),
                                 describeCopy(source.getDescription(), index),
-                                matchCount)));
+                                matchCount,
+                                startEpochMillis)));
   }
 
   private static String describeCopy(String source, JobIndex destination) {

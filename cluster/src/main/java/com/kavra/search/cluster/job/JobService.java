@@ -81,14 +81,17 @@ public final class JobService {
 
   public CompletableFuture<Job> startJob(JobRequest request, IndexTarget source, Options options) {
     return executor
-        .submit(() -> new JobResolver(context, request).resolveLocal(source))
+        .submit(
+            () -> new JobResolver(context, request, executor.getEpochMillis()).resolveLocal(source))
         .thenComposeAsync(resolution -> startResolved(resolution, options, null), executor);
   }
 
   /** Starts a {@link JobAction.Copy}, and closes {@code source} at its end. */
   public CompletableFuture<Job> startJob(JobRequest request, RemoteSource source, Options options) {
     return executor
-        .submit(() -> new JobResolver(context, request).resolveRemote(source))
+        .submit(
+            () ->
+                new JobResolver(context, request, executor.getEpochMillis()).resolveRemote(source))
         .thenComposeAsync(resolution -> startResolved(resolution, options, source), executor)
         .whenComplete(
             (_, failure) -> {
@@ -115,7 +118,7 @@ public final class JobService {
         new Job(
             random.nextLong(1, MAX_JOB_ID),
             context.nodeId(),
-            executor.getEpochMillis(),
+            resolution.startEpochMillis(),
             request.action().getApiName(),
             resolution.description(),
             resolution.plan(),

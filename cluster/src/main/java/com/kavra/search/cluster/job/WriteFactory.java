@@ -25,7 +25,7 @@ interface WriteFactory {
               script == null
                   ? new WriteAction.Update("{}".getBytes(UTF_8), null, /* detectNoop= */ false)
                   : new WriteAction.ScriptedUpdate(
-                      UpdateScript.compileSource(script.source()),
+                      UpdateScript.compileJobSource(script.source()),
                       script.encodedParams(),
                       null,
                       /* isScriptedUpsert= */ false,
@@ -58,7 +58,7 @@ interface WriteFactory {
     if (script != null) {
       WorkMeter meter = new WorkMeter((long) source.length + script.encodedParams().length);
       UpdateScript.Result result =
-          UpdateScript.decodeProgram(UpdateScript.compileSource(script.source()))
+          UpdateScript.decodeProgram(UpdateScript.compileJobSource(script.source()))
               .execute(
                   ScriptJson.parseObject(source),
                   document.id(),

@@ -115,6 +115,10 @@ public final class SnapshotAdmin {
           "snapshot [%s] cannot be restored in state %s", summary.name(), snapshot.state());
     }
     return readContent(snapshot)
+        .exceptionallyCompose(
+            failure ->
+                translateRestoreFailure(
+                    snapshot.repository(), summary.id(), summary.name(), failure))
         .whenComplete((_, failure) -> recordRepositoryFailure(failure))
         .thenCompose(
             content ->
@@ -133,7 +137,14 @@ public final class SnapshotAdmin {
   public CompletableFuture<Void> awaitJob(SnapshotJob job) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     followJob(job, context.mapSource().confirmLatestMap(), result);
-    return result.thenCompose(_ -> verifyEffect(job));
+    return result
+        .thenCompose(_ -> verifyEffect(job))
+        .exceptionallyCompose(
+            failure ->
+                job.task() instanceof SnapshotJob.Restore restore
+                    ? translateRestoreFailure(
+                        job.repository(), restore.snapshotId(), job.snapshot(), failure)
+                    : failedFuture(failure));
   }
 
   /**
@@ -267,6 +278,26 @@ public final class SnapshotAdmin {
                     job, "a later request has replaced it; the controller's log has its outcome");
               }
             });
+  }
+
+  /** Fails with 404 if the snapshot has been deleted, and otherwise with {@code failure}. */
+  private <T> CompletableFuture<T> translateRestoreFailure(
+      RepositoryInfo repository, String snapshotId, String name, Throwable failure) {
+    if (KavraException.from(failure).getType() != ErrorType.SNAPSHOT_FAILED) {
+      return failedFuture(failure);
+    }
+    return context
+        .callRepository(repository, Repository::listSnapshots)
+        .thenApply(
+            summaries -> summaries.stream().noneMatch(summary -> summary.id().equals(snapshotId)))
+        .exceptionally(_ -> false)
+        .thenCompose(
+            isDeleted ->
+                failedFuture(
+                    isDeleted
+                        ? ErrorType.SNAPSHOT_MISSING.createException(
+                            "[%s:%s] is missing", repository.name(), name)
+                        : failure));
   }
 
   private static KavraException createFailure(SnapshotJob job, String cause) {

@@ -8,12 +8,15 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexTemplate;
+import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingUpdate;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +27,7 @@ final class ControllerRequestTest {
     IndexMetadata index =
         IndexMetadata.create(new IndexId(1), "listings", 0, IndexSettings.DEFAULTS, Mapping.EMPTY);
     return List.of(
+        createRestore(index.withFeatureVersion(FeatureVersion.V4)),
         new ControllerRequest.DeleteTemplates(IndexTemplate.Kind.LEGACY, "*"),
         new ControllerRequest.CreateIndex(
             index.withAliasOptions(Map.of("live", options)), List.of("live"), 0),
@@ -56,6 +60,10 @@ final class ControllerRequestTest {
 
     requestIsRefusedBeforeFinalization(new ControllerRequest.PutMapping("listings", update));
     requestIsRefusedBeforeFinalization(new ControllerRequest.CreateIndex(index, List.of(), 0));
+    requestIsRefusedBeforeFinalization(createRestore(index));
+    requestIsRefusedBeforeFinalization(new ControllerRequest.AutoCreateIndex(index, List.of(), 0));
+    requestIsRefusedBeforeFinalization(
+        new ControllerRequest.AddDynamicFields(index.id(), 1, update.mapping()));
   }
 
   @ParameterizedTest
@@ -64,5 +72,17 @@ final class ControllerRequestTest {
     request.checkSupportedBy(FeatureVersion.V4);
     assertThatThrownBy(() -> request.checkSupportedBy(FeatureVersion.V3))
         .hasMessageContaining("needs feature version 4");
+  }
+
+  private static ControllerRequest createRestore(IndexMetadata index) {
+    return new ControllerRequest.StartSnapshotJob(
+        new SnapshotJob(
+            "job",
+            new RepositoryInfo("backups", new TreeMap<>(Map.of("location", "backups"))),
+            "first",
+            0,
+            new SnapshotJob.Restore(
+                "id", List.of(new SnapshotJob.RestoredIndex(index.name(), index, List.of()))),
+            null));
   }
 }

@@ -30,8 +30,7 @@ record ScriptProgram(ScriptNode root, int slotCount) {
         new ScriptParser(tokens, builder).parseScript(), builder.getSlotCount());
   }
 
-  static ScriptProgram decode(byte[] bytes) {
-    BinaryReader reader = new BinaryReader(bytes);
+  static ScriptProgram readFrom(BinaryReader reader) {
     int version = reader.readByte();
     checkState(
         version == VERSION,

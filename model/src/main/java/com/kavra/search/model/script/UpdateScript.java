@@ -2,6 +2,7 @@ package com.kavra.search.model.script;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.primitives.Bytes;
 import com.kavra.search.model.codec.BinaryReader;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,19 +40,28 @@ public final class UpdateScript {
 
   /** A key has one character for each byte of the program. */
   private static final ScriptCache<UpdateScript> SCRIPTS_BY_PROGRAM =
-      new ScriptCache<>(key -> new UpdateScript(ScriptProgram.decode(key.getBytes(ISO_8859_1))));
+      new ScriptCache<>(key -> new UpdateScript(new BinaryReader(key.getBytes(ISO_8859_1))));
 
   private final ScriptProgram program;
   private final List<List<String>> sourcePaths;
 
-  private UpdateScript(ScriptProgram program) {
-    this.program = program;
+  /** Stored as a byte after the program, which other scripts lack. */
+  private final boolean isJobScript;
+
+  private UpdateScript(BinaryReader reader) {
+    this.program = ScriptProgram.readFrom(reader);
+    this.isJobScript = reader.getRemainingBytes() > 0 && reader.readBoolean();
     this.sourcePaths = AccessedPaths.listPaths(program.root(), SOURCE_SLOT);
   }
 
   /** Returns the program that the log stores, or throws a 400. The caller must not change it. */
   public static byte[] compileSource(String source) {
     return PROGRAMS_BY_SOURCE.getValue(source);
+  }
+
+  /** Like {@link #compileSource}, for a job, in which {@code ctx.op} cannot be {@code create}. */
+  public static byte[] compileJobSource(String source) {
+    return Bytes.concat(compileSource(source), new byte[] {1});
   }
 
   /** Returns the script for a result of {@link #compileSource}. */
@@ -108,6 +118,10 @@ public final class UpdateScript {
               + "]");
     }
     String op = ScriptValues.formatValue(slots[OP_SLOT], meter);
+    if (isJobScript && op.equals("create")) {
+      throw new ScriptException(
+          "[ctx.op] in an update by query or a reindex must be index, delete, none or noop, got [create]");
+    }
     Effect effect =
         switch (op) {
           case "index" -> exists ? Effect.WRITE : Effect.NOOP;

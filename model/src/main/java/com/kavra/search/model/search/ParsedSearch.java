@@ -16,6 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param aggregationMetadata the {@code meta} objects that the response echoes, by identity
  * @param isProfiled whether the response says where the time was spent
  * @param suggestions computed by the coordinator, after the search
+ * @param nowMillis the value of {@code now} and the default seed of {@code random_score}; null for
+ *     the time of execution
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would cost each search.
 public record ParsedSearch(
@@ -25,7 +27,8 @@ public record ParsedSearch(
     boolean isProfiled,
     List<Suggestion> suggestions,
     @Nullable PointInTimeReference pointInTime,
-    List<MoreLikeThis.Clause> moreLikeThisClauses) {
+    List<MoreLikeThis.Clause> moreLikeThisClauses,
+    @Nullable Long nowMillis) {
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
     return SearchRequestParser.parseSearch(json, /* isDerived= */ false);
@@ -52,5 +55,18 @@ public record ParsedSearch(
             .toList();
     return SearchRequestParser.parseSearch(
         WrappedQuery.unwrapQueries(json, replacements), request.isDerived());
+  }
+
+  /** Returns this search at the time that all searches of one request, scroll or job share. */
+  public ParsedSearch withNowMillis(long epochMillis) {
+    return new ParsedSearch(
+        request,
+        json,
+        aggregationMetadata,
+        isProfiled,
+        suggestions,
+        pointInTime,
+        moreLikeThisClauses,
+        epochMillis);
   }
 }

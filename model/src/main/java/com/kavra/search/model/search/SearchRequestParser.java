@@ -119,7 +119,8 @@ public final class SearchRequestParser {
               parser.isProfiled,
               parser.suggestions,
               parser.pointInTime,
-              parser.queryParser.listMoreLikeThisClauses());
+              parser.queryParser.listMoreLikeThisClauses(),
+              /* nowMillis= */ null);
         };
     ParsedSearch search =
         isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);

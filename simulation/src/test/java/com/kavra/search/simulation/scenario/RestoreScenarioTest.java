@@ -49,6 +49,24 @@ final class RestoreScenarioTest {
   }
 
   @Test
+  void restoreBehindTheDeletionOfItsSnapshotGets404() {
+    scenario.client = victim;
+    var uploads = scenario.holdMessages("snapshot.upload");
+    scenario.startSnapshot("second", "wide");
+    simulator.waitFor(
+        scenario
+            .getAdmin()
+            .startDeletion(
+                SnapshotScenario.REPOSITORY, "first", List.of(scenario.getSnapshot("first"))));
+    CompletableFuture<Void> restore =
+        scenario.getAdmin().awaitJob(scenario.startRestore("first", "{}"));
+
+    uploads.release();
+
+    assertThat(new NodeClient(cluster, victim).awaitStatus(restore)).isEqualTo(404);
+  }
+
+  @Test
   void indexSettingsReachTheSchemaOfTheShards() {
     scenario.assertRestored(
         scenario.startRestore(

@@ -62,7 +62,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     this.search = search;
     pointInTime = target.findPointInTime();
     statistics = service.getStatistics();
-    nowMillis = service.getEnvironment().executor().getEpochMillis();
+    nowMillis =
+        search.nowMillis() != null
+            ? search.nowMillis()
+            : service.getEnvironment().executor().getEpochMillis();
     trace = new TraceRecorder(service.getEnvironment().executor(), search.isProfiled());
   }
 

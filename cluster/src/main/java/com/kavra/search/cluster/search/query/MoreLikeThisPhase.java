@@ -69,6 +69,7 @@ record MoreLikeThisPhase(
   private CompletableFuture<ParsedSearch> rewriteForIndex(
       ReadPlan plan, ImmutableListMultimap<MoreLikeThis.Reference, byte[]> sources) {
     CountSource counts = service.getStatistics().openCounts(scope, plan);
+    long documentCount = counts.getDocumentCount();
     List<CompletableFuture<ObjectNode>> queries = new ArrayList<>();
     for (MoreLikeThis.Clause clause : search.moreLikeThisClauses()) {
       queries.add(
@@ -78,7 +79,9 @@ record MoreLikeThisPhase(
                   selector ->
                       countKeys(counts, selector.getKeys())
                           .thenCompose(
-                              values -> counts.runOnWorker(() -> selector.createQuery(values)))));
+                              values ->
+                                  counts.runOnWorker(
+                                      () -> selector.createQuery(values, documentCount)))));
     }
     return Futures.collectUntilFailure(queries)
         .thenCompose(

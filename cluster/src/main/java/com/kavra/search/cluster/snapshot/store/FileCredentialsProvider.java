@@ -15,8 +15,9 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
 /**
- * Reads the credentials for each request, so that replacing them needs no restart. While the file
- * is missing or incomplete, as during a replacement, it returns the previous ones. Thread-safe.
+ * Reads the credentials at the start and for each request, so that replacing them needs no restart.
+ * While the file is missing or incomplete, as during a replacement, it returns the previous ones.
+ * Thread-safe.
  */
 final class FileCredentialsProvider implements AwsCredentialsProvider {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileCredentialsProvider.class);
@@ -27,6 +28,11 @@ final class FileCredentialsProvider implements AwsCredentialsProvider {
 
   FileCredentialsProvider(Path file) {
     this.file = file;
+    try {
+      credentials = readCredentials();
+    } catch (IOException | IllegalArgumentException e) {
+      LOGGER.warn("Cannot read the S3 credentials: {}", e.toString());
+    }
   }
 
   @Override

@@ -1,5 +1,8 @@
 package com.kavra.search.cluster.snapshot.store;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import java.time.Duration;
@@ -32,10 +35,15 @@ public final class S3Clients implements AutoCloseable {
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(4);
 
   private final Map<String, S3ClientSettings> settingsByName;
+  private final Map<S3ClientSettings, FileCredentialsProvider> credentialsBySettings;
   private final Map<String, S3Client> clientsByName = new ConcurrentHashMap<>();
 
   public S3Clients(Map<String, S3ClientSettings> settingsByName) {
     this.settingsByName = new TreeMap<>(settingsByName);
+    credentialsBySettings =
+        Maps.toMap(
+            settingsByName.values(),
+            settings -> new FileCredentialsProvider(settings.credentialsFile()));
   }
 
   /** Returns the store of {@code repository}, or throws a 400 if this node lacks its client. */
@@ -58,13 +66,13 @@ public final class S3Clients implements AutoCloseable {
     clientsByName.values().forEach(S3Client::close);
   }
 
-  private static S3Client createClient(S3ClientSettings settings) {
+  private S3Client createClient(S3ClientSettings settings) {
     return S3Client.builder()
         .defaultsMode(DefaultsMode.STANDARD)
         .endpointOverride(settings.endpoint())
         .region(Region.of(settings.region()))
         .forcePathStyle(settings.pathStyleAccess())
-        .credentialsProvider(new FileCredentialsProvider(settings.credentialsFile()))
+        .credentialsProvider(requireNonNull(credentialsBySettings.get(settings)))
         // Not every S3 service has trailing checksums. A snapshot stores its own for each blob.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

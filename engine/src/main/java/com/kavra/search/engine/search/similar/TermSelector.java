@@ -27,14 +27,26 @@ public final class TermSelector {
   /** The most terms of one field whose frequencies are counted on the shards. */
   private static final int MAX_CANDIDATE_COUNT = 2048;
 
-  /** What BM25 multiplies the idf by, for the only term of a field. */
-  private static final double KEYWORD_SATURATION = 1 / 2.2;
+  private static final double BM25_K1 = 1.2;
+  private static final double BM25_B = 0.75;
 
-  /** Terms of one field. The statistics have its document count, and then their frequencies. */
+  /**
+   * Terms of one field. The statistics have its document and token counts, and then their
+   * frequencies.
+   */
   private record Candidates(
       boolean isText, FieldMapping field, List<Multiset.Entry<String>> terms, int firstKeyIndex) {}
 
-  private record ScoredTerm(String term, float score, long documentFrequency) {}
+  private record ScoredTerm(String term, int termFrequency, long documentFrequency) {
+    float computeScore(long documentCount) {
+      return termFrequency
+          * (float)
+              (1
+                  + StrictMath.log(
+                      (Math.max(documentCount, documentFrequency) + 1.0)
+                          / (documentFrequency + 1.0)));
+    }
+  }
 
   private final MoreLikeThis query;
   private final @Nullable String name;
@@ -69,7 +81,7 @@ public final class TermSelector {
   }
 
   /** Returns the JSON of the equivalent query, given the values of {@link #getKeys}. */
-  public ObjectNode createQuery(long[] statistics) {
+  public ObjectNode createQuery(long[] statistics, long indexDocumentCount) {
     ObjectNode result = Json.MAPPER.createObjectNode();
     ObjectNode bool = result.putObject("bool").put("boost", query.boost());
     if (name != null) {
@@ -80,7 +92,7 @@ public final class TermSelector {
     for (List<Candidates> group :
         candidates.stream().collect(Collectors.partitioningBy(Candidates::isText)).values()) {
       ArrayNode clauses = result.arrayNode();
-      group.forEach(field -> addClauses(field, statistics, clauses));
+      group.forEach(field -> addClauses(field, statistics, indexDocumentCount, clauses));
       if (!clauses.isEmpty()) {
         groups
             .addObject()
@@ -113,6 +125,7 @@ public final class TermSelector {
     if (!terms.isEmpty()) {
       candidates.add(new Candidates(isText, field, terms, keys.size()));
       keys.add(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field.name(), ""));
+      keys.add(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field.name(), ""));
       terms.forEach(
           entry ->
               keys.add(
@@ -123,18 +136,27 @@ public final class TermSelector {
     }
   }
 
-  private void addClauses(Candidates source, long[] statistics, ArrayNode clauses) {
+  private void addClauses(
+      Candidates source, long[] statistics, long indexDocumentCount, ArrayNode clauses) {
     long documentCount = statistics[source.firstKeyIndex()];
     List<ScoredTerm> terms = selectTerms(source, statistics);
+    // The size of the index may lag behind writes, so it affects the boosts but not the selection.
+    long corpusSize = Math.max(documentCount, indexDocumentCount);
+    double minScore =
+        terms.stream().mapToDouble(term -> term.computeScore(corpusSize)).min().orElse(1);
+    // For BM25 each keyword field has the length 1, and the mean length is the mean value count.
+    double meanLength =
+        Math.max(1, (double) statistics[source.firstKeyIndex() + 1] / Math.max(1, documentCount));
+    double saturation = 1 / (1 + BM25_K1 * (1 - BM25_B + BM25_B / meanLength));
     for (ScoredTerm term : terms) {
       double boost =
           query.boostTerms() == 0
               ? 1
-              : (double) query.boostTerms() * term.score() / terms.getLast().score();
+              : (double) query.boostTerms() * term.computeScore(corpusSize) / minScore;
       if (source.field().type() == FieldType.KEYWORD) {
         // A term query on a keyword has a constant score, but a rare value must count for more.
         boost *=
-            KEYWORD_SATURATION
+            saturation
                 * StrictMath.log1p(
                     (Math.max(0, documentCount - term.documentFrequency()) + 0.5)
                         / (term.documentFrequency() + 0.5));
@@ -153,22 +175,16 @@ public final class TermSelector {
     long documentCount = statistics[source.firstKeyIndex()];
     List<ScoredTerm> terms = new ArrayList<>();
     for (int i = 0; i < source.terms().size(); i++) {
-      long frequency = statistics[source.firstKeyIndex() + 1 + i];
+      long frequency = statistics[source.firstKeyIndex() + 2 + i];
       if (frequency >= Math.max(1, limits.minDocumentFrequency())
           && frequency <= limits.maxDocumentFrequency()) {
         Multiset.Entry<String> entry = source.terms().get(i);
-        float idf =
-            (float)
-                (1
-                    + StrictMath.log(
-                        (Math.max(documentCount, frequency) + 1.0) / (frequency + 1.0)));
-        terms.add(
-            new ScoredTerm(requireNonNull(entry.getElement()), entry.getCount() * idf, frequency));
+        terms.add(new ScoredTerm(requireNonNull(entry.getElement()), entry.getCount(), frequency));
       }
     }
     return terms.stream()
         .sorted(
-            Comparator.<ScoredTerm>comparingDouble(term -> -term.score())
+            Comparator.<ScoredTerm>comparingDouble(term -> -term.computeScore(documentCount))
                 .thenComparing(ScoredTerm::term))
         .limit(limits.maxTermCount())
         .toList();

@@ -144,7 +144,7 @@ final class WriteBuilder {
       return WriteCondition.NONE;
     }
     boolean allowEqual = "external_gte".equals(versionType);
-    if (!allowEqual && !"external".equals(versionType)) {
+    if (!allowEqual && !"external".equals(versionType) && !"external_gt".equals(versionType)) {
       throw VALIDATION.createException(
           "[version_type] must be internal, external or external_gte, got [%s]", versionType);
     }

@@ -11,6 +11,7 @@ import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.common.IndexSelector;
 import com.kavra.search.server.rest.common.Parameters;
+import com.kavra.search.server.rest.search.SearchBodies;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,7 @@ public final class JobEndpoints {
         .withParameters(
             Parameters.ROUTING, "preference", "request_cache", "search_type", "stats", "version")
         .withParameters(Parameters.SOURCE_FILTER)
+        .withParameters(SearchBodies.QUERY_PARAMETERS)
         .withBody();
   }
 

@@ -20,6 +20,7 @@ import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.rest.common.Parameters;
 import com.kavra.search.server.rest.document.WriteEndpoints;
+import com.kavra.search.server.rest.search.SearchBodies;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -75,11 +76,15 @@ final class JobRequestParser {
             }
           });
     }
+    readQueryParameter();
     return buildRequest(new JobAction.Update(script));
   }
 
   JobRequest parseDeletion() {
-    readBody((key, cursor) -> readQueryField("delete_by_query", key, cursor));
+    if (request.getBody().length > 0 || request.findParameter("q") == null) {
+      readBody((key, cursor) -> readQueryField("delete_by_query", key, cursor));
+    }
+    readQueryParameter();
     var _ = JsonCursor.require(search.get("query"), "delete_by_query", "query");
     return buildRequest(new JobAction.Delete());
   }
@@ -118,6 +123,12 @@ final class JobRequestParser {
 
   @Nullable RemoteConnection findRemote() {
     return remote;
+  }
+
+  private void readQueryParameter() {
+    if (request.findParameter("q") != null) {
+      search.set("query", SearchBodies.readQueryString(request));
+    }
   }
 
   private void readBody(BiConsumer<String, JsonCursor> fieldReader) {
@@ -180,7 +191,7 @@ final class JobRequestParser {
           versionMode =
               switch (cursor.readString()) {
                 case "internal" -> JobAction.CopyMode.ALWAYS;
-                case "external" -> JobAction.CopyMode.IF_VERSION_HIGHER;
+                case "external", "external_gt" -> JobAction.CopyMode.IF_VERSION_HIGHER;
                 case "external_gte" -> JobAction.CopyMode.IF_VERSION_NOT_LOWER;
                 default -> throw cursor.rejectValue("internal, external or external_gte");
               };
@@ -189,6 +200,9 @@ final class JobRequestParser {
   }
 
   private void readScript(JsonCursor cursor) {
+    if (cursor.isNull()) {
+      return;
+    }
     script = ScriptRequest.read(cursor);
     var _ = UpdateScript.compileSource(script.source());
   }

@@ -47,7 +47,8 @@ record PinnedIndices(
   /** Reads what {@link #writeAliasFilters} wrote at the end of a scroll id. */
   PinnedIndices readAliasFilters(BinaryReader reader) {
     Map<IndexId, String> filters = new HashMap<>();
-    for (int i = 0; i < indices.size() && reader.getRemainingBytes() > 0; i++) {
+    // The time of a scroll can follow, and is shorter than a filter.
+    for (int i = 0; i < indices.size() && reader.getRemainingBytes() > Long.BYTES; i++) {
       filters.put(new IndexId(reader.readLong()), reader.readString());
     }
     return withAliasFilters(filters);

@@ -5,6 +5,7 @@ import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,13 +30,15 @@ import tools.jackson.databind.node.ObjectNode;
  * @param totalHitCount the count at the first page, or -1 before that
  * @param remainingHits for a {@link FixedOrderScroll}, the hits of the later pages; for an {@link
  *     IdOrderScroll}, the documents with the last id that have not been returned
+ * @param nowMillis the time of the first page; null after it below feature version 4
  */
 record ScrollCursor(
     PinnedIndices indices,
     ObjectNode body,
     List<Integer> shownKeyIndexes,
     long totalHitCount,
-    List<HitKey> remainingHits) {
+    List<HitKey> remainingHits,
+    @Nullable Long nowMillis) {
   ScrollCursor {
     remainingHits = List.copyOf(remainingHits);
   }
@@ -65,7 +69,13 @@ record ScrollCursor(
     }
     List<Integer> shownKeyIndexes = completeSort(body, request.sort());
     body.put("track_total_hits", true);
-    return new ScrollCursor(new PinnedIndices(List.of()), body, shownKeyIndexes, -1, List.of());
+    return new ScrollCursor(
+        new PinnedIndices(List.of()),
+        body,
+        shownKeyIndexes,
+        -1,
+        List.of(),
+        System.currentTimeMillis());
   }
 
   /**
@@ -102,6 +112,9 @@ record ScrollCursor(
   }
 
   CompletableFuture<Page> fetchPage(SearchSequence searches) {
+    if (nowMillis != null) {
+      searches.setNowMillis(nowMillis);
+    }
     ParsedSearch search = ParsedSearch.parseDerived(body);
     return FixedOrderScroll.isNeeded(search.request().sort())
         ? new FixedOrderScroll(this, search, searches).fetchPage()
@@ -147,7 +160,12 @@ record ScrollCursor(
             nextBody,
             shownKeyIndexes,
             count,
-            laterHits));
+            laterHits,
+            Iterables.all(
+                    response.indices(),
+                    index -> index.schema().featureVersion().isAtLeast(FeatureVersion.V4))
+                ? nowMillis
+                : null));
   }
 
   private SearchResponse.Hit hideAddedKeys(SearchResponse.Hit hit) {

@@ -52,6 +52,9 @@ final class ScrollIds {
             cursor.remainingHits(),
             (_, key) -> writer.writeVarInt(key.indexOrdinal()).writeString(key.id()));
     cursor.indices().writeAliasFilters(writer);
+    if (cursor.nowMillis() != null) {
+      writer.writeLong(cursor.nowMillis());
+    }
     String id =
         Base64.getUrlEncoder().withoutPadding().encodeToString(compressBytes(writer.toByteArray()));
     if (isFirstId && id.length() > MAX_FIRST_ID_LENGTH) {
@@ -96,7 +99,12 @@ final class ScrollIds {
                   reader.readString());
             });
     return new ScrollCursor(
-        indices.readAliasFilters(reader), body, shownKeyIndexes, totalHitCount, remainingHits);
+        indices.readAliasFilters(reader),
+        body,
+        shownKeyIndexes,
+        totalHitCount,
+        remainingHits,
+        reader.getRemainingBytes() == 0 ? null : reader.readLong());
   }
 
   private static byte[] compressBytes(byte[] bytes) {

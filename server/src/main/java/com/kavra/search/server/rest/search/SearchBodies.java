@@ -20,7 +20,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Turns a request into one JSON body, so that other nodes need nothing else to run the search. */
-final class SearchBodies {
+public final class SearchBodies {
   /**
    * URL parameters that replace the body's field of the same name. The parser takes quoted values.
    */
@@ -39,7 +39,7 @@ final class SearchBodies {
    * {@code q} replaces the body's query with a {@code query_string}, and the others are its
    * options.
    */
-  static final List<String> QUERY_PARAMETERS =
+  public static final List<String> QUERY_PARAMETERS =
       List.of("q", "df", "default_operator", "analyzer", "analyze_wildcard", "lenient");
 
   static final List<String> LIST_PARAMETERS = List.of("docvalue_fields", "stored_fields");
@@ -115,7 +115,8 @@ final class SearchBodies {
     return query;
   }
 
-  private static ObjectNode readQueryString(RestRequest request) {
+  /** Returns the query of the {@link #QUERY_PARAMETERS}. */
+  public static ObjectNode readQueryString(RestRequest request) {
     ObjectNode query = Json.MAPPER.createObjectNode();
     for (String name : QUERY_PARAMETERS) {
       String value = request.findParameter(name);

@@ -20,8 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The searches of one request, which run one at a time. The first resolves the names, and the
  * others read the same indices with the same alias filters, or get 404 if one has been deleted.
- * They also score with the same term statistics, so that a request's own deletes cannot lift other
- * documents over a {@code min_score}.
+ * They also score at the same time and with the same term statistics, so that a request's own
+ * deletes cannot lift other documents over a {@code min_score}.
  */
 final class SearchSequence {
   private static final int MAX_RESTART_COUNT = 8;
@@ -36,6 +36,7 @@ final class SearchSequence {
   private IndexTarget target;
   private List<IndexMetadata> indices = List.of();
   private Map<IndexId, String> aliasFilters = Map.of();
+  private long nowMillis = System.currentTimeMillis();
 
   SearchSequence(Searcher searcher, IndexTarget target) {
     this.searcher = searcher;
@@ -74,7 +75,7 @@ final class SearchSequence {
 
   CompletableFuture<SearchResponse> runSearch(Supplier<ParsedSearch> searchFactory) {
     return searcher
-        .startSearch(target, searchFactory)
+        .startSearch(target, () -> searchFactory.get().withNowMillis(nowMillis))
         .thenApply(
             response -> {
               indices = response.indices();
@@ -97,12 +98,19 @@ final class SearchSequence {
 
   /** Returns a sequence over {@code selectedIndices}. */
   SearchSequence selectIndices(List<IndexMetadata> selectedIndices) {
-    return new SearchSequence(
-        searcher,
-        PinnedIndices.fromMetadata(selectedIndices)
-            .withStatistics(target.pinnedStatistics())
-            .withAliasFilters(aliasFilters)
-            .withIndexScope(target.indexScope()));
+    SearchSequence selection =
+        new SearchSequence(
+            searcher,
+            PinnedIndices.fromMetadata(selectedIndices)
+                .withStatistics(target.pinnedStatistics())
+                .withAliasFilters(aliasFilters)
+                .withIndexScope(target.indexScope()));
+    selection.nowMillis = nowMillis;
+    return selection;
+  }
+
+  void setNowMillis(long epochMillis) {
+    nowMillis = epochMillis;
   }
 
   /** Returns the indices that the last search has read, always in the same order. */

@@ -113,7 +113,13 @@ final class SearchSequenceTest {
     Function<List<HitKey>, String> encoder =
         hits ->
             ScrollIds.encodeCursor(
-                new ScrollCursor(cursor.indices(), cursor.body(), List.of(0), hits.size(), hits),
+                new ScrollCursor(
+                    cursor.indices(),
+                    cursor.body(),
+                    List.of(0),
+                    hits.size(),
+                    hits,
+                    cursor.nowMillis()),
                 /* isFirstId= */ true);
 
     String id = encoder.apply(keys.subList(0, 250_000));
