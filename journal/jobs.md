@@ -63,3 +63,18 @@ No request failed and no answer was wrong. The rounds differ more than the rows 
 
 With changes as ordinary writes, one live reindex copied 4,100 documents a second alone, and then finished under that traffic. It followed about 2,000 changes a second.
 The swap came 0.48 s after the fence. The slowest write took 647 ms and the slowest search 241 ms, no request failed, and the benchmark's checks found no wrong answer.
+
+## Catching up with a busy source: an attempt that was not kept
+
+A request of changes holds 96 KB, or about 76 listings, and one is in flight. Each change is also indexed whole, although most change only a number.
+The attempt ran up to 16 batches at a time, doubling their number while a round took over half of the time that it covered. It also read the destination's copy,
+and sent a difference of only columns as a partial update.
+
+It passed 12 seeds of each simulated fault scenario, and `JobsIT`. It failed its own scenario, as the existing code does: with 25 changes of 100 KB a second, batches of 5
+and 15 to 20 ms for each message, the job did not end in 120 simulated seconds. The cause is unknown; the limit of 2 s on the last round is a suspect. Its rate on real nodes is unmeasured.
+
+## Kafka Connect
+
+Kafka Connect 4.1.2 wrote to one node with Aiven's sink 3.1.1 and 4.2.0, in one run each, and every document was compared. Both passed 11 of 12 scenarios: inserts, upserts, deletes,
+schemas, generated ids, an alias, malformed records and late fractions. A schema with `bytes` fails, because the field type `binary` gets 400. No run had faults.
+Sink 4.2.0 was compiled against AWS SDK 2.59.7 instead of 2.61.7.

@@ -65,3 +65,9 @@ in a branch that does not run. With that check moved to run time, none differs; 
 
 In `StockDecrementIT`, 64 clients sold a stock of 100,000 on three nodes, during ten moves that each had a leader killed. 99,864 decrements were
 acknowledged, each with a different remaining stock. 205 had an unknown outcome, and 136 of those had applied. The stock ended at 0, at version 100,001.
+
+## A second profile
+
+On 200,000 listings and two cores, the last four of eight alternating rounds had ratios of 0.61, 0.67, 0.66 and 0.61. A script took 8.7 to 9.5 µs of CPU, and a partial update 5.2 to 5.7.
+The profile is flat: the interpreter has 8% of the samples, parsing the script's own result 7%, scanning the line 7%, `ScriptCache` 5%, encoding the result 4%, and reading the
+source's length 4%. The goal needs most of these removed, and none has been.
