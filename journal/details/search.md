@@ -54,7 +54,8 @@ lists its documents in runs of equal length and frequencies. For every more freq
 | By relevance | Only the runs that can reach the threshold. The candidates with the highest bounds are scored first. |
 
 The file takes about 80 bytes a document for each such field, and more than doubles the CPU time of a merge. A merge omits it during a bulk load, before
-an upgrade is finalized, and when the disk lacks the room. The segment is rewritten once that has changed, and searches read its postings until then.
+an upgrade is finalized, and when the disk lacks the room. Once that has changed, a background task writes the file alone, and counts as a pending merge. Searches read the postings until then.
+If a due rewrite of dead documents fits only in the space of that file, the file is removed first, and written again later.
 
 ## What a search skips
 
