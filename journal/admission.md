@@ -155,6 +155,54 @@ The earlier 1,200 probably came from nodes that were still compiling. One run ea
 At ten times its peak, one node's event loop took half of its 2 cores, 61% of that in system calls. Writes took a fifth, and searches 18%. A second loop lowered the p99 from 342 to 131 ms,
 but also the answered share of the peak, from 0.48 to 0.44, and from 1.05 to 0.92 at three times. We kept one.
 
+## The same policy on a busy machine
+
+All runs are of c52e36c2, with three nodes of 2 cores, 1M listings and 2 cores for the generator. The peak was assumed: in one run of 15 s each, 9,000 searches a second held and 11,000 did not.
+The phases of a column ran on one cluster, directly after the ramp, so they include its compilation and merges. The third run met the most contention.
+A cell is the search p99 in ms of the whole phase.
+
+| Phase | At 6,600 a second | At 6,000 | At 6,000 |
+|---|---|---|---|
+| Ramp after a load | 4,293 | 4,391; 34% failed | 4,850; 77% failed |
+| Re-import | 85 | 110 | 2,277 |
+| Repricing | 36 | 35 | 124 |
+| Write flood | 29 | 27 | 274 |
+| Sale, two bursts | 154; 1,278 | 144; 53 | 3,359; 1,729 |
+| Indexing lag | 268 | | |
+
+In one run each at 6,000, an empty disk failed 1.9% of the searches, a rolling restart 4.7%, a crash of the cluster 12.7% and a slow disk 0.8%.
+One node with an assumed peak of 4,500 answered 0.89, 0.50 and 0.35 of it at 1.5, 3 and 10 times, with a p99 of 72, 131 and 8,454 ms.
+A generator on 2 cores cannot overload three nodes: it fell up to 20 s behind.
+
+Beside 150 clients with sloppy phrases, 300 simple searches a second had a p99 of 48, 15, 17 and 17 ms in four runs of 7 s. That is no gain: the nodes had
+served the main job for minutes, and the texts were new ones of two words. The first second of the first run had 86 ms.
+
+### Suspected causes
+
+None of the candidates was measured on processes, and none was merged.
+
+| Cause | Evidence | Candidate |
+|---|---|---|
+| The share of maintenance is for each thread, and urgent tasks do not sleep | It took 0.6 to 1.6 of 6 cores while searches were refused | 5% of the cores for all threads together |
+| `ColdCodeDetector` reads the compiler's elapsed time, which includes its wait for a core. A saturated node may thus keep the tolerance of 10 s. | The code. One burst had a median of 334 ms while C2 used under 0.2 cores a node. | The compiler threads' CPU time |
+| A pool of 1,024 connections bounds a node's queue near the surge delay of 70 ms, and the rest waits in the client | `not_sent` errors beside few 429s | A surge delay of 40 ms |
+| A costly level sheds only from 32 tasks, so its searches wait for 250 ms | Simulated, below | Shedding from 2 tasks during an overload |
+
+The simulated sale has shapes of 0.25, 0.9, 1.8 and 3.5 ms with 50, 20, 20 and 10% of the work, on 2 workers that get half of their CPU. One seed; p99 in ms / % refused:
+
+| Policy | Sale at load 1.2 | At load 2 | Large shard at load 0.97 | At load 1.2 |
+|---|---|---|---|---|
+| **Current** | 257 / 3.4 | 257 / 20.6 | 21 / 0 | 33 / 2.6 |
+| The last two candidates, and an overload ends below 5% of refusals | 110 / 3.6 | 220 / 21.0 | 17 / 0.1 | 24 / 2.5 |
+| Also, a level sheds while any cheaper one does | 95 / 4.3 | 209 / 22.1 | 17 / 0.2 | 27 / 4.4 |
+
+Both still miss 50 ms, and refuse searches below saturation. The second also refused 1,083 of the cheapest searches in 10 s at load 2, where those alone need all of the CPU.
+
+### Why `WriteShedder` stays
+
+It is the weight of the class of ordinary writes. Every other class can be delayed where it runs, but a committed entry must be applied before any search.
+So the share of writes can only be enforced at admission, and their queue's delay shows nothing, because they outrank the searches that they starve.
+
 ## Open
 
 - Beside 150 clients with sloppy phrases, simple p99 still misses 50 ms. Copying a frequent term's entries from the write buffer remains one step, with a quarter of the workers' samples.

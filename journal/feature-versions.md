@@ -81,6 +81,19 @@ A run with that change reached the finalization, with no wrong answer and no fai
 of each phase's searches failed, nearly all with 429, so it says nothing about latency. No node of this release received a leadership while it stopped, or before it opened HTTP. Nodes of 0.3.0 did five times:
 four times from 0.3.0, and once from a new node that returned another shard than the one it had just received. That rule now covers all groups of a node.
 
+### A complete run at half of a measured peak
+
+Five nodes of one core, with the options of shared nodes and 400,000 listings, rolled from 0.3.0 to c52e36c2. The peak of 0.3.0 was 1,677 searches a second, and the rate 839. One run:
+
+| Phase | Searches with 429 | Failed writes | p99 of searches, writes, ms | Shard-side CPU a search, µs |
+|---|---|---|---|---|
+| Roll forward, 225 s | 0 | 0 | 87, 121 | 1,129 |
+| Roll back, 235 s | 6,786 (3.4%) | 0 | 164, 119 | 1,495 |
+| Roll forward again, 265 s | 2,059 (0.9%) | 0 | 144, 111 | 1,536 |
+| Finalization, 25 s | 657 (3.1%) | 0 | 261, 164 | 1,580 |
+
+No answer was wrong, and every phase missed 50 ms. The rise in CPU a search was not traced. Other work began on the machine after the peak was measured, so the rate may have been well above half of it.
+
 ## One failed write
 
 One of five runs of `RollingUpgradeIT` failed a single-item bulk request, before the test printed errors. The shard's log dates it. Its last

@@ -85,3 +85,11 @@ The new order broke the rule that a leader without a majority steps down. With a
 of the voters. Writes were committed, timed out with 500 in place of 503, and health was yellow for a shard that could acknowledge none. The leader now refuses commands
 in that state, and health counts only polled voters of such a shard. Reporting the leader as not ready would do both, but move drivers and the controller assume one
 leadership a term. `RepeatedDiskLossScenarioTest` covers it.
+
+## Steal time and the peers' capacity
+
+Steal time accrues only while a node asks for a core, so its share of all cores' time falls when the traffic leaves. That is the likely reason why such a node returns and leaves again.
+Two rules passed new cases of `SlowNodeScenarioTest`, but never ran on processes, and were not merged:
+
+- A node stays out of service while it loses 40% of the CPU time that it asks for.
+- A slow node always gives up its leaderships, but its traffic only if its peers' most spare cores of the last 8 s cover half of its own use. That needs a new field in `ConditionReport`.

@@ -107,3 +107,8 @@ faster probes for a new leader, a warmer start and a quieter host, so the gain i
 The measured variants never lowered the priority. Two threads are the JVM's default from 4 cores on, and a fixed `CICompilerCount` would lower it on large nodes.
 Three earlier runs at nice 5 failed 82 to 87% of the ramp's searches and 29 to 34% after the crash, and needed about 110 s to recover from the ramp. Their host
 was contended, and their load a quarter slower; the difference was not traced further. After a crash, no node is ready for 21 s. Untried: the JVM's AOT cache on dedicated nodes.
+
+## Where a cold cluster's CPU goes
+
+In one ramp on a [busy machine](admission.md#the-same-policy-on-a-busy-machine), the optimizing compiler took 1.6 to 2.0 of 6 cores for 25 s, and about 65 s of CPU in the first 50 s, despite the synthetic searches.
+Merges took 0.6 to 2.2 cores, and the search workers got at most 2.5. So that warm-up slows the load without making such a ramp hold. Running it only on idle cores is unmeasured.
