@@ -140,3 +140,50 @@ It ends after 10,000 searches or a minute, so a longer load should lose the same
 Every answer check passed. The host was contended during the second run of dcbec4f9, and the generator fell behind too. In the other two pairs, CPU a search
 differs by -1% to +4%; with all runs, the median at 18,000 is 7% higher. **0.3.0 held 22,000 twice, and dcbec4f9 never.** The median load is 29% slower, or 12 s longer.
 These runs show no gain for the main job on three nodes.
+
+### Three more pairs, with a profile
+
+0.3.0 and ddb4d356 alternated under the same command and seeds, with the generator of ddb4d356. Fixes of jobs, ranking and restores followed that commit.
+
+| Measure | 740e0825 | ddb4d356 |
+|---|---|---|
+| Bulk load, listings a second | 50,926; 71,044; 60,640 | 43,365; 46,109; 47,231 |
+| CPU of the load, s | 356, 248, 292 | 452, 413, 408 |
+| Time that the virtual cores waited for the host, s | 12, 1, 3 | 2, 13, 1 |
+
+| Searches a second | Commit | Search p99, ms | Write p99, ms | CPU a search, µs | Searches with 429 |
+|---|---|---|---|---|---|
+| 18,000 | 740e0825 | 12, 12, 17 | 21, 23, 28 | 531, 540, 557 | |
+| | ddb4d356 | 14, 25, 11 | 23, 34, 23 | 546, 592, 544 | |
+| 22,000 | 740e0825 | 27, 28, 80 | 29, 30, 38 | 488, 486, 505 | |
+| | ddb4d356 | 37; 2,048; 19 | 34, 58, 27 | 505, 607, 476 | 0; 1,080; 0 |
+
+Every answer check passed. **Each build held 22,000 for 15 s twice,** although nothing had been changed for speed. Over both series, 0.3.0 held it in four of six runs and the new builds in two.
+That rate allows 545 µs a search, so a run that is a tenth slower misses it. The new builds' two worst runs had their longest waits for the host, but 0.3.0 held it twice with waits of 11 and 12 s.
+The median load is 24% slower. Neither build was run for ten minutes.
+
+**The miss was far worse than those of 0.3.0.** Search p99 rose from 0.4 to 2.2 s within 12 s, the median was 1.1 s, and only 0.3% of the searches got 429. Both earlier series have such a run,
+while the worst p99 of 0.3.0 in those tables is 0.8 s. So a slight overload seems to be shed too late. Where the searches wait was not examined.
+
+After the first pair, one node of each cluster was profiled with async-profiler for 14 s, at 18,000 searches a second. One run each:
+
+| µs of CPU a search | 740e0825 | ddb4d356 |
+|---|---|---|
+| The node | 538 | 524 |
+| Query | 179 | 161 |
+| Of that: planning; ranking passes; counting; tiers | 58; 49; 36; 30 | 52; 30; 31; 41 |
+| Fetch | 57 | 53 |
+| Parsing and starting a search | 37 | 40 |
+| Rendering | 23 | 22 |
+| Applying writes | 37 | 36 |
+| System calls, in any row | 100 | 105 |
+| Heap accounts; overload detection; node health | | 3.2; 0.4; 0.1 |
+| Background threads, mean of three nodes | 18 | 3 |
+
+**We guessed that new mechanisms had consumed the gain of the leaf search. At this size that gain is only 18 µs,** or 3% of a search, which is less than the spread between runs.
+The three suspects in the table take 4 µs. Both builds divided the tasks among the nodes within 6%, with mean queue delays of 0.5 to 0.7 ms, and no collection paused for over 11 ms.
+
+One node with 400,000 listings, on three cores of a busy machine, took 488 µs a search with 740e0825 and 547 with c52e36c2, in one run each. Only the second profile had a flush,
+and it had twice the compilation. Its query phase took 31% more samples, so the new tiers may cost more than they save on small segments.
+
+Untried: running the synthetic warm-up only on idle CPU, skipping sorted prefixes and co-occurrence tiers on small segments, and planning once for all leaves.
