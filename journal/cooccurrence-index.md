@@ -105,6 +105,22 @@ nothing, and gain nothing. At 2M listings as the only shard, the index alone tak
 The first writer assumed 40 bytes of heap for each document of a lead, and reserved nothing for the forward index. Building the forward index now counts each lead's pairs, which
 costs one addition a posting. A lead whose pairs do not fit the merge's steps gets no index, and a merge that cannot reserve the forward index writes no file.
 
+## Writing the file alone
+
+A segment got the file only by a rewrite, so on a half-full disk it [never did](quarter-size.md).
+
+| Option | Verdict |
+|---|---|
+| Add the file to the open segment | Not built. It keeps the caches, but makes a segment mutable, and cannot unmap the file while searches read it. |
+| A new segment of hard links, which shares the columns | Chosen. Documents keep their numbers, so concurrent writes need no copy. The caches start empty, and the next checkpoint writes all columns. |
+
+Only a checkpoint makes the file durable; after an earlier crash it is written again. Reading the code showed two further problems:
+
+- Snapshots share blobs by file id, and that id was the segment's. Two copies of a segment can now write different files, so the id includes the file's random seed.
+- The file could take the space that the removal of dead documents needs later. If a due rewrite fits only without the file, the same task removes it first.
+
+`CooccurrenceTaskTest` covers these on 4,000 documents. The task was not timed on a large segment.
+
 ## Rare words and phrases
 
 At 42M listings in two segments, a query took 393, 205, 210, 179, 175, 154, 156 and 174 µs in successive rounds of 200,000 searches, on a busy machine. Its profile

@@ -123,6 +123,27 @@ to it. The benchmark now transfers the leadership back.
 
 In the second run a third of the sources was really out of memory. In a sample of 10 s, search workers took no major fault, the source threads 2,400 a second, and the writer 147.
 
+## 60M listings
+
+One segment of 28.5 GB, of which the co-occurrence file is 8.5, with commit c52e36c2 beside other work. One run each.
+
+On 6 cores with a 20 GB heap, `bench merge` loaded it in 1,076 s, merges included, with at most 39 GB of files. It opened in 8.1 s, a checkpoint after 2% updates took 0.7 s, and a digest 117 s.
+A node of 5 cores (a5e19217) was green 26 s after its start. No later merge and no copy was timed.
+
+| Query, µs of CPU | All | New texts | Repeated texts |
+|---|---|---|---|
+| 60M, 0.45 updates a search, three threads: rounds 2 to 8 of 300,000 searches | 230 to 270 | 273 to 325 | 204 to 241 |
+| 10M, no updates: third round of 100,000 | 115 | 136 | 97 |
+| Plain Lucene 10.6.1, the same 10M in one segment: third round of 10,000 | 2,294 | 2,249 | 2,358 |
+
+A fetch adds 11 to 13 µs at 60M. Lucene had the same generator and limits of hits and counts, its default query cache, and no index sort. Its answers were not compared, and its driver is not in this release.
+
+The profile at 60M is flat: gathers from columns 11%, probes of mapped postings 13%, planning 17%, and building sorted prefixes 7%. The sort in `SortedPrefixBuilder.removeExcess` is 3%, where a selection
+would do. `BlockSet.copyWords` allocates 17% of the bytes.
+
+**One cause of runs whose updates all fail.** With a build running on the peers' cores, the node logged that it loses packets, and transferred its leadership. It did not get it back in the remaining 45 s.
+A leader refuses a transfer over a link that it considers lossy, which is the likely reason. The benchmark discards that refusal, and sends updates only to the measured node.
+
 ## From 6 to 24 cores
 
 10M listings on an idle machine, 10 s at each rate. A node of 6 cores gets a quarter of the updates, and two cores for its generator.
