@@ -15,13 +15,9 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 - A recovery without its import's files once counted no document, and passed nine repeats. A clash of ports is suspected, and not proven.
 - Scores can [shift between pages](bug-pages-differ-during-version-change.md) when a shard's last partition retires. The fix for moves has not run on real nodes.
-- One run of `々` can hold a writer for 13 s in Kuromoji. It needs a limit before the release, since analysis is part of the log format.
-- An unseeded `random_score` draws a new seed for the inner hits of `collapse`, and apparently for each page of a scroll.
-- Some `more_like_this` scores differ from OpenSearch's: by 1% with `boost_terms`, and 21% on a keyword with several values.
 - After a manual alias swap, an outdated `if_seq_no` can [still match](bug-reindexing-lost-writes.md).
-- Jobs refuse `version_type: external_gt`, `source.slice`, `q` and `script: null`, which OpenSearch accepts.
-- The two snapshot errors of the known issues have no test. Reading the S3 credentials at the start should fix one.
-- A stalled alias swap still blocks writes to healthy shards, and a stalled mapping change reads too.
+- Jobs refuse `source.slice`.
+- A stalled mapping change still blocks healthy shards.
 - With [all accounts full](memory-limits.md#all-accounts-at-once), a 512 MB heap has about 8 MB to spare. Token streams, fuzzy indexes, send queues and the dictionary of Kuromoji are in no account.
 - A `long` that 0.1.0 inferred [truncates](bug-old-inferred-long-truncates.md) until the operator sets `coerce` to false.
 - [Percentiles](composite-and-percentiles.md) of skewed dates are hours off, where OpenSearch's are minutes off.
@@ -34,7 +30,6 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - At 150M listings a sub-request falls below 350 µs only after some 600,000 searches, and without updates. With them, a busy machine gave 431 µs on the workers and 547 in all.
 - Searches sorted by a column take about half of the time. Then come phrase counts, any-word searches with a rare word, and probes of category and brand filters.
 - Allocation matters at 24 cores, and no site has over 5% of it.
-- A segment gets its co-occurrence file only by a rewrite. On a 32 GiB disk, the largest segment of 38M listings [never gets it](quarter-size.md). Untried: writing that file alone.
 - Each coordinator now keeps to one replica of a shard, and the first wave has one shard. What the lost cache affinity and the weaker threshold cost on large shards is unmeasured.
 - The co-occurrence file adds half to a shard's size. Its cost when the page cache lacks it is unmeasured. See its [untried options](cooccurrence-index.md#untried).
 - No change was measured by itself at 150M. Plain Lucene was not run on the same shard.
@@ -70,9 +65,7 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 - **`RollingUpgradeIT` [failed once](feature-versions.md#one-failed-write).** The suspected cause is removed, but the failure was never reproduced.
 - A roll from 0.3.0 can [delay writes by a second](feature-versions.md#the-roll-as-a-benchmark). The scenario takes 1,150 s, and has reached the finalization only on overloaded cores, so its latency is unmeasured.
-- A restore with a `geo_point` gets 503 instead of 400 under a controller of 0.3.0, and has no test. `ControllerRequest` should check its mappings on the sender.
 - Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps, a second JDK, and the console's panel.
-- The co-occurrence file has no golden, and format 4 has no fixtures.
 
 ## Tests
 
@@ -91,11 +84,10 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - `RandomRun` with short tombstone retention, and `SnapshotRun`, always compare copies every second, so their logs are never idle. Draw that interval separately.
 - No test follows a divergent copy from finalization to its repair.
 - Fuzzy scoring before finalization has no property test.
-- Kafka Connect has not run. Searchkick and Shopware have not run since geo fields and `composite` were added.
+- Searchkick and Shopware have not run since geo fields and `composite` were added.
 
 ## Not started
 
 - S3 with instance roles, and against a remote service; administrators that are limited to indices; a run on Kubernetes.
 - The `script` query, `script_fields`, decay functions in scripts, `icu_transform`, ICU collation and `kuromoji_number`.
-- The run on 40 machines. It is [rehearsed](quarter-size.md).
-- Shortening the docs to 120 KB, a newcomer's walk through them, and the soak.
+- Shortening the docs from 140 to 120 KB, analysing the samples of a soak, and the gain of adding to [40 machines](forty-machines.md).
