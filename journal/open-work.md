@@ -63,7 +63,7 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Upgrades
 
-- **`RollingUpgradeIT` [failed once](feature-versions.md#one-failed-write).** The suspected cause is removed, but the failure was never reproduced.
+- **`RollingUpgradeIT` is intermittent.** Its [first failure](feature-versions.md#one-failed-write) is unexplained. The second was a 429: "shard.write to ADDRESS: no space for 73 bytes". Start at the send queue of the transport.
 - A roll from 0.3.0 can [delay writes by a second](feature-versions.md#the-roll-as-a-benchmark). The scenario takes 1,150 s, and has reached the finalization only on overloaded cores, so its latency is unmeasured.
 - Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps, a second JDK, and the console's panel.
 
