@@ -344,3 +344,73 @@ Snapshots of a finalized cluster, each with one kind of field, were restored int
 
 The 503 is open, and has no test. The receiving node sends the restored mapping without checking its feature version. The controller cannot decode it and closes the connection, about 220 times as the node retries.
 The effect on other requests of that connection was not measured. `ControllerRequest` checks the mappings of new indices, and should check those of a restore.
+
+## Final check of release 0.4.0
+
+A third independent checker (a model) ran these on packaged builds. No run lost an acknowledged write or gave a wrong answer, apart from the two stated limits.
+All shared 4 to 6 saturated cores, so no duration here is a measurement.
+
+### Promises and histories
+
+| Promise of the requirements or the manual | Check |
+|---|---|
+| Durability, at most once, refusals, versions, conditions and order in a bulk (P1, P2) | Each response against a model; final reads through every node |
+| Freshness, no duplicates, exact counts and facets, complete scrolls (P2, P3) | Each result against the bounds of its time |
+| Atomic alias swaps, write blocks, re-created indices | Each response against the acknowledged changes |
+| An update script applies once; `script_score` reads current values | Counters, bounded by the acknowledged and the unknown increments |
+| A task changes each document once | Each `_update_by_query` appends its number to 300 documents. |
+| A live reindex loses no write | The counters, through an alias that moves |
+| A point in time is fresh and constant; a snapshot holds every earlier write | The counters, within the bounds of its creation |
+| Progress within two minutes | Green health, no moves, and every node serves |
+| Not checked by these histories | Latency and overload (P4), growth at scale, upgrades, S3, power loss, damaged or full disks, recovery, security, score values, the importer and metrics |
+
+The checks detected 15 of 15 kinds of corrupted history. Faults were drawn from kills, stops, pauses, cuts and emptied disks, on 4 or 5 nodes, during moves, rollovers, joins and drains.
+
+| Commit | Faults for | Wrong or lost | Settled after |
+|---|---|---|---|
+| a5e19217 | 80 s | 0 | **Failed:** not within 152 s. Moves were still completing, on cores shared with five other clusters and a build. |
+| ddb4d356 | Twice 150 s | 0 | 89 and 71 s |
+| dab75024 | 150 s | 0 | 8 s |
+
+### A soak of one hour
+
+Three nodes of a5e19217, with 640 MB heaps and the options of small nodes, held 50,000 listings. The main job sent 50 searches and 100 updates a second through one node, which stayed up.
+About every 3 minutes another node was killed, paused, stopped or emptied. Two by-query jobs ran about every 45 s, and a snapshot every 135 s.
+The table has the ranges of the node that stayed up, from about one sample a minute.
+
+| Minutes | Live heap, MiB | Disk, MiB | Segments | Threads | File descriptors | Anonymous resident memory, MiB |
+|---|---|---|---|---|---|---|
+| 0 to 10 | 38 to 64 | 91 to 106 | 2 to 3 | 41 to 50 | 195 to 366 | 238 to 273 |
+| 10 to 20 | 57 to 69 | 106 to 126 | 2 to 3 | 42 to 47 | 200 to 298 | 277 to 301 |
+| 20 to 30 | 55 to 69 | 106 to 122 | 2 to 3 | 41 to 47 | 228 to 330 | 301 to 312 |
+| 30 to 40 | 55 to 66 | 110 to 133 | 3 | 41 to 47 | 187 to 231 | 312 to 319 |
+| 40 to 50 | 53 to 69 | 101 to 130 | 2 to 4 | 40 to 48 | 173 to 207 | 319 to 329 |
+| 50 to 57 | 56 to 70 | 102 to 111 | 2 | 42 to 48 | 166 to 177 | 321 to 324 |
+
+The first five stayed flat, also on the other nodes, apart from a heap of up to 149 MiB in the period of one node's first restart. Resident memory rose for about 45 minutes.
+At this rate a leak of a few bytes for each request would not show.
+
+### Long tests
+
+| Commit | Test | Seeds | Result |
+|---|---|---|---|
+| a5e19217 | `SimulationTest` | 60 from 94,100,000 | Passed |
+| a5e19217 | The last four mutations of `DeliberateBugTest` | | All caught |
+| ddb4d356 | `GroupFaultTest` | 1,000 from 94,200,000 | Passed |
+| ddb4d356 | `FaultToleranceIT` with three voters and `faults.count=20` | 9401 | Passed |
+| ddb4d356 | `JobFaultIT`, `StockDecrementIT` | | Passed |
+
+The default of 500 faults, the other long cases of `FaultToleranceIT`, `SnapshotFaultIT`, `LostMajorityIT`, `LastingFaultTest`, `InterruptedRecoveryTest` and the long upgrade tests were not run.
+
+A comparison of 150,000 documents with a model, for co-occurrence files, ended early on a5e19217: its point in time passed the documented heap limit.
+
+### All scripts of earlier bugs
+
+All 167 ran, several at a time, and 157 passed: 132 on a5e19217, and 25 on ddb4d356, which are those of memory and overload.
+
+| Script | Result |
+|---|---|
+| Undetected rollback; expelled majority | Failed, as their limits state |
+| Four that need Ratis | Missed their set-up, because it was removed |
+| Disconnect of a scroll | Missed its set-up with a 429, as [before](#scripts-of-earlier-bugs) |
+| Snapshot in a rolling restart; SIGTERM during requests; JavaScript bulk helper | Missed their set-up on saturated cores |
