@@ -23,10 +23,11 @@ public enum FeatureVersion {
   V1("0.1.0"),
   V2("0.2.0"),
   V3("0.3.0"),
-  V4("0.4.0");
+  V4("0.4.0"),
+  V5("0.5.0");
 
   /** The version of this release, with which a new cluster starts. */
-  public static final FeatureVersion LATEST = V4;
+  public static final FeatureVersion LATEST = V5;
 
   /** The version of a cluster map, schema or peer that states none. */
   public static final FeatureVersion IMPLICIT = V3;
@@ -69,7 +70,7 @@ public enum FeatureVersion {
     if (!isAtLeast(requiredVersion)) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "%s needs feature version %d, but version %d is in use; upgrade every node to release %s, then send [POST /_kavra/upgrade/finalize]",
-          feature, requiredVersion.getNumber(), getNumber(), requiredVersion.release);
+          feature, requiredVersion.getNumber(), getNumber(), LATEST.release);
     }
   }
 

@@ -14,6 +14,7 @@ import com.kavra.search.acceptance.upgrade.MixedCluster.Release;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,8 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Rolls a cluster of release 0.3.0 to this build, back, and forward again, and finalizes it, while
- * clients write and search, partitions move and snapshots are taken.
+ * Rolls a cluster of release 0.3.0 or 0.4.0 to this build, back, and forward again, and finalizes
+ * it, while clients write and search, partitions move and snapshots are taken.
  */
 @EnabledIfSystemProperty(named = PreviousRelease.PROPERTY, matches = ".+")
 final class RollingUpgradeIT {
@@ -44,6 +45,7 @@ final class RollingUpgradeIT {
   private RestClient client;
   private List<String> expectedOutcomes;
   private Map<String, String> expectedAnswers;
+  private FeatureVersion previousVersion;
   private int snapshotCount;
 
   @Test
@@ -59,6 +61,10 @@ final class RollingUpgradeIT {
       client
           .put("/_snapshot/backups", "{\"type\":\"fs\",\"settings\":{\"location\":\"backups\"}}")
           .requireSuccess();
+      previousVersion =
+          client.get("/_kavra/upgrade").status() == 200
+              ? FeatureVersion.fromNumber(fetchUpgrade().get("feature_version").asInt())
+              : FeatureVersion.IMPLICIT;
       expectedOutcomes = FixedRequests.sendWrites(client);
       expectedAnswers = FixedRequests.sendSearches(client);
 
@@ -75,7 +81,8 @@ final class RollingUpgradeIT {
             finalizeDuringACrash();
           });
 
-      assertThat(expectedOutcomes.getLast()).isEqualTo("400");
+      assertThat(expectedOutcomes.getLast())
+          .isEqualTo(previousVersion == FeatureVersion.V3 ? "400" : "200");
       assertThat(FixedRequests.writeInferredNumber(client, "19.99")).isEqualTo(200);
       assertLastSnapshotRestores();
       assertPreviousReleaseCannotJoin();
@@ -113,7 +120,10 @@ final class RollingUpgradeIT {
     for (LocalNode node : cluster.getNodes()) {
       String snapshotPath = "/_snapshot/backups/step-" + snapshotCount++;
       client.put(snapshotPath, "{\"indices\":\"balanced,faults-1\"}").requireSuccess();
-      balancedClient.setExcludedClient(release == Release.CURRENT ? node.getClient() : null);
+      balancedClient.setExcludedClient(
+          release == Release.CURRENT && previousVersion == FeatureVersion.V3
+              ? node.getClient()
+              : null);
       node.stop();
       cluster.launchNode(node, release);
       cluster.waitUntilGreen();
@@ -138,10 +148,17 @@ final class RollingUpgradeIT {
   private void assertFinalizationIsRefused() {
     RestResponse refusal = client.post(FINALIZE, "");
     assertThat(refusal.status()).isEqualTo(409);
-    assertThat(refusal.body()).contains("[node-1] runs release 0.3.0").doesNotContain("node-0");
-    assertThat(fetchUpgrade().get("feature_version").asInt()).isEqualTo(3);
+    assertThat(refusal.body())
+        .contains("[node-1] runs release " + previousVersion.getRelease())
+        .doesNotContain("node-0");
+    assertThat(fetchUpgrade().get("feature_version").asInt())
+        .isEqualTo(previousVersion.getNumber());
+    assertThat(fetchUpgrade().get("min_release").asString())
+        .isEqualTo(previousVersion.getRelease());
     assertThat(client.get("/_cat/nodes?h=name,release").body())
-        .contains("node-0 0.4.0", "node-1 0.3.0");
+        .contains(
+            "node-0 " + FeatureVersion.LATEST.getRelease(),
+            "node-1 " + previousVersion.getRelease());
     assertThat(client.get("/metrics").body()).contains("kavra_cluster_upgrade_finalized 0.0");
   }
 
@@ -162,7 +179,10 @@ final class RollingUpgradeIT {
     await()
         .pollInterval(Duration.ofMillis(1))
         .atMost(TIMEOUT)
-        .until(() -> ByteBuffer.wrap(Files.readAllBytes(membership)).getInt() == 4);
+        .until(
+            () ->
+                ByteBuffer.wrap(Files.readAllBytes(membership)).getInt()
+                    == FeatureVersion.LATEST.getNumber());
     controller.kill();
     cluster.launchNode(controller, Release.CURRENT);
     cluster.waitUntilGreen();
@@ -189,7 +209,10 @@ final class RollingUpgradeIT {
             () ->
                 assertThat(joiner.getLogFile())
                     .content()
-                    .contains("protocol version is 4, expected 3"));
+                    .contains(
+                        previousVersion == FeatureVersion.V3
+                            ? "protocol version is 5, expected 3"
+                            : "the peer uses feature versions 5 to 5"));
     joiner.kill();
     assertThat(fetchUpgrade().get("nodes")).hasSize(NODE_COUNT);
   }
@@ -199,7 +222,9 @@ final class RollingUpgradeIT {
     node.stop();
     Map<Path, HashCode> hashes = hashFiles(node.getDataDirectory());
     assertThat(cluster.launchNode(node, Release.PREVIOUS).onExit()).succeedsWithin(TIMEOUT);
-    assertThat(node.getLogFile()).content().contains("has format version 4");
+    assertThat(node.getLogFile())
+        .content()
+        .contains("has format version " + FeatureVersion.LATEST.getNumber());
     assertThat(hashFiles(node.getDataDirectory())).isEqualTo(hashes);
   }
 

@@ -35,10 +35,14 @@ record UpgradeCoordinator(ControllerContext context, SchemaCoordinator schemas) 
     return context
         .committer()
         .commitChanges(map -> planFinalization(map, request))
-        .thenCompose(_ -> context.localMap().awaitMap(ClusterMap::isUpgradeFinalized, STEP_TIMEOUT))
+        .thenCompose(
+            _ ->
+                context
+                    .localMap()
+                    .awaitMap(map -> map.isFinalizedAt(request.version()), STEP_TIMEOUT))
         .thenApply(
             map -> {
-              if (!map.isUpgradeFinalized()) {
+              if (!map.isFinalizedAt(request.version())) {
                 throw ErrorType.UNAVAILABLE.createException(
                     "the finalization is waiting for unavailable nodes or shards, and finishes when they return; see [GET /_kavra/upgrade]");
               }

@@ -52,11 +52,12 @@ final class ControllerRequestTest {
     MappingUpdate update = MappingUpdate.parse(Json.MAPPER.readTree(json.replace('\'', '"')));
     IndexMetadata index =
         IndexMetadata.create(
-            new IndexId(1),
-            "listings",
-            0,
-            IndexSettings.parse(Json.MAPPER.createObjectNode()),
-            update.mapping());
+                new IndexId(1),
+                "listings",
+                0,
+                IndexSettings.parse(Json.MAPPER.createObjectNode()),
+                update.mapping())
+            .withFeatureVersion(FeatureVersion.V4);
 
     requestIsRefusedBeforeFinalization(new ControllerRequest.PutMapping("listings", update));
     requestIsRefusedBeforeFinalization(new ControllerRequest.CreateIndex(index, List.of(), 0));

@@ -127,8 +127,14 @@ public final class ClusterMap {
 
   /** Returns whether the cluster and every index use the latest version of this release. */
   public boolean isUpgradeFinalized() {
-    return featureVersion == FeatureVersion.LATEST
-        && getIndices().stream().noneMatch(this::needsUpgrade);
+    return isFinalizedAt(FeatureVersion.LATEST);
+  }
+
+  /** Returns whether the cluster and every index use at least {@code version}. */
+  public boolean isFinalizedAt(FeatureVersion version) {
+    return featureVersion.isAtLeast(version)
+        && getIndices().stream()
+            .allMatch(index -> index.schema().featureVersion().isAtLeast(version));
   }
 
   /** Returns whether {@code index} has an older feature version than the cluster. */

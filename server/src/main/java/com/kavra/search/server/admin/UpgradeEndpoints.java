@@ -40,6 +40,7 @@ public record UpgradeEndpoints(ClusterAdmin admin) {
             .put("feature_version", map.getFeatureVersion().getNumber())
             .put("max_feature_version", FeatureVersion.LATEST.getNumber())
             .put("rollback_possible", !status.hasFinalizationStarted())
+            .put("min_release", map.getRequiredFeatureVersion().getRelease())
             .put("next_step", describeNextStep(status));
     ArrayNode nodes = body.putArray("nodes");
     for (NodeInfo node : map.getMembers()) {

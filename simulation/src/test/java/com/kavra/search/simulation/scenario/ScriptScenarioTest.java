@@ -144,7 +144,7 @@ final class ScriptScenarioTest {
     var _ = client.getAdmin().finalizeUpgrade();
     cluster
         .getSimulator()
-        .waitUntil(() -> cluster.getIndex().schema().featureVersion() == FeatureVersion.V4);
+        .waitUntil(() -> cluster.getIndex().schema().featureVersion() == FeatureVersion.LATEST);
     assertThat(client.executeBulk(DECREMENT)).containsExactly(200);
     assertThat(readStock(client)).isEqualTo(4);
   }

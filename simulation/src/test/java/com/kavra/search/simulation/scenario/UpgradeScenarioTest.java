@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.scenario;
 
+import static com.kavra.search.model.FeatureVersion.LATEST;
 import static com.kavra.search.model.FeatureVersion.V3;
 import static com.kavra.search.model.FeatureVersion.V4;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Finalizes an upgrade from feature version 3, with a crash or a cut at each of its steps. */
+/** Finalizes an upgrade from feature version 3 or 4, with a crash or a cut at each of its steps. */
 final class UpgradeScenarioTest {
   private static final int SEED_COUNT = Integer.getInteger("kavra.scenario.seeds", 1);
 
@@ -55,14 +56,15 @@ final class UpgradeScenarioTest {
               .map(shard -> scenario.getMetadata(shard).getFeatureVersion());
       return switch (this) {
         case SURVEYING -> scenario.wasSent("upgrade.get_release");
-        case REQUIRED -> map.getRequiredFeatureVersion() == V4;
+        case REQUIRED -> map.getRequiredFeatureVersion() == LATEST;
         case STORING -> scenario.wasSent("upgrade.store_version");
         case STORED ->
-            scenario.cluster.getNodes().stream().allMatch(UpgradeScenarioTest::refusesRelease3);
-        case ACTIVATED -> map.getFeatureVersion() == V4;
+            scenario.cluster.getNodes().stream()
+                .allMatch(UpgradeScenarioTest::refusesEarlierReleases);
+        case ACTIVATED -> map.getFeatureVersion() == LATEST;
         case SCHEMA_PLANNED -> !map.getSchemaChanges().isEmpty();
-        case FIRST_SHARD_UPGRADED -> shardVersions.anyMatch(V4::equals);
-        case ALL_SHARDS_UPGRADED -> shardVersions.allMatch(V4::equals);
+        case FIRST_SHARD_UPGRADED -> shardVersions.anyMatch(LATEST::equals);
+        case ALL_SHARDS_UPGRADED -> shardVersions.allMatch(LATEST::equals);
       };
     }
   }
@@ -94,10 +96,12 @@ final class UpgradeScenarioTest {
     }
   }
 
-  @ParameterizedTest(name = "{1} at {0}, seed {2}")
+  @ParameterizedTest(name = "{1} at {0}, seed {2}, from {3}")
   @MethodSource("listCases")
-  void finalizationResumesDuringAMove(Step step, Fault fault, long seed) {
-    Scenario scenario = createScenario(seed);
+  void finalizationResumesDuringAMove(
+      Step step, Fault fault, long seed, FeatureVersion initialVersion) {
+    Scenario scenario =
+        new Scenario(seed, SimulationSettings.DEFAULT.withFeatureVersion(initialVersion));
     scenario.startClients();
     scenario.simulator.waitFor(scenario.startMove(scenario.target));
     scenario.getAdmin().finalizeUpgrade();
@@ -141,7 +145,7 @@ final class UpgradeScenarioTest {
         .hasMessageContaining("[%s] does not answer", others.get(0))
         .hasMessageContaining("[%s] runs release 0.3.0", others.get(1));
     assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(V3);
-    assertThat(scenario.cluster.getNodes()).noneMatch(UpgradeScenarioTest::refusesRelease3);
+    assertThat(scenario.cluster.getNodes()).noneMatch(UpgradeScenarioTest::refusesEarlierReleases);
   }
 
   @Test
@@ -152,7 +156,7 @@ final class UpgradeScenarioTest {
     scenario.getAdmin().finalizeUpgrade();
     scenario.simulator.runFor(Duration.ofSeconds(40));
 
-    assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(V4);
+    assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(LATEST);
     assertThat(scenario.cluster.getNewestMap().getFeatureVersion()).isEqualTo(V3);
     assertThat(scenario.getMetadata(scenario.source).getFeatureVersion()).isEqualTo(V3);
     assertThat(readStoredVersions(scenario)).containsExactly(V3);
@@ -168,7 +172,7 @@ final class UpgradeScenarioTest {
         index
             .createSuccessor(index.settings(), index.schema().mapping(), index.aliases())
             .schema()
-            .withFeatureVersion(V4);
+            .withFeatureVersion(LATEST);
     scenario.simulator.waitFor(
         scenario
             .getLeader(scenario.source)
@@ -180,24 +184,27 @@ final class UpgradeScenarioTest {
     scenario.simulator.waitUntil(
         () -> scenario.getPhase(scenario.target) == PartitionPhase.IMPORTING);
 
-    assertThat(scenario.getMetadata(scenario.target).getFeatureVersion()).isEqualTo(V4);
+    assertThat(scenario.getMetadata(scenario.target).getFeatureVersion()).isEqualTo(LATEST);
   }
 
   private static void assertFinalizes(Scenario scenario) {
     scenario.simulator.waitUntil(() -> scenario.cluster.getNewestMap().isUpgradeFinalized());
-    assertThat(scenario.cluster.getNodes()).allMatch(UpgradeScenarioTest::refusesRelease3);
+    assertThat(scenario.cluster.getNodes()).allMatch(UpgradeScenarioTest::refusesEarlierReleases);
     scenario.cluster.waitUntilSettled();
     scenario.simulator.waitUntil(
         () ->
             scenario.cluster.getNodes().stream()
                 .flatMap(node -> node.getReplicas().stream())
                 .allMatch(
-                    replica -> replica.getStateMachine().getMetadata().getFeatureVersion() == V4));
+                    replica ->
+                        replica.getStateMachine().getMetadata().getFeatureVersion() == LATEST));
     // A peer's checkpoint lease retains entries for up to 20 s.
-    for (int second = 0; second < 30 && readStoredVersions(scenario).contains(V3); second++) {
+    for (int second = 0;
+        second < 30 && !Set.of(LATEST).containsAll(readStoredVersions(scenario));
+        second++) {
       scenario.simulator.runFor(Duration.ofSeconds(1));
     }
-    assertThat(readStoredVersions(scenario)).isSubsetOf(V4);
+    assertThat(readStoredVersions(scenario)).isSubsetOf(LATEST);
   }
 
   /** Reads copies of the shards' log files, because reading a log also repairs its tail. */
@@ -224,13 +231,13 @@ final class UpgradeScenarioTest {
     return versions;
   }
 
-  /** Release 0.3.0 reads only format version 1 of this file. */
-  private static boolean refusesRelease3(SimulatedNode node) {
+  /** Earlier releases refuse this file if it has the latest format version. */
+  private static boolean refusesEarlierReleases(SimulatedNode node) {
     try {
       return ByteBuffer.wrap(
                   Files.readAllBytes(node.getDataDirectory().resolve("member/membership")))
               .getInt()
-          != 1;
+          == LATEST.getNumber();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -257,9 +264,11 @@ final class UpgradeScenarioTest {
   private static List<Arguments> listCases() {
     List<Arguments> cases = new ArrayList<>();
     for (int round = 0; round < SEED_COUNT; round++) {
-      for (Step step : Step.values()) {
-        for (Fault fault : Fault.values()) {
-          cases.add(Arguments.of(step, fault, (long) cases.size()));
+      for (FeatureVersion initialVersion : List.of(V3, V4)) {
+        for (Step step : Step.values()) {
+          for (Fault fault : Fault.values()) {
+            cases.add(Arguments.of(step, fault, (long) cases.size(), initialVersion));
+          }
         }
       }
     }
