@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.acceptance.PreviousRelease;
 import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.acceptance.storage.StoredFormatFixture.Answer;
 import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.cli.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -17,7 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Replays the log of {@link GeneratedWrites} that each release left when it was killed. */
+/**
+ * Replays the log of {@link GeneratedWrites} and {@link BoundaryWrites} that each release left when
+ * it was killed.
+ */
 final class CrashedLogIT {
   /** A data directory is tied to its address. This port is above those that other tests choose. */
   private static final int HTTP_PORT = 31_740;
@@ -27,7 +33,7 @@ final class CrashedLogIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1,builtin", "2,builtin", "3,builtin", "1,ratis", "2,ratis", "3,ratis"})
+  @CsvSource({"1,builtin", "2,builtin", "3,builtin", "4,builtin", "1,ratis", "2,ratis", "3,ratis"})
   void replayGivesTheOutcomesOfTheEarlierRelease(int formatVersion, String logType)
       throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 1, Map.of(), HTTP_PORT)) {
@@ -52,11 +58,13 @@ final class CrashedLogIT {
           "--heap=256m",
           "--set=replication.log=" + logType);
       LocalNode node = LocalCluster.find(directory).orElseThrow().getNode(0);
-      GeneratedWrites writes = GeneratedWrites.sendWrites(node.getClient(), 1);
+      List<Answer> answers =
+          new ArrayList<>(GeneratedWrites.sendWrites(node.getClient(), 1).getAnswers());
+      answers.addAll(BoundaryWrites.sendWrites(node.getClient()));
       node.kill();
 
       Files.createDirectories(fixture.directory());
-      fixture.writeAnswers(writes.getAnswers());
+      fixture.writeAnswers(answers);
       fixture.archiveData(node.getDataDirectory());
     } finally {
       PreviousRelease.runClusterCommand("stop", directory);
