@@ -20,9 +20,9 @@ import java.util.List;
  *
  * <p>While <em>probing</em>, it sends only heartbeats, to find where the two logs agree. Then it
  * streams entries, up to a window of unacknowledged bytes. A lost message shows as the rejection of
- * a later one, which starts probing again. At all times {@code matchIndex < nextIndex}. {@code
- * matchIndex} decreases only if the follower rejects that entry, as it does after a restart that
- * found its last write damaged.
+ * a later one, which starts probing again, until an append is accepted. At all times {@code
+ * matchIndex < nextIndex}. {@code matchIndex} decreases only if the follower rejects that entry, as
+ * it does after a restart that found its last write damaged.
  *
  * <p>Guarded by the member's lock.
  */
@@ -210,12 +210,11 @@ final class Replicator {
       window.clear();
       windowBytes = 0;
       nextIndex = Math.max(matchIndex + 1, Math.min(response.retryIndex(), rejectedIndex));
-      if (matchIndex + 1 < nextIndex) {
-        sendHeartbeat(sentRound);
-      }
+      sendHeartbeat(sentRound);
     }
     if (matchIndex + 1 >= nextIndex) {
-      isProbing = false;
+      // Every append in flight after a gap is rejected, and each would resend the whole backlog.
+      isProbing &= rejectedIndex != AppendResponse.NONE;
       nextIndex = matchIndex + 1;
     }
   }

@@ -6,6 +6,7 @@ import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,5 +83,35 @@ final class SlowGroupTest {
         message ->
             message.typeName().equals("raft.message")
                 && message.fromHost().equals(leader.getHost()));
+  }
+
+  @Test
+  void resendsABacklogOnceAlthoughEachAppendAfterAGapIsRejected() {
+    int entryCount = 30;
+    SimulatedGroup.Node follower =
+        group.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    AtomicInteger sentCount = new AtomicInteger();
+    group.network.addListener(
+        message -> {
+          if (message.toHost().equals(follower.getHost())) {
+            sentCount.addAndGet(message.body().toString().split("payload=", -1).length - 1);
+          }
+        });
+    // Every append is in flight before the first rejection arrives, and none overtakes another.
+    group.network.setMinDelay(Duration.ofMillis(40));
+    group.network.setMaxDelay(Duration.ofNanos(1));
+
+    group.network.cutOneWay(leader.getHost(), follower.getHost());
+    for (int value = 0; value < entryCount; value++) {
+      leader.append(value);
+      group.simulator.runFor(Duration.ofMillis(2));
+      if (sentCount.get() > 0) {
+        group.network.heal();
+      }
+    }
+    group.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(sentCount).hasValueBetween(entryCount + 1, 3 * entryCount);
+    assertThat(follower.stateMachine.getPublishedCount()).isEqualTo(entryCount);
   }
 }
