@@ -12,7 +12,7 @@ It follows leader changes and moves for 25 s, or the request's `timeout`, and co
 
 | Topic | Rule |
 |---|---|
-| Order | A bulk request is sent in chunks of at most 1 MB; after an unknown outcome, later chunks get 503. Items with one id apply in order, also through different aliases. An item that waits for a new index or field delays only that id. |
+| Order | A bulk request is sent in chunks of at most 1 MB; after an unknown outcome, later chunks get 503. Items with one id apply in order, also through different aliases. After a 429 or 503, the later items of its id are refused too (`RefusedWrites`): a shard defers them from feature version 5, and below that a batch carries one item of each id. An item that waits for a new index or field delays only that id. |
 | Changing aliases | An item can get 503 if its name comes to denote another index, and its id is in two indices or has changed names 16 times in the request. |
 | 429 | The node holds 32 MB of unanswered writes of that [class](../../docs/internals/admission.md) (a 32nd of a heap below 1 GB) or is overloaded; up to eight requests then wait for half of their timeout. Or the write buffer is full, or the leader's queue: 32 MB a shard, an eighth of the heap in all. |
 | Retries | A coordinator has a session with each shard, whose log remembers the result of every batch that may be repeated. It ends after 10 to 20 idle minutes, or at [its memory limit](memory.md). |

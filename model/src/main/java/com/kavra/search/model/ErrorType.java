@@ -65,6 +65,11 @@ public enum ErrorType {
     return httpStatus;
   }
 
+  /** Returns whether clients send a request again after this error, which has no effect (I4). */
+  public boolean isRetryable() {
+    return httpStatus == 429 || httpStatus == 503;
+  }
+
   public String getTypeName() {
     return typeName;
   }

@@ -48,13 +48,15 @@ final class OutstandingBatch {
       List<WriteGroup> groups,
       int encodedBytes) {
     this.groups = groups.toArray(new @Nullable WriteGroup[0]);
-    writeCounts = groups.stream().mapToInt(group -> group.writes().size()).toArray();
+    writeCounts = new int[groups.size()];
     BinaryWriter writer = new BinaryWriter(encodedBytes);
     int writeCount = 0;
     boolean hasColumnUpdate = false;
-    for (WriteGroup group : groups) {
-      writeCount += group.writes().size();
-      for (PendingWrite write : group.writes()) {
+    for (int i = 0; i < groups.size(); i++) {
+      List<PendingWrite> writes = groups.get(i).selectBatchWrites();
+      writeCounts[i] = writes.size();
+      writeCount += writes.size();
+      for (PendingWrite write : writes) {
         PendingWrite.Validated validated = write.getValidated();
         byte[] operation = validated.encodedOperation();
         writer

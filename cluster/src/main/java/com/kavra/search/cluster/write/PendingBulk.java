@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * One call of {@link WriteCoordinator#write}, from admission until every write has an outcome.
  *
  * <p>Writes to one id keep their order (I3) because a chunk starts only when the previous one has
- * ended, and within a chunk they stay in one list through every redirect and retry. Built on the
- * calling thread, then confined to the coordinator's executor.
+ * ended, and within a chunk they stay in one list through every redirect and retry. {@link
+ * RefusedWrites} keeps that order through a client's retry. Built on the calling thread, then
+ * confined to the coordinator's executor.
  */
 final class PendingBulk {
   /**
@@ -198,7 +199,8 @@ final class PendingBulk {
         pacedChunkEnd = new CompletableFuture<>();
         context.pacer().watchChunk(pacedChunkEnd);
       }
-      groups.forEach(group -> context.groupConsumer().accept(new WriteGroup(this, group)));
+      groups.forEach(
+          group -> new WriteGroup(this, group).continueUnfinished(context.groupConsumer()));
     }
     return chunkBytes;
   }

@@ -25,6 +25,12 @@ final class PendingWrite {
   /** Checked at each validation, because the name may resolve to another index by then. */
   final IndexScope indexScope;
 
+  /** Null for a write that is only validated. */
+  @Nullable RefusedWrites refusedWrites;
+
+  /** The index of this write among those of its request. */
+  int requestIndex;
+
   /** The version of the map that gave {@link #validated} or {@link #refusal}, or neither. */
   long validatedMapVersion = -1;
 
@@ -144,16 +150,35 @@ final class PendingWrite {
    */
   void setOutcome(WriteOutcome result) {
     outcome = result;
+    if (result instanceof WriteOutcome.Failure(KavraException error)
+        && error.getType().isRetryable()) {
+      if (probeFailure != null) {
+        // Later writes to the id may have applied since the probe, so a retry must not follow.
+        outcome = new WriteOutcome.Failure(probeFailure);
+      } else if (refusedWrites != null) {
+        refusedWrites.recordRefusal(this, error);
+      }
+    }
     if (request.action().defersLaterWrites() && result instanceof WriteOutcome.Success) {
       withdrawWrites(nextWrite);
     }
   }
 
+  /** Ends this write if the retry of an earlier one could overwrite it. */
+  void refuseAfterEarlierRefusal() {
+    KavraException error =
+        outcome != null || refusedWrites == null ? null : refusedWrites.findEarlierRefusal(this);
+    if (error != null) {
+      setFailure(error);
+    }
+  }
+
+  /** The error is no refusal of the client's writes, which {@link UpdateProbes} sends later. */
   private static void withdrawWrites(@Nullable PendingWrite firstWrite) {
     KavraException error =
         ErrorType.UNAVAILABLE.createException("not attempted, because an update needs new fields");
     for (PendingWrite write = firstWrite; write != null; write = write.nextWrite) {
-      write.setFailure(error);
+      write.outcome = new WriteOutcome.Failure(error);
     }
   }
 
@@ -162,7 +187,7 @@ final class PendingWrite {
   }
 
   void setFailure(KavraException error) {
-    outcome = new WriteOutcome.Failure(error.toCompactForm());
+    setOutcome(new WriteOutcome.Failure(error.toCompactForm()));
   }
 
   /** Makes this update wait until the index has the fields of {@code additions}. */

@@ -87,7 +87,7 @@ final class ShardChannel {
 
   /** Receives the groups that need routing or validation next. */
   interface Listener {
-    /** Must read one {@link ItemResult} for each write of {@code group}. */
+    /** Must read one {@link ItemResult} for each of {@link WriteGroup#selectBatchWrites}. */
     void onGroupApplied(ShardId shardId, WriteGroup group, BinaryReader results);
 
     /** The group was not applied, and must be validated again. */

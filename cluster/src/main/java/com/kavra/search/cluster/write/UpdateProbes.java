@@ -72,6 +72,8 @@ final class UpdateProbes {
                     request.index(), request.id(), action, request.condition(), request.indexId()),
                 write.indexScope);
         substitute.requiredIndexName = write.requiredIndexName;
+        substitute.refusedWrites = write.refusedWrites;
+        substitute.requestIndex = write.requestIndex;
         substitute.returnsRequiredMapping = returnsRequiredMapping;
         if (previous != null) {
           previous.substitute.nextWrite = substitute;

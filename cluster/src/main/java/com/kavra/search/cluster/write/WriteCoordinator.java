@@ -125,7 +125,8 @@ public final class WriteCoordinator {
 
   /**
    * Executes {@code requests} and returns one outcome for each, in order. Writes to one id apply in
-   * that order. The future never fails, and its dependants must not block.
+   * that order, and none after one that gets 429 or 503. The future never fails, and its dependants
+   * must not block.
    */
   public CompletableFuture<List<WriteOutcome>> write(
       List<WriteRequest> requests, Duration timeout) {
@@ -200,6 +201,7 @@ public final class WriteCoordinator {
     PendingBulk bulk =
         new PendingBulk(
             writes, startNanos + timeout.toNanos(), timeout, pipeline.bulkContext(), sourceAccount);
+    RefusedWrites refusedWrites = RefusedWrites.trackWrites(writes, mapSource);
     if (isBatch) {
       bulk.enablePacing(sizeBytes);
     }
@@ -207,7 +209,7 @@ public final class WriteCoordinator {
         .handle(
             (_, refusal) ->
                 refusal == null
-                    ? startBulk(pipeline, bulk)
+                    ? startBulk(pipeline, bulk).thenApply(refusedWrites::reviseOutcomes)
                     : rejectWrites(requests.size(), KavraException.from(refusal)))
         .thenCompose(Function.identity())
         .whenComplete(

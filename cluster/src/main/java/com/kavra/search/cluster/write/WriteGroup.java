@@ -1,10 +1,13 @@
 package com.kavra.search.cluster.write;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -35,10 +38,12 @@ record WriteGroup(PendingBulk bulk, List<PendingWrite> writes, boolean usesPendi
 
   /**
    * Reports the writes that have an outcome to the bulk, and passes any others to {@code nextStep}.
+   * Every step that ends only some writes continues here, so none follows a refusal of its id.
    */
   void continueUnfinished(Consumer<WriteGroup> nextStep) {
     List<PendingWrite> unfinished = new ArrayList<>();
     for (PendingWrite write : writes) {
+      write.refuseAfterEarlierRefusal();
       if (write.outcome == null) {
         unfinished.add(write);
       }
@@ -58,9 +63,21 @@ record WriteGroup(PendingBulk bulk, List<PendingWrite> writes, boolean usesPendi
     return getIndex().schema().epoch() + (usesPendingEpoch ? 1 : 0);
   }
 
+  /**
+   * Returns the writes that a batch carries. Below feature version 5, a shard goes on with an id
+   * after a 429, so a batch carries only the first write to each.
+   */
+  List<PendingWrite> selectBatchWrites() {
+    if (getIndex().schema().featureVersion().isAtLeast(FeatureVersion.V5)) {
+      return writes;
+    }
+    Set<String> ids = new HashSet<>();
+    return writes.stream().filter(write -> ids.add(write.getValidated().id())).toList();
+  }
+
   int computeEncodedBytes() {
     int byteCount = 0;
-    for (PendingWrite write : writes) {
+    for (PendingWrite write : selectBatchWrites()) {
       byteCount += Integer.BYTES + write.getValidated().encodedOperation().length;
     }
     return byteCount;

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.write;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ItemResult;
 import com.kavra.search.engine.OperationOutcome;
@@ -17,6 +19,7 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.mapping.Mapping;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,9 +72,20 @@ final class WriteRouter implements ShardChannel.Listener {
     // One map for the whole group, or writes to one id could take different routes.
     ClusterMap map = context.mapSource().getMap();
     boolean needsFields = false;
+    Map<String, ItemResult> redirectsById = new HashMap<>();
+    PeekingIterator<PendingWrite> sentWrites =
+        Iterators.peekingIterator(group.selectBatchWrites().iterator());
     for (PendingWrite write : group.writes()) {
       PendingWrite.Validated validated = write.getValidated();
-      switch (ItemResult.CODEC.read(results)) {
+      ItemResult itemResult;
+      if (sentWrites.hasNext() && write.equals(sentWrites.peek())) {
+        sentWrites.next();
+        itemResult = ItemResult.CODEC.read(results);
+      } else {
+        // All writes to one id must take the same route.
+        itemResult = redirectsById.getOrDefault(validated.id(), new ItemResult.Deferred());
+      }
+      switch (itemResult) {
         case ItemResult.Finished(OperationOutcome.MappingRequired(Mapping extended)) -> {
           write.requireMapping(extended);
           needsFields = true;
@@ -83,7 +97,10 @@ final class WriteRouter implements ShardChannel.Listener {
           write.setOutcome(filterSource(result, validated.index().schema().mapping()));
           group.bulk().recordOutcome(result);
         }
-        case ItemResult.Redirected redirect -> recordRedirect(write, shardId, redirect, map);
+        case ItemResult.Redirected redirect -> {
+          redirectsById.put(validated.id(), redirect);
+          recordRedirect(write, shardId, redirect, map);
+        }
         case ItemResult.Deferred _ -> refuseNearDeadline(write, group.bulk());
       }
     }
@@ -200,7 +217,7 @@ final class WriteRouter implements ShardChannel.Listener {
       write.setFailure(
           new KavraException(
               ErrorType.BUSY,
-              "the request rewrites more document bytes than the shard can index within the timeout"));
+              "the request rewrites more document bytes, or one id more often, than the shard can index within the timeout"));
     }
   }
 

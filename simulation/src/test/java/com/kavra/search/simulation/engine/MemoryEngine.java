@@ -66,6 +66,7 @@ public final class MemoryEngine implements ShardEngine {
   private boolean isBufferFull;
   private boolean isTombstoneLimitReached;
   private long maxDocumentCount = Long.MAX_VALUE;
+  private long refusalInterval = Long.MAX_VALUE;
 
   MemoryEngine(
       ShardId shard,
@@ -105,6 +106,9 @@ public final class MemoryEngine implements ShardEngine {
 
       @Override
       public OperationOutcome apply(int index, PartitionId partition, boolean hasPreviousEpoch) {
+        if ((timestampMillis + index + 1) % refusalInterval == 0) {
+          return new OperationOutcome.Failure(new KavraException(ErrorType.BUSY, "at a limit"));
+        }
         WriteOperation operation = operations.get(index);
         OperationOutcome outcome = applyWrite(partition, operation, timestampMillis);
         if (operation.action().defersLaterWrites() && outcome instanceof OperationOutcome.Success) {
@@ -260,6 +264,11 @@ public final class MemoryEngine implements ShardEngine {
   public void setMaxDocumentCount(long documentCount) {
     maxDocumentCount = documentCount;
     columns.limitBytes = documentCount;
+  }
+
+  /** Makes one in {@code interval} writes get 429, depending only on its log entry. */
+  public void setRefusalInterval(long interval) {
+    refusalInterval = interval;
   }
 
   public void setMetadataShareBytes(long byteCount) {

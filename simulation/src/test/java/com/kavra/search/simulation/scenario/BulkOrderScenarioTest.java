@@ -74,6 +74,7 @@ final class BulkOrderScenarioTest {
         .containsExactly(WriteResult.CREATED, WriteResult.DELETED);
   }
 
+  /** The status is not 503, because a retry would revive the deleted document. */
   @Test
   void itemIsRefusedIfItsIndexBecomesAnAliasOfOneThatHasAppliedALaterItem() {
     NodeClient client = startClusterWithTwoIndices();
@@ -88,7 +89,7 @@ final class BulkOrderScenarioTest {
             createDeleteRequest("new", "a"),
             createIndexRequest("old", "b", "{'value':2}"));
 
-    assertThat(getStatuses(outcomes)).containsExactly(503, 200, 200);
+    assertThat(getStatuses(outcomes)).containsExactly(409, 200, 200);
   }
 
   @Test
@@ -142,8 +143,9 @@ final class BulkOrderScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"old", "next"})
-  void itemsOfALongAlternationAreRefusedIfTheirAliasMoves(String otherName) {
+  @CsvSource({"old, 503, 503", "next, 409, 200"})
+  void itemsOfALongAlternationAreRefusedIfTheirAliasMoves(
+      String otherName, int aliasStatus, int otherStatus) {
     NodeClient client = startClusterWithTwoIndices();
     Simulator simulator = client.cluster().getSimulator();
     ShardId oldShard = getOldShard(client);
@@ -169,7 +171,7 @@ final class BulkOrderScenarioTest {
 
     List<Integer> statuses = getStatuses(simulator.waitFor(bulk));
     assertThat(statuses.subList(0, 16)).containsOnly(200);
-    assertThat(statuses).endsWith(503, 200, 503, 200);
+    assertThat(statuses).endsWith(aliasStatus, otherStatus, aliasStatus, otherStatus);
   }
 
   /** Tasks of the simulation are atomic, so the map source stands for the concurrent thread. */

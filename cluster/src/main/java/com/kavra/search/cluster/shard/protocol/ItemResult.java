@@ -28,7 +28,8 @@ public sealed interface ItemResult {
   record Redirected(int generation, @Nullable ShardLocation location) implements ItemResult {}
 
   /**
-   * The write was not applied, because earlier ones used up the entry's budget. It is sent again.
+   * The write was not applied, because earlier ones used up the entry's budget, or one to its id
+   * did not apply. The coordinator may send it again.
    */
   record Deferred() implements ItemResult {}
 

@@ -25,8 +25,10 @@ import com.kavra.search.model.document.JobTag;
 import com.kavra.search.model.document.WriteCondition;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -117,8 +119,20 @@ final class WriteApplier {
 
     boolean hasPreviousEpoch = batch.schemaEpoch() < metadata.getSchema().epoch();
     BinaryWriter results = new BinaryWriter(batch.writeCount() * 12);
+    // The client's retry of a refused write would overwrite the later writes to its id.
+    Set<String> refusedIds = new HashSet<>();
     for (int index = firstIndex; index < firstIndex + batch.writeCount(); index++) {
-      ItemResult.CODEC.write(results, routeWrite(writes, index, hasPreviousEpoch));
+      String id = writes.operations.get(index).id();
+      ItemResult result =
+          !refusedIds.isEmpty() && refusedIds.contains(id)
+              ? new ItemResult.Deferred()
+              : routeWrite(writes, index, hasPreviousEpoch);
+      if (result instanceof ItemResult.Finished(OperationOutcome.Failure(KavraException error))
+          && error.getType().isRetryable()
+          && writes.version.isAtLeast(FeatureVersion.V5)) {
+        refusedIds.add(id);
+      }
+      ItemResult.CODEC.write(results, result);
     }
     return new BatchResult(BatchResult.Status.APPLIED, results.toByteArray());
   }

@@ -1,0 +1,34 @@
+# The retry of a refused bulk item overwrote a later item of its id
+
+Found by an independent tester (a model).
+
+## Symptom
+
+A replacement got 429, and the price update after it got 200. The client sent the replacement again, which restored the old price.
+Flink left 27,665 of 120,000 prices stale on healthy nodes.
+
+## Cause
+
+Each refusal ended only its own items. The later items of the id went on: in the same log entry (full buffer, limits of columns,
+tombstones and free heap), in later chunks, as the retried deletes of a full disk, and after a failed confirmation of the map.
+An update after a refused creation got 404, which no client retries.
+
+## Fix
+
+- `RefusedWrites` records every 429 and 503 of a request by id. `WriteGroup.continueUnfinished`, which every step passes, gives the
+  later items of that id the same error. Only the names of two different indices are independent.
+- From feature version 5, a shard defers the writes of a batch that follow a 429 of their id. Below it, a batch carries one write of each id.
+  Ending the chunk at a repeated id would take far more rounds: about one for each 40 items of 1,000 random ids.
+- A 404 or 409 after a refusal becomes that refusal.
+- An item that is refused after a later one has applied gets a status that no client retries: the 404 or 409 of its probe, or 409 if its
+  name came to denote the later item's index while both were in flight.
+
+## Cost
+
+Until an upgrade is finalized, a request takes one log round for each repetition of its most frequent id, and gets 429 for those that its
+timeout does not reach. Updates in place that follow a refused item of their id are no longer accepted by a full buffer.
+
+## Test
+
+`BulkRetryScenarioTest` resends the refused items of random requests, for five sources of refusals, two versions and two chunk sizes;
+16 of its 20 cases failed before. Three cases of `BulkOrderScenarioTest` required a 503 before a 200 of the same id, and now forbid it.

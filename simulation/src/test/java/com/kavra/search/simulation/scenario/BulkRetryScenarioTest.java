@@ -1,0 +1,246 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.NodeClient.createDeleteRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.getStatuses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.cluster.write.WriteSettings;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.simulation.engine.MemoryEngine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A client that resends exactly the items with 429 or 503 ends with the state of the last item of
+ * each id, and gets the statuses that the items would have had without any refusal.
+ */
+final class BulkRetryScenarioTest {
+  private static final String INDEX = "shop";
+  private static final String ALIAS = "live";
+  private static final int ID_COUNT = 6;
+  private static final int ITEM_COUNT = 60;
+  private static final int BULK_COUNT = 3 * Integer.getInteger("kavra.scenario.seeds", 1);
+
+  /** A cause of retryable refusals, by the component that refuses. */
+  enum RefusalSource {
+    /** The leader refuses a batch, or the log entry its writes that are no updates in place. */
+    FULL_BUFFER,
+    /** The engine refuses single writes, as at the limits of columns, tombstones and free heap. */
+    ENGINE_LIMIT,
+    /** The log refuses a batch, whose deletes the coordinator sends again. */
+    FULL_DISK,
+    /** The coordinator cannot confirm the map that refuses an item, or add a field in time. */
+    UNREACHABLE_CONTROLLER,
+    /** The timeout elapses while items wait for a field, and later chunks for them. */
+    TIMEOUT
+  }
+
+  private final Map<String, Long> expectedValues = new HashMap<>();
+  private long nextValue;
+  private int refusalCount;
+
+  static Stream<Arguments> listCases() {
+    return Stream.of(RefusalSource.values())
+        .flatMap(
+            source ->
+                Stream.of(FeatureVersion.V4, FeatureVersion.LATEST)
+                    .flatMap(
+                        version ->
+                            IntStream.of(2 << 10, 1 << 20)
+                                .mapToObj(bytes -> Arguments.of(source, version, bytes))));
+  }
+
+  @ParameterizedTest(name = "{0}, {1}, chunks of {2} bytes")
+  @MethodSource("listCases")
+  void resentItemsEndWithTheLastStateOfEachId(
+      RefusalSource source, FeatureVersion version, int chunkBytes) {
+    NodeClient client = startCluster(version, chunkBytes);
+    Random random = new Random(source.ordinal() * 31L + chunkBytes);
+    for (int bulkNumber = 0; bulkNumber < BULK_COUNT; bulkNumber++) {
+      boolean usesAlias = bulkNumber % 3 != 0;
+      List<Item> items =
+          Stream.generate(() -> generateItem(random, usesAlias, source)).limit(ITEM_COUNT).toList();
+      Runnable repair = startFault(client, source);
+      Duration timeout =
+          source == RefusalSource.TIMEOUT ? Duration.ofMillis(600) : Duration.ofSeconds(20);
+      items = sendItems(client, items, timeout);
+      repair.run();
+      client.cluster().getSimulator().runFor(Duration.ofSeconds(3));
+      for (int attemptNumber = 0; !items.isEmpty(); attemptNumber++) {
+        assertThat(attemptNumber).isLessThan(ITEM_COUNT);
+        items = sendItems(client, items, Duration.ofSeconds(20));
+      }
+      assertThat(readValues(client)).isEqualTo(expectedValues);
+    }
+    assertThat(refusalCount).isPositive();
+  }
+
+  @Test
+  void refusalInOneIndexDoesNotRefuseTheSameIdInAnother() {
+    NodeClient client = startCluster(FeatureVersion.LATEST, /* chunkBytes= */ 1);
+    streamEngines(client).forEach(engine -> engine.setRefusalInterval(1));
+    client.createIndex("other", "{'partitions_per_generation': 1}", Listing.MAPPING);
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest(INDEX, "a", "{'value':1}"),
+                createIndexRequest("other", "a", "{'value':2}")))
+        .containsExactly(429, 200);
+  }
+
+  private record Item(WriteRequest request, int expectedStatus) {}
+
+  /** Returns a random item, and applies it to {@link #expectedValues}. */
+  private Item generateItem(Random random, boolean usesAlias, RefusalSource refusalSource) {
+    String name = usesAlias && random.nextBoolean() ? ALIAS : INDEX;
+    String id = "id-" + random.nextInt(ID_COUNT);
+    long value = nextValue++;
+    // A full disk would delay a new field until the timeout, which leaves outcomes unknown.
+    boolean addsField = random.nextInt(10) == 0 && refusalSource != RefusalSource.FULL_DISK;
+    byte[] source = Listing.createSource(value, addsField ? "field" + value : null);
+    int kind = random.nextInt(refusalSource == RefusalSource.UNREACHABLE_CONTROLLER ? 7 : 6);
+    if (kind == 0) {
+      expectedValues.remove(id);
+      return new Item(createDeleteRequest(name, id), 200);
+    }
+    if (kind == 6) {
+      return new Item(createIndexRequest(name, id, "{'value':'invalid'}"), 400);
+    }
+    boolean exists = expectedValues.containsKey(id);
+    WriteAction action =
+        switch (kind) {
+          case 1 -> new WriteAction.Create(source);
+          case 2, 3 -> new WriteAction.Index(source);
+          default -> new WriteAction.Update(source, null, /* detectNoop= */ false);
+        };
+    int status = kind == 1 && exists ? 409 : kind > 3 && !exists ? 404 : 200;
+    if (status == 200) {
+      expectedValues.put(id, value);
+    }
+    return new Item(new WriteRequest(name, id, action, WriteCondition.NONE), status);
+  }
+
+  /** Sends one bulk request, and returns its items that got 429 or 503. */
+  private List<Item> sendItems(NodeClient client, List<Item> items, Duration timeout) {
+    List<WriteRequest> requests = items.stream().map(Item::request).toList();
+    List<Integer> statuses =
+        getStatuses(
+            client
+                .cluster()
+                .getSimulator()
+                .waitFor(
+                    client.node().getClusterNode().getWriteCoordinator().write(requests, timeout)));
+    List<Item> refusedItems = new ArrayList<>();
+    Set<String> refusedIds = new HashSet<>();
+    for (int index = 0; index < items.size(); index++) {
+      Item item = items.get(index);
+      int status = statuses.get(index);
+      if (status == 429 || status == 503) {
+        refusedItems.add(item);
+        refusedIds.add(item.request().id());
+        continue;
+      }
+      assertThat(status).as("item %d of %s", index, statuses).isEqualTo(item.expectedStatus());
+      if (status != 400) {
+        assertThat(refusedIds)
+            .as("ids refused before item %d of %s", index, statuses)
+            .doesNotContain(item.request().id());
+      }
+    }
+    refusalCount += refusedItems.size();
+    return refusedItems;
+  }
+
+  /** Returns the action that ends the fault. */
+  private static Runnable startFault(NodeClient client, RefusalSource source) {
+    SimulatedCluster cluster = client.cluster();
+    List<SimulatedNode> nodes = cluster.getNodes();
+    return switch (source) {
+      case FULL_BUFFER -> {
+        streamEngines(client).forEach(engine -> engine.setBufferFull(true));
+        yield () -> streamEngines(client).forEach(engine -> engine.setBufferFull(false));
+      }
+      case ENGINE_LIMIT -> {
+        streamEngines(client).forEach(engine -> engine.setRefusalInterval(5));
+        yield () -> {};
+      }
+      case FULL_DISK -> {
+        nodes.forEach(node -> node.getMachine().fillDisk(12 << 10));
+        cluster.getSimulator().runFor(Duration.ofSeconds(5));
+        yield () -> nodes.forEach(node -> node.getMachine().freeDisk());
+      }
+      case UNREACHABLE_CONTROLLER -> holdRequests(client, "controller.request", "map.fetch");
+      case TIMEOUT -> holdRequests(client, "controller.request");
+    };
+  }
+
+  private static Runnable holdRequests(NodeClient client, String... typeNames) {
+    return client
+            .cluster()
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.fromHost().equals(client.node().getName())
+                        && List.of(typeNames).contains(message.typeName()))
+        ::release;
+  }
+
+  private static NodeClient startCluster(FeatureVersion version, int chunkBytes) {
+    WriteSettings defaults = WriteSettings.DEFAULT;
+    SimulatedCluster cluster =
+        SimulatedCluster.start(
+            1,
+            4,
+            SimulationSettings.DEFAULT
+                .withFeatureVersion(version)
+                .withWrite(
+                    new WriteSettings(
+                        defaults.maxPendingBytes(), chunkBytes, defaults.batchDelay())));
+    NodeClient.connectToController(cluster)
+        .createIndex(INDEX, "{'partitions_per_generation': 2}", Listing.MAPPING, ALIAS);
+    cluster.waitUntilSettled();
+    return NodeClient.connectOutsideMetadataGroup(cluster);
+  }
+
+  private static Stream<MemoryEngine> streamEngines(NodeClient client) {
+    return client.cluster().getNodes().stream()
+        .flatMap(node -> node.getReplicas().stream())
+        .map(replica -> (MemoryEngine) replica.getStateMachine().getEngine());
+  }
+
+  private static Map<String, Long> readValues(NodeClient client) {
+    List<GetRequest> requests =
+        IntStream.range(0, ID_COUNT).mapToObj(i -> new GetRequest(INDEX, "id-" + i)).toList();
+    Map<String, Long> values = new HashMap<>();
+    for (GetResult result :
+        client.cluster().getSimulator().waitFor(client.getSearchService().getDocuments(requests))) {
+      assertThat(result).isNotInstanceOf(GetResult.Failed.class);
+      if (result instanceof GetResult.Found found) {
+        values.put(found.id(), Listing.readValue(found.source()));
+      }
+    }
+    return values;
+  }
+}
