@@ -1,9 +1,12 @@
 package com.kavra.search.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
 import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.cluster.snapshot.repository.SnapshotAttempt;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
@@ -42,14 +45,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The contract of a repository, and failed requests, against a SeaweedFS process. */
-@Tag("long")
 final class S3RepositoryTest extends RepositoryContract {
   private static SeaweedFs server;
   private static FaultyHttpProxy proxy;
@@ -296,6 +297,95 @@ final class S3RepositoryTest extends RepositoryContract {
 
     assertThatThrownBy(() -> repository.writeProbe("token"))
         .hasMessageContaining("ignores If-None-Match");
+  }
+
+  /** Each request of a deletion in turn starts a run of four responses without a result. */
+  @ParameterizedTest
+  @EnumSource(names = {"IGNORED_CONDITION", "GATEWAY_PAGE"})
+  void responsesWithoutAResultCostNoSnapshot(Fault fault) throws IOException {
+    createSnapshot("a");
+    AtomicInteger requestCount = new AtomicInteger();
+    for (int first = 0; first <= requestCount.getAndSet(0); first++) {
+      int firstFaultIndex = first;
+      proxy.setFaultSelector(
+          _ -> {
+            int index = requestCount.getAndIncrement();
+            return index >= firstFaultIndex && index < firstFaultIndex + 4 ? fault : Fault.NONE;
+          });
+
+      repository.deleteSnapshots(List.of(), List.of());
+
+      clearFaults();
+      assertRestorable("a");
+    }
+  }
+
+  @Test
+  void completionWithoutAResultIsRepeated() throws IOException {
+    AtomicInteger completionCount = new AtomicInteger();
+    proxy.setFaultSelector(
+        request ->
+            isCompletion(request) && completionCount.getAndIncrement() == 0
+                ? Fault.GATEWAY_PAGE
+                : Fault.NONE);
+
+    openStore("proxied").writeBlob("large", new ArraySource(new byte[6 << 20]));
+
+    assertThat(openStore("direct").hasBlob("large")).isTrue();
+  }
+
+  @Test
+  void whiteSpaceOfASlowCompletionCountsAsProgress() throws IOException {
+    proxy.setFaultSelector(request -> isCompletion(request) ? Fault.PADDED_RESPONSE : Fault.NONE);
+    AtomicInteger progressCount = new AtomicInteger();
+
+    clients
+        .openStore(createInfo("proxied"), progressCount::incrementAndGet)
+        .writeBlob("large", new ArraySource(new byte[6 << 20]));
+
+    // The upload itself reports once. A slow reader receives several chunks in one read.
+    assertThat(progressCount).hasValueGreaterThan(2);
+  }
+
+  @Test
+  void requestIsRepeatedWithCredentialsThatWereReplacedDuringIt() throws IOException {
+    createSnapshot("a");
+    server.writeCredentials("revoked");
+    proxy.setFaultSelector(
+        _ -> {
+          clearFaults();
+          assertThatCode(() -> server.writeCredentials(SeaweedFs.SECRET_KEY))
+              .doesNotThrowAnyException();
+          return Fault.UNAVAILABLE;
+        });
+
+    assertRestorable("a");
+  }
+
+  @Test
+  void repositoryThatWasCopiedFromADirectoryIsRefusedAndKeepsItsBlobs() throws IOException {
+    Repository bucket = repository;
+    Path root = directory.resolve("repository");
+    repository = Repository.openDirectory(root, new StallDetector());
+    repository.writeProbe("token");
+    createSnapshot("a");
+    S3BlobStore store = openStore("direct");
+    for (Path file : MoreFiles.fileTraverser().breadthFirst(root)) {
+      if (Files.isRegularFile(file)) {
+        store.writeBlob(
+            root.relativize(file).toString(), new ArraySource(Files.readAllBytes(file)));
+      }
+    }
+
+    Throwable failure = catchThrowable(() -> bucket.deleteSnapshots(List.of(), List.of()));
+
+    assertThat(store.listBlobs("kavra-blobs")).hasSize(1);
+    assertThat(failure).hasMessageContaining("snapshot [a]");
+    assertThatThrownBy(() -> bucket.writeProbe("token")).hasMessageContaining("type [fs]");
+  }
+
+  private static boolean isCompletion(String request) {
+    return request.startsWith("POST") && request.contains("uploadId");
   }
 
   private S3BlobStore openStore(String clientName) {

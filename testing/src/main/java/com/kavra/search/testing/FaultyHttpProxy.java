@@ -16,12 +16,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Forwards HTTP requests on loopback with their signed headers intact, and fails chosen ones. */
 public final class FaultyHttpProxy implements AutoCloseable {
+  public static final int PADDING_CHUNK_COUNT = 100;
+
   private static final Pattern CONNECTION_HEADERS =
       Pattern.compile("(?i)connection|content-length|expect|host|transfer-encoding");
 
@@ -39,7 +42,11 @@ public final class FaultyHttpProxy implements AutoCloseable {
     /** The connection closes after half of the response body. */
     TRUNCATED_RESPONSE,
     /** A 200 whatever the {@code If-*} headers say, without any effect. */
-    IGNORED_CONDITION
+    IGNORED_CONDITION,
+    /** A 200 with a well-formed page that is not the result, without any effect. */
+    GATEWAY_PAGE,
+    /** A 200 with {@link #PADDING_CHUNK_COUNT} delayed chunks of white space in its body. */
+    PADDED_RESPONSE
   }
 
   private final HttpServer server;
@@ -91,6 +98,9 @@ public final class FaultyHttpProxy implements AutoCloseable {
       }
       case TRUNCATED_RESPONSE -> relayResponse(exchange, forwardRequest(exchange, body), 0.5);
       case IGNORED_CONDITION -> exchange.sendResponseHeaders(200, -1);
+      case GATEWAY_PAGE ->
+          sendResponse(exchange, 200, "<html><p>Wait</p></html>".getBytes(UTF_8), 1);
+      case PADDED_RESPONSE -> sendPaddedResponse(exchange, forwardRequest(exchange, body).body());
     }
     exchange.close();
   }
@@ -111,6 +121,16 @@ public final class FaultyHttpProxy implements AutoCloseable {
         .firstValue("Content-Length")
         .ifPresent(length -> exchange.getResponseHeaders().set("Content-Length", length));
     sendResponse(exchange, response.statusCode(), response.body(), sentShare);
+  }
+
+  private static void sendPaddedResponse(HttpExchange exchange, byte[] body) throws IOException {
+    exchange.sendResponseHeaders(200, 0);
+    exchange.getResponseBody().write(body);
+    for (int i = 0; i < PADDING_CHUNK_COUNT; i++) {
+      exchange.getResponseBody().write(' ');
+      exchange.getResponseBody().flush();
+      LockSupport.parkNanos(10_000_000);
+    }
   }
 
   private static void sendError(HttpExchange exchange, int status, String code) throws IOException {

@@ -30,6 +30,9 @@ final class BlobCollector {
    */
   private long newestDamagedEpochMillis = -1;
 
+  /** The snapshots whose content and commit time were both unreadable. */
+  private final Set<String> missingSnapshotIds = new HashSet<>();
+
   private record Listing(List<String> pendingIds, List<String> finishedIds) {}
 
   BlobCollector(Repository repository) {
@@ -44,6 +47,13 @@ final class BlobCollector {
       listing = listSnapshots();
       addReferences(listing);
     } while (!listing.equals(listSnapshots()));
+    for (String snapshotId : listing.finishedIds()) {
+      if (missingSnapshotIds.contains(snapshotId)) {
+        throw new IOException(
+            "no unused file was deleted, because snapshot [%s] is listed but cannot be read"
+                .formatted(snapshotId));
+      }
+    }
     for (BlobInfo blob : blobs) {
       if (!isUploaderRunning(blob.path())
           && !usedPaths.contains(blob.path())
@@ -87,9 +97,11 @@ final class BlobCollector {
             "Keeping every blob older than snapshot [{}] until that is deleted: {}",
             snapshotId,
             e.getMessage());
-        newestDamagedEpochMillis =
-            Math.max(
-                newestDamagedEpochMillis, repository.catalog.readCommitEpochMillis(snapshotId));
+        long commitEpochMillis = repository.catalog.readCommitEpochMillis(snapshotId);
+        if (commitEpochMillis == 0) {
+          missingSnapshotIds.add(snapshotId);
+        }
+        newestDamagedEpochMillis = Math.max(newestDamagedEpochMillis, commitEpochMillis);
       }
     }
   }

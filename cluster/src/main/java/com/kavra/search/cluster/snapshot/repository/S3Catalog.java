@@ -43,13 +43,20 @@ record S3Catalog(S3BlobStore store) implements SnapshotCatalog {
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** Refuses a service that ignores the conditions of writes. */
+  /** Refuses the layout of {@link FileCatalog}, and a service that ignores conditions of writes. */
   @Override
   public void createRepository() throws IOException {
     store.writeMarker(ROOT_MARKER);
     if (store.compareAndWrite(ROOT_MARKER, null, new byte[0])
         || store.compareAndWrite(ROOT_MARKER, '"' + "0".repeat(32) + '"', new byte[0])) {
       throw new IOException("the service ignores If-None-Match or If-Match in PutObject");
+    }
+    for (BlobInfo blob : store.listBlobs(SNAPSHOTS)) {
+      if (!blob.path().equals(getManifestPath(RepositoryPaths.getSnapshotId(blob.path())))) {
+        throw new IOException(
+            store.formatLocation(blob.path())
+                + " belongs to a repository of type [fs]; copy its files to a directory and register that, or choose another [base_path]");
+      }
     }
   }
 

@@ -14,6 +14,7 @@ public final class StallDetector {
   private static final long MIN_BYTES_PER_SECOND = 4 << 20;
 
   private final AtomicLong remainingTickCount = new AtomicLong(TIMEOUT_SECONDS);
+  private volatile long minTickCount;
 
   /**
    * Returns the timeout of a step that processes {@code byteCount} bytes without reporting
@@ -32,13 +33,18 @@ public final class StallDetector {
     return remainingTickCount.get() <= 0;
   }
 
+  /** Gives each later step at least {@code timeout}. */
+  void setMinTimeout(Duration timeout) {
+    minTickCount = timeout.toSeconds();
+  }
+
   void recordProgress() {
     startStep(0);
   }
 
   /** Records progress, and expects no more until {@code byteCount} bytes have been processed. */
   void startStep(long byteCount) {
-    remainingTickCount.set(computeTimeout(byteCount).toSeconds());
+    remainingTickCount.set(Math.max(minTickCount, computeTimeout(byteCount).toSeconds()));
   }
 
   /** Suspends the timeout until the next progress. */

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -35,6 +37,8 @@ public final class S3BlobStore implements BlobStore {
       AwsRequestOverrideConfiguration.builder().apiCallAttemptTimeout(Duration.ofHours(1)).build();
 
   private final S3Client client;
+  private final AwsCredentialsProvider credentialsProvider;
+  private final Duration readTimeout;
   private final String bucket;
   private final String keyPrefix;
   private final long minPartBytes;
@@ -43,12 +47,23 @@ public final class S3BlobStore implements BlobStore {
   /** The state of an object, for a conditional write. */
   public record ObjectVersion(String entityTag, long sizeBytes) {}
 
-  S3BlobStore(S3Client client, RepositoryInfo repository, Runnable progressListener) {
+  S3BlobStore(
+      S3Client client,
+      AwsCredentialsProvider credentialsProvider,
+      Duration readTimeout,
+      RepositoryInfo repository,
+      Runnable progressListener) {
     this.client = client;
+    this.credentialsProvider = credentialsProvider;
+    this.readTimeout = readTimeout;
     this.progressListener = progressListener;
     bucket = repository.getBucket();
     keyPrefix = repository.getKeyPrefix();
     minPartBytes = repository.getPartBytes();
+  }
+
+  public Duration getReadTimeout() {
+    return readTimeout;
   }
 
   @Override
@@ -223,7 +238,12 @@ public final class S3BlobStore implements BlobStore {
                     .bucket(bucket)
                     .key(key)
                     .uploadId(uploadId)
-                    .multipartUpload(upload -> upload.parts(parts)))
+                    .multipartUpload(upload -> upload.parts(parts))
+                    .overrideConfiguration(
+                        UPLOAD_TIMEOUT.toBuilder()
+                            .putExecutionAttribute(
+                                S3ResponseInterceptor.PROGRESS_LISTENER, progressListener)
+                            .build()))
         .eTag();
   }
 
@@ -256,7 +276,7 @@ public final class S3BlobStore implements BlobStore {
   private <T> T callService(String path, Supplier<T> request) throws IOException {
     progressListener.run();
     try {
-      return request.get();
+      return sendWithCurrentCredentials(request);
     } catch (NoSuchKeyException | NoSuchUploadException e) {
       throw new NoSuchFileException(formatLocation(path));
     } catch (AwsServiceException e) {
@@ -265,6 +285,20 @@ public final class S3BlobStore implements BlobStore {
               .formatted(formatLocation(path), e.statusCode(), e.awsErrorDetails().errorCode()));
     } catch (SdkException | UncheckedIOException e) {
       throw new IOException(formatLocation(path) + ": " + e.getMessage());
+    }
+  }
+
+  /** The SDK signs all attempts of a request with the credentials of the first. */
+  private <T> T sendWithCurrentCredentials(Supplier<T> request) {
+    AwsCredentials credentials = credentialsProvider.resolveCredentials();
+    try {
+      return request.get();
+    } catch (AwsServiceException e) {
+      if (credentials.equals(credentialsProvider.resolveCredentials())) {
+        throw e;
+      }
+      progressListener.run();
+      return request.get();
     }
   }
 }

@@ -57,6 +57,8 @@ public final class S3Clients implements AutoCloseable {
     }
     return new S3BlobStore(
         clientsByName.computeIfAbsent(name, _ -> createClient(settings)),
+        requireNonNull(credentialsBySettings.get(settings)),
+        settings.readTimeout(),
         repository,
         progressListener);
   }
@@ -89,6 +91,7 @@ public final class S3Clients implements AutoCloseable {
             configuration ->
                 configuration
                     .defaultProfileFile(ProfileFile.aggregator().build())
+                    .addExecutionInterceptor(new S3ResponseInterceptor())
                     .retryStrategy(createRetryStrategy()))
         .build();
   }
