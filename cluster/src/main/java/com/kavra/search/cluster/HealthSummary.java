@@ -15,6 +15,7 @@ import java.util.List;
  * @param divergentShards those whose replicas differ without a majority; absent before feature
  *     version 4
  * @param degradedNodes those that are warming up, slow or stopping; absent before feature version 4
+ * @param uncomparedShards those whose comparisons stay incomplete; absent before feature version 5
  */
 public record HealthSummary(
     Health health,
@@ -22,7 +23,9 @@ public record HealthSummary(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<ShardId> divergentShards,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<NodeId> degradedNodes) {
+        List<NodeId> degradedNodes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<ShardId> uncomparedShards) {
   /** Fails with a 503 unless the receiver is the controller and has polled every node. */
   public static final MessageType<Boolean, HealthSummary> REQUEST =
       MessageType.ofRecords("controller.health", Boolean.class, HealthSummary.class);

@@ -8,7 +8,9 @@ import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupStatus;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,7 @@ final class ComparisonRun {
   private final GroupStatus initialStatus;
   private final long comparisonId;
   private final long startNanos;
+  private final Set<NodeId> unconfirmedCopies = new HashSet<>();
   private long scanNanos;
 
   ComparisonRun(NodeEnvironment environment, ShardReplica leader) {
@@ -54,25 +57,30 @@ final class ComparisonRun {
     List<CompletableFuture<ReplicaDigest>> polls =
         hosts.stream()
             .map(
-                host -> new DigestPoll(environment, host, request, this::isObsolete).startPolling())
-            .map(poll -> poll.thenApply(this::recordScanTime))
+                host ->
+                    new DigestPoll(environment, host, request, this::isObsolete)
+                        .startPolling()
+                        .thenApply(reply -> recordReply(host, reply)))
             .toList();
     return CompletableFuture.allOf(polls.toArray(CompletableFuture[]::new))
         .thenApply(_ -> polls.stream().map(CompletableFuture::join).toList());
   }
 
-  private ReplicaDigest recordScanTime(ReplicaDigest replica) {
-    if (replica.digest() != null) {
+  private ReplicaDigest recordReply(NodeId host, DigestPoll.DigestReply reply) {
+    if (reply.unconfirmedCopy()) {
+      unconfirmedCopies.add(host);
+    }
+    if (reply.digest() != null) {
       scanNanos = environment.executor().getMonotonicNanos() - startNanos;
     }
-    return replica;
+    return new ReplicaDigest(host, reply.digest());
   }
 
   private CompletableFuture<ComparisonResult> recordResult(List<ReplicaDigest> digests) {
     if (isObsolete()) {
       throw new CancellationException("the leader or the voters have changed");
     }
-    DigestTally tally = new DigestTally(initialStatus.voters(), digests);
+    DigestTally tally = new DigestTally(initialStatus.voters(), digests, unconfirmedCopies);
     ComparisonState state = leader.getStateMachine().getComparisons().getState();
     ComparisonResult result =
         new ComparisonResult(

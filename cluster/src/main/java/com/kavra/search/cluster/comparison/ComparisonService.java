@@ -11,6 +11,7 @@ import com.kavra.search.cluster.shard.protocol.ComparisonResult.Outcome;
 import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.cluster.shard.state.ComparisonApplier;
 import com.kavra.search.cluster.shard.state.ShardSnapshot;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -75,10 +76,14 @@ public final class ComparisonService {
 
   private DigestPoll.DigestReply getDigest(DigestPoll.DigestRequest request) {
     ShardReplica replica = shardService.findReplica(request.shardId());
+    if (replica == null) {
+      return DigestPoll.DigestReply.ABSENT;
+    }
+    ComparisonApplier comparisons = replica.getStateMachine().getComparisons();
     return DigestPoll.DigestReply.fromScan(
-        replica == null
-            ? null
-            : replica.getStateMachine().getComparisons().findDigest(request.comparisonId()));
+        comparisons.findDigest(request.comparisonId()),
+        comparisons.isUnconfirmedCopy()
+            && mapSource.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5));
   }
 
   private static CompletableFuture<LeaderReply<ComparisonState>> getStateOfLeader(
@@ -177,6 +182,12 @@ public final class ComparisonService {
         && snapshot.schema().featureVersion().isAtLeast(FeatureVersion.V4);
   }
 
+  /** The removal may have ended the difference, for which moves and new replicas wait. */
+  private static boolean hasRemovedReplica(ShardInfo shard, ComparisonResult result) {
+    return result.replicas().stream()
+        .anyMatch(replica -> !shard.membership().isHostedBy(replica.node()));
+  }
+
   private boolean isDue(ClusterMap map, ShardReplica replica) {
     ShardInfo shard = map.findShard(replica.getShardId());
     if (shard == null) {
@@ -194,10 +205,11 @@ public final class ComparisonService {
     boolean isRetryDue =
         last != null
             && last.outcome() != Outcome.EQUAL
-            && ageMillis
-                >= Math.max(
-                    MIN_RETRY_DELAY.toMillis(),
-                    RETRY_DELAY_TO_DURATION_RATIO * last.durationMillis())
+            && (ageMillis
+                    >= Math.max(
+                        MIN_RETRY_DELAY.toMillis(),
+                        RETRY_DELAY_TO_DURATION_RATIO * last.durationMillis())
+                || (state.hasUnresolvedDivergence() && hasRemovedReplica(shard, last)))
             && !shard.membership().isChanging()
             && shard.getServingReplicas().stream().allMatch(map::isReachable);
     return isRetryDue

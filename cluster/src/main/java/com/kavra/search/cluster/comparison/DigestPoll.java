@@ -1,7 +1,9 @@
 package com.kavra.search.cluster.comparison;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.cluster.NodeEnvironment;
-import com.kavra.search.cluster.shard.protocol.ComparisonResult.ReplicaDigest;
 import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
@@ -34,17 +36,27 @@ final class DigestPoll {
 
   record DigestRequest(ShardId shardId, long comparisonId) {}
 
-  /** {@code digest} and {@code failure} are both null unless the scan has ended. */
-  record DigestReply(boolean isRunning, @Nullable ContentDigest digest, @Nullable String failure) {
-    static final DigestReply ABSENT = new DigestReply(false, null, null);
+  /**
+   * {@code digest} and {@code failure} are both null unless the scan has ended.
+   *
+   * @param unconfirmedCopy see {@link DigestTally}; absent before feature version 5
+   */
+  record DigestReply(
+      boolean isRunning,
+      @Nullable ContentDigest digest,
+      @Nullable String failure,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean unconfirmedCopy) {
+    static final DigestReply ABSENT = new DigestReply(false, null, null, false);
 
-    static DigestReply fromScan(@Nullable CompletableFuture<ContentDigest> scan) {
+    static DigestReply fromScan(
+        @Nullable CompletableFuture<ContentDigest> scan, boolean isUnconfirmedCopy) {
       return scan == null
           ? ABSENT
           : switch (scan.state()) {
-            case RUNNING -> new DigestReply(true, null, null);
-            case SUCCESS -> new DigestReply(false, scan.resultNow(), null);
-            case FAILED -> new DigestReply(false, null, scan.exceptionNow().toString());
+            case RUNNING -> new DigestReply(true, null, null, false);
+            case SUCCESS -> new DigestReply(false, scan.resultNow(), null, isUnconfirmedCopy);
+            case FAILED -> new DigestReply(false, null, scan.exceptionNow().toString(), false);
             case CANCELLED -> ABSENT;
           };
     }
@@ -54,7 +66,7 @@ final class DigestPoll {
   private final NodeId host;
   private final DigestRequest request;
   private final BooleanSupplier isCancelled;
-  private final CompletableFuture<ReplicaDigest> result = new CompletableFuture<>();
+  private final CompletableFuture<DigestReply> result = new CompletableFuture<>();
   private final long startNanos;
   private long lastRunningNanos;
 
@@ -72,7 +84,7 @@ final class DigestPoll {
   }
 
   /** The result completes on the control executor, and never fails. */
-  CompletableFuture<ReplicaDigest> startPolling() {
+  CompletableFuture<DigestReply> startPolling() {
     sendRequest();
     return result;
   }
@@ -103,7 +115,7 @@ final class DigestPoll {
         || isCancelled.getAsBoolean()
         || nowNanos - lastRunningNanos > ABSENCE_TIMEOUT.toNanos()
         || nowNanos - startNanos > SCAN_TIMEOUT.toNanos()) {
-      result.complete(new ReplicaDigest(host, reply.digest()));
+      result.complete(reply);
     } else {
       environment.executor().schedule(POLL_INTERVAL, this::sendRequest);
     }

@@ -6,13 +6,22 @@ import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.model.NodeId;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what the digests of one comparison show. */
-record DigestTally(List<NodeId> voters, List<ReplicaDigest> replicas) {
+/**
+ * Decides what the digests of one comparison show.
+ *
+ * @param unconfirmedCopies the replicas that have installed a peer's checkpoint since a comparison
+ *     last confirmed them. They repeat any error of that peer.
+ */
+record DigestTally(
+    List<NodeId> voters, List<ReplicaDigest> replicas, Set<NodeId> unconfirmedCopies) {
   /**
    * Returns the digest of a majority of the voters, or null. Search replicas cannot outvote them,
    * because many may be copies of one checkpoint. A sole voter needs one that agrees with it.
+   * Unless all replicas agree, the digest also needs more independent replicas than any other.
    */
   @Nullable ContentDigest findMajorityDigest() {
     for (ContentDigest digest : getDistinctDigests()) {
@@ -21,7 +30,9 @@ record DigestTally(List<NodeId> voters, List<ReplicaDigest> replicas) {
               .filter(replica -> digest.equals(replica.digest()))
               .map(ReplicaDigest::node)
               .toList();
-      if (nodes.size() > 1 && nodes.stream().filter(voters::contains).count() > voters.size() / 2) {
+      if (nodes.size() > 1
+          && nodes.stream().filter(voters::contains).count() > voters.size() / 2
+          && (nodes.size() == replicas.size() || hasMostIndependentReplicas(digest))) {
         return digest;
       }
     }
@@ -42,6 +53,22 @@ record DigestTally(List<NodeId> voters, List<ReplicaDigest> replicas) {
       return Outcome.EQUAL;
     }
     return hadUnresolvedDivergence ? Outcome.NO_MAJORITY : Outcome.INCOMPLETE;
+  }
+
+  /** Another digest, or an absent replica, has at least one independent origin. */
+  private boolean hasMostIndependentReplicas(ContentDigest digest) {
+    return streamIndependentReplicas(digest).count()
+        > getDistinctDigests().stream()
+            .filter(other -> !other.equals(digest))
+            .mapToLong(other -> streamIndependentReplicas(other).filter(voters::contains).count())
+            .reduce(1, Math::max);
+  }
+
+  private Stream<NodeId> streamIndependentReplicas(ContentDigest digest) {
+    return replicas.stream()
+        .filter(replica -> digest.equals(replica.digest()))
+        .map(ReplicaDigest::node)
+        .filter(node -> !unconfirmedCopies.contains(node));
   }
 
   private List<ContentDigest> getDistinctDigests() {

@@ -295,10 +295,12 @@ final class LoadReports implements ReplicaStates {
             > shard.getVoters().size() / 2;
   }
 
-  /**
-   * Returns whether the replicas of {@code shard} differ, and no majority shows which are correct.
-   */
-  boolean isDivergent(ShardInfo shard) {
+  boolean isComparisonIncomplete(ShardInfo shard) {
+    return findLatestReport(shard).filter(ReplicaReport::comparisonIncomplete).isPresent();
+  }
+
+  @Override
+  public boolean isDivergent(ShardInfo shard) {
     return findLatestReport(shard).filter(ReplicaReport::divergent).isPresent();
   }
 

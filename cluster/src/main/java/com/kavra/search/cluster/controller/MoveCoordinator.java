@@ -47,6 +47,11 @@ final class MoveCoordinator {
   List<MapChange> planManualMove(
       ClusterMap map, IndexId indexId, PartitionId partition, ShardId target) {
     ShardId source = validateMove(map, indexId, partition, target);
+    if (context.reports().isDivergent(map.getShard(source))) {
+      throw ErrorType.VERSION_CONFLICT.createException(
+          "the copies of shard [%s] differ, and no majority agrees; see GET /_kavra/comparisons",
+          source);
+    }
     return List.of(
         new MapChange.PutMove(
             new MoveInfo(
@@ -85,16 +90,20 @@ final class MoveCoordinator {
         .forEach(
             move -> context.tasks().startTask("move " + move.id(), () -> followMove(move.id())));
     context.commitIfNeeded("record move failures", this::planFailureRecords);
-    context.commitIfNeeded("abort obsolete moves", MoveCoordinator::planObsoleteAborts);
+    context.commitIfNeeded("abort obsolete moves", this::planObsoleteAborts);
   }
 
-  /** A move to a shard that has left the layout keeps that shard, and capacity that others need. */
-  private static List<MapChange.PutMove> planObsoleteAborts(ClusterMap map) {
+  /**
+   * A move to a shard that has left the layout keeps that shard, and capacity that others need. A
+   * move from a shard whose replicas differ would keep only the leader's content.
+   */
+  private List<MapChange.PutMove> planObsoleteAborts(ClusterMap map) {
     return map.getMoves().stream()
         .filter(
             move ->
                 !move.abortRequested()
-                    && map.getShard(move.target()).state() == ShardState.DRAINING)
+                    && (map.getShard(move.target()).state() == ShardState.DRAINING
+                        || context.reports().isDivergent(map.getShard(move.source()))))
         .map(move -> new MapChange.PutMove(move.withAbortRequested()))
         .toList();
   }

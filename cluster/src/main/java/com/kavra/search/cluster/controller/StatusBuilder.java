@@ -104,7 +104,13 @@ final class StatusBuilder {
                 .filter(context.reports()::isDegraded)
                 .toList()
             : List.of();
-    return new HealthSummary(health, unavailableShards, divergentShards, degradedNodes);
+    List<ShardId> uncomparedShards =
+        map.getShards().stream()
+            .filter(context.reports()::isComparisonIncomplete)
+            .map(ShardInfo::id)
+            .toList();
+    return new HealthSummary(
+        health, unavailableShards, divergentShards, degradedNodes, uncomparedShards);
   }
 
   /** Returns the part of the cluster's health that belongs to no shard. */
@@ -155,6 +161,7 @@ final class StatusBuilder {
                   || shard.getVoters().size() < index.getVoterCount()
                   || isSuspendedByRecovery(map, shard, leader)
                   || context.reports().isDivergent(shard)
+                  || context.reports().isComparisonIncomplete(shard)
                   || moves.hasFailingMove(map, shard.id())
                   || !areHealthy(shard.getServingReplicas(), ShardService.toGroupId(shard.id()))
               ? Health.YELLOW

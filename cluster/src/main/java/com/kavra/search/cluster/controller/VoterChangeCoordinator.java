@@ -130,6 +130,7 @@ final class VoterChangeCoordinator {
       startChange(
           MetadataReplica.GROUP_ID,
           metadataGroup,
+          /* forbidsCopy= */ false,
           context.metadataGroup()::changeVoters,
           (current, voters) ->
               isSameChange(current.getMetadataGroup(), metadataGroup)
@@ -146,6 +147,7 @@ final class VoterChangeCoordinator {
         startChange(
             ShardService.toGroupId(shard.id()),
             shard.membership(),
+            context.reports().isDivergent(shard),
             (number, voters) -> context.shardClient().changeVoters(shard, number, voters),
             (current, voters) -> planShardVoters(current, shard, voters));
       }
@@ -181,12 +183,17 @@ final class VoterChangeCoordinator {
   private void startChange(
       GroupId groupId,
       GroupMembership membership,
+      boolean forbidsCopy,
       BiFunction<Long, List<NodeId>, CompletableFuture<List<NodeId>>> changeVoters,
       BiFunction<ClusterMap, List<NodeId>, List<MapChange>> planCompletion) {
     List<NodeId> oldVoters = membership.voters();
     List<NodeId> newVoters = membership.nextVoters();
 
-    boolean isAbandoned = shouldAbandon(groupId, membership);
+    boolean needsCopy =
+        findJoiner(membership)
+            .filter(joiner -> !membership.searchReplicas().serving().contains(joiner))
+            .isPresent();
+    boolean isAbandoned = (forbidsCopy && needsCopy) || shouldAbandon(groupId, membership);
     context
         .tasks()
         .startTask(

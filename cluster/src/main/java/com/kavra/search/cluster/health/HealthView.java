@@ -88,7 +88,12 @@ public record HealthView(
     for (ShardInfo shard : shardsInUse) {
       if (summary != null && summary.divergentShards().contains(shard.id())) {
         problems.add(
-            "The copies of shard %s of index [%s] differ, and no majority agrees; see GET /_kavra/comparisons"
+            "The copies of shard %s of index [%s] differ, and no majority agrees, so it gets no new copy and moves no partition; see GET /_kavra/comparisons"
+                .formatted(shard.id(), map.getIndex(shard.indexId()).name()));
+      }
+      if (summary != null && summary.uncomparedShards().contains(shard.id())) {
+        problems.add(
+            "The comparisons of the copies of shard %s of index [%s] stay incomplete; see GET /_kavra/comparisons"
                 .formatted(shard.id(), map.getIndex(shard.indexId()).name()));
       }
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.kavra.search.cluster.membership.StoredMembership.ClosedGroup;
 import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.cluster.metadata.StateFile;
+import com.kavra.search.cluster.shard.state.ShardDirectory;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
  * member/groups/NAME/      one replica
  * member/invalid           present once the directory must not be used again
  * quarantine/ID/           a former member/, kept until {@link #deleteQuarantine}
+ * quarantine/replica-NAME/ a removed replica that differed from others; never deleted
  * </pre>
  *
  * <p>A node whose {@code member/} is absent, damaged or marked invalid gets a new id (I11).
@@ -52,6 +54,7 @@ public final class DataDirectory {
   private static final String INVALID_MARKER = "invalid";
   private static final String RESERVED_SPACE = "reserved-space";
   private static final String QUARANTINE = "quarantine";
+  private static final String QUARANTINED_REPLICA_PREFIX = "replica-";
   private static final String TRASH = "trash";
   private static final int EPOCH_FILE_COUNT = 2;
 
@@ -65,13 +68,15 @@ public final class DataDirectory {
   private DataDirectory(Path root) {
     this.root = root;
     Path member = root.resolve(MEMBER);
-    if (Files.exists(member.resolve(INVALID_MARKER))) {
+    if (DurableFiles.existsUnchecked(member.resolve(INVALID_MARKER))) {
       throw new CorruptStateException(member + " was marked invalid");
     }
     initialMembership = getMembershipFile(member).read();
     initialEpochs = readNewestEpochs(member);
     initiallyExpelledNodes =
-        Files.exists(getExpulsionFile().path()) ? getExpulsionFile().read().nodeIds() : List.of();
+        DurableFiles.existsUnchecked(getExpulsionFile().path())
+            ? getExpulsionFile().read().nodeIds()
+            : List.of();
   }
 
   /**
@@ -79,7 +84,8 @@ public final class DataDirectory {
    * cluster.
    */
   public static boolean isEmpty(Path root) {
-    return !Files.exists(root.resolve(MEMBER)) && listEntries(root.resolve(QUARANTINE)).isEmpty();
+    return !DurableFiles.existsUnchecked(root.resolve(MEMBER))
+        && listEntries(root.resolve(QUARANTINE)).isEmpty();
   }
 
   /**
@@ -105,7 +111,7 @@ public final class DataDirectory {
     NodeId newNodeId = NodeId.generate(random);
     DurableFiles.createDirectories(root);
     emptyTrash(root);
-    if (Files.exists(root.resolve(MEMBER))) {
+    if (DurableFiles.exists(root.resolve(MEMBER))) {
       try {
         return new DataDirectory(root);
       } catch (CorruptStateException e) {
@@ -209,11 +215,27 @@ public final class DataDirectory {
 
   /** Deletes a replica. A crash leaves all of it or none. */
   void deleteGroup(GroupId groupId) throws IOException {
-    if (Files.exists(getGroupDirectory(groupId))) {
+    if (DurableFiles.exists(getGroupDirectory(groupId))) {
       Path discarded = findUnusedTrashPath(root, groupId.name());
       moveDirectory(getGroupDirectory(groupId), discarded);
       DurableFiles.deleteRecursively(discarded);
     }
+  }
+
+  /** Moves a replica that may hold the only copy of a write to the quarantine, or deletes it. */
+  void quarantineOrDeleteGroup(GroupId groupId) throws IOException {
+    Path directory = getGroupDirectory(groupId);
+    if (!new ShardDirectory(directory).mayHoldUniqueData()) {
+      deleteGroup(groupId);
+      return;
+    }
+    Path quarantined =
+        findUnusedPath(root.resolve(QUARANTINE), QUARANTINED_REPLICA_PREFIX + groupId.name());
+    moveDirectory(directory, quarantined);
+    LOGGER.warn(
+        "Moved the replica of {} to {}, because it differed from others. Delete it to free its disk space",
+        groupId,
+        quarantined);
   }
 
   /** Works on a full disk too, because a replica is deleted only after this file says so. */
@@ -272,15 +294,16 @@ public final class DataDirectory {
 
   /**
    * Deletes the former members whose replicas the cluster has replaced. One that a recovery went on
-   * without may have the only copy of acknowledged writes, so only an operator deletes it.
+   * without, and a replica that differed from others, may have the only copy of acknowledged
+   * writes, so only an operator deletes them.
    */
   void deleteQuarantine(ClusterMap map) throws IOException {
     boolean isAnyKept = false;
     for (Path quarantined : listEntries(root.resolve(QUARANTINE))) {
-      if (wasExpelled(quarantined, map)) {
+      if (isOrContainsDifferingReplica(quarantined) || wasExpelled(quarantined, map)) {
         isAnyKept = true;
         LOGGER.warn(
-            "Keeping {}, which may hold writes that a recovery has lost. Delete it to free its disk space",
+            "Keeping {}, which may hold writes that the cluster has lost. Delete it to free its disk space",
             quarantined);
       } else {
         DurableFiles.deleteRecursively(quarantined);
@@ -289,6 +312,12 @@ public final class DataDirectory {
     if (!isAnyKept) {
       Files.deleteIfExists(root.resolve(QUARANTINE));
     }
+  }
+
+  private static boolean isOrContainsDifferingReplica(Path quarantined) {
+    return quarantined.getFileName().toString().startsWith(QUARANTINED_REPLICA_PREFIX)
+        || listEntries(quarantined.resolve(GROUPS)).stream()
+            .anyMatch(directory -> new ShardDirectory(directory).mayHoldUniqueData());
   }
 
   private static boolean wasExpelled(Path member, ClusterMap map) {
@@ -352,7 +381,11 @@ public final class DataDirectory {
   }
 
   private static Path findUnusedTrashPath(Path root, String name) {
-    Path path = root.resolve(TRASH).resolve(name);
+    return findUnusedPath(root.resolve(TRASH), name);
+  }
+
+  private static Path findUnusedPath(Path parent, String name) {
+    Path path = parent.resolve(name);
     for (int suffix = 1; Files.exists(path); suffix++) {
       path = path.resolveSibling(name + "." + suffix);
     }
@@ -393,7 +426,7 @@ public final class DataDirectory {
   }
 
   private static List<Path> listEntries(Path directory) {
-    if (!Files.isDirectory(directory)) {
+    if (!DurableFiles.existsUnchecked(directory) || Files.isRegularFile(directory)) {
       return List.of();
     }
     try {

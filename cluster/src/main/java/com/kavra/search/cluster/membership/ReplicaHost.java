@@ -32,6 +32,9 @@ public interface ReplicaHost {
   /** Returns whether a recovery has given up the group, whose replica must stay closed. */
   boolean isAbandoned(GroupId groupId, ClusterMap map);
 
+  /** Returns whether the group itself no longer exists, as after the deletion of its index. */
+  boolean isDeleted(GroupId groupId, ClusterMap map);
+
   /** Returns the free disk space without which this node cannot join a group. */
   long getDiskReserveBytes();
 

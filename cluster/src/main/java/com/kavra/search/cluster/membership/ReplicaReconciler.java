@@ -296,10 +296,14 @@ final class ReplicaReconciler {
   }
 
   private CompletableFuture<Void> deleteFiles(GroupId groupId) {
+    FileTask removal =
+        host.isDeleted(groupId, localMap.getMap())
+            ? () -> directory.deleteGroup(groupId)
+            : () -> directory.quarantineOrDeleteGroup(groupId);
     return epochMonitor
         .forgetLog(groupId)
         .thenCompose(_ -> store.removeCreatedGroup(groupId))
-        .thenCompose(_ -> FileTask.submitTask(environment, () -> directory.deleteGroup(groupId)))
+        .thenCompose(_ -> FileTask.submitTask(environment, removal))
         .thenCompose(_ -> store.removeClosedGroup(groupId))
         .thenRun(
             () -> {

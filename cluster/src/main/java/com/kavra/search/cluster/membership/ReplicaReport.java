@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param suspended on a leader, whether a recovery or deletion has suspended the shard
  * @param divergent whether the shard's replicas differ without a majority; absent before feature
  *     version 4
+ * @param comparisonIncomplete whether the shard's comparisons keep lacking a digest; absent before
+ *     feature version 5
  * @param stalled whether its disk or writer thread makes no progress
  * @param degraded whether its node is warming up, slow or stopping
  * @param copyingCheckpoint whether it downloads or installs a peer's checkpoint
@@ -34,6 +36,8 @@ public record ReplicaReport(
     boolean suspended,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean divergent,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean comparisonIncomplete,
     boolean stalled,
     @JsonProperty("warmingUp") boolean degraded,
     boolean copyingCheckpoint,

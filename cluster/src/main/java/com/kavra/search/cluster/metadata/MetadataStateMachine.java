@@ -148,7 +148,7 @@ final class MetadataStateMachine implements StateMachine<Boolean> {
 
   private Optional<Checkpoint> readStoredCheckpoint() {
     DurableFiles.deleteRecursivelyUnchecked(getPinsDirectory());
-    return Files.exists(getCheckpointFile(directory).path())
+    return DurableFiles.existsUnchecked(getCheckpointFile(directory).path())
         ? Optional.of(readCheckpoint(directory))
         : Optional.empty();
   }

@@ -15,8 +15,10 @@ import com.kavra.search.cluster.planner.CreationPacing;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardReport;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.shard.state.ComparisonApplier;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -92,6 +94,13 @@ final class LocalReplicas implements ReplicaHost {
   public boolean isAbandoned(GroupId groupId, ClusterMap map) {
     return !groupId.equals(MetadataReplica.GROUP_ID)
         && map.isShardAbandoned(ShardService.toShardId(groupId));
+  }
+
+  @Override
+  public boolean isDeleted(GroupId groupId, ClusterMap map) {
+    return !groupId.equals(MetadataReplica.GROUP_ID)
+        && map.getShards().stream()
+            .noneMatch(shard -> ShardService.toGroupId(shard.id()).equals(groupId));
   }
 
   @Override
@@ -188,6 +197,7 @@ final class LocalReplicas implements ReplicaHost {
               metadataGroup.getStatus(),
               /* isSuspended= */ false,
               /* isDivergent= */ false,
+              /* isComparisonIncomplete= */ false,
               metadataGroup.getAppliedIndex(),
               0,
               List.of()));
@@ -229,6 +239,7 @@ final class LocalReplicas implements ReplicaHost {
 
   private ReplicaReport summarizeReport(ShardReplica replica) {
     ShardReport report = replica.getReport();
+    ComparisonApplier comparisons = replica.getStateMachine().getComparisons();
     Map<Integer, List<PartitionId>> partitionsByGeneration =
         report.partitions().keySet().stream()
             .collect(
@@ -238,7 +249,13 @@ final class LocalReplicas implements ReplicaHost {
         replica.getGroup(),
         report.group(),
         replica.isSuspendedLeader(),
-        replica.getStateMachine().getComparisons().getState().hasUnresolvedDivergence(),
+        comparisons.getState().hasUnresolvedDivergence(),
+        comparisons.isRepeatedlyIncomplete()
+            && replica
+                .getStateMachine()
+                .getMetadata()
+                .getFeatureVersion()
+                .isAtLeast(FeatureVersion.V5),
         report.appliedIndex(),
         report.documentCount(),
         partitionsByGeneration.values().stream()
@@ -252,6 +269,7 @@ final class LocalReplicas implements ReplicaHost {
       GroupStatus status,
       boolean isSuspended,
       boolean isDivergent,
+      boolean isComparisonIncomplete,
       long appliedIndex,
       long documentCount,
       List<GenerationLoad> generations) {
@@ -267,6 +285,7 @@ final class LocalReplicas implements ReplicaHost {
         status.isRecovered() && status.failure() == null,
         isSuspended,
         isDivergent,
+        isComparisonIncomplete,
         group.isStalled(),
         groupId.equals(MetadataReplica.GROUP_ID)
             ? health.getCondition() == NodeCondition.SLOW

@@ -117,6 +117,8 @@ public final class MoveScheduler {
   private boolean canStart(PlannedMove move, Batch batch, ReplicaStates states) {
     ShardInfo target = map.getShard(move.target());
     return target.state() == ShardState.ACTIVE
+        && !states.isDivergent(map.getShard(move.source()))
+        && !states.isDivergent(target)
         && isReadyAsSource(map.getShard(move.source()), states)
         && isReady(target, states)
         && getNodes(move.source(), move.target()).allMatch(node -> hasCapacity(node, batch))

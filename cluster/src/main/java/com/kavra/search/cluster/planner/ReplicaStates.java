@@ -2,6 +2,7 @@ package com.kavra.search.cluster.planner;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
 
 /** What the nodes last reported about their replicas. */
@@ -14,6 +15,11 @@ public interface ReplicaStates {
    * and added again when it has deleted the replica.
    */
   boolean needsReplacement(NodeId nodeId, GroupId groupId);
+
+  /**
+   * Returns whether the replicas of {@code shard} differ, and no majority shows which are correct.
+   */
+  boolean isDivergent(ShardInfo shard);
 
   /** Returns whether writes to the node's data directory fail or hang. */
   boolean hasFailingDisk(NodeId nodeId);

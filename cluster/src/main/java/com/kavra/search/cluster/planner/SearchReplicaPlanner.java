@@ -112,6 +112,9 @@ public final class SearchReplicaPlanner {
       // A search replica may be the last copy, from which the shard can be recovered.
       return shard.membership().searchReplicas();
     }
+    if (states.isDivergent(shard)) {
+      return new DivergencePlanner(map, shard, states).planSearchReplicas();
+    }
     GroupId groupId = ShardService.toGroupId(shard.id());
     Predicate<NodeId> isIntact = host -> !states.needsReplacement(host, groupId);
     ShardInfo planned = substituteFullHosts(omitFullHosts(map, shard, states), groupId);

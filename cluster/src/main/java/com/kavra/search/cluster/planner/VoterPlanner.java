@@ -54,6 +54,12 @@ public final class VoterPlanner {
         .filter(shard -> canMakeProgress(map, shard))
         .forEach(shard -> countIncomingCopies(shard.membership(), incomingCopyCounts));
     for (ShardInfo shard : sortRetriesLast(map, states)) {
+      if (states.isDivergent(shard)) {
+        new DivergencePlanner(map, shard, states)
+            .planNextVoters()
+            .ifPresent(next -> changes.add(new MapChange.PutShard(shard.withMembership(next))));
+        continue;
+      }
       GroupId groupId = ShardService.toGroupId(shard.id());
       planNextVoters(
               map,
@@ -160,7 +166,7 @@ public final class VoterPlanner {
     return voterCount % 2 == 0 ? voterCount - 1 : voterCount;
   }
 
-  private static boolean isMajority(List<NodeId> voters, Predicate<NodeId> isCounted) {
+  static boolean isMajority(List<NodeId> voters, Predicate<NodeId> isCounted) {
     return voters.stream().filter(isCounted).count() > voters.size() / 2;
   }
 

@@ -18,6 +18,8 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -82,6 +84,7 @@ record GroupRecovery(
                       .sorted(
                           Comparator.comparing(ReplicaPosition::lastEntry)
                               .thenComparingInt(ReplicaPosition::preparedImportCount)
+                              .thenComparing(position -> !isDraining(position.nodeId()))
                               .thenComparingLong(ReplicaPosition::appliedIndex)
                               .reversed())
                       .toList();
@@ -92,6 +95,12 @@ record GroupRecovery(
                   new Survivor(
                       group, positions.getFirst(), positions.subList(1, positions.size())));
             });
+  }
+
+  /** An operator drains the node whose replica is wrong, if the replicas differ. */
+  private boolean isDraining(NodeId nodeId) {
+    NodeInfo node = mapSource.getMap().findNode(nodeId);
+    return node != null && node.state() == NodeState.DRAINING;
   }
 
   /** Returns nothing if {@code survivor} lacks files that an unreadable replica may have. */

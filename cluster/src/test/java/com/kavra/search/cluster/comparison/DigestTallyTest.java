@@ -7,12 +7,16 @@ import com.kavra.search.cluster.shard.protocol.ComparisonResult.ReplicaDigest;
 import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.model.NodeId;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class DigestTallyTest {
-  /** Each character is the digest of one replica, or {@code -} for none. Voters come first. */
+  /**
+   * Each character is the digest of one replica, in upper case for an unconfirmed copy, or {@code
+   * -} for none. Voters come first.
+   */
   @ParameterizedTest
   @CsvSource({
     "aaa,    3, false, EQUAL,            a",
@@ -25,6 +29,13 @@ final class DigestTallyTest {
     "abaa,   2, false, NO_MAJORITY,",
     "ab-,    3, false, NO_MAJORITY,",
     "aab--,  5, false, NO_MAJORITY,",
+    "aAb,    3, false, NO_MAJORITY,",
+    "AAb,    3, false, NO_MAJORITY,",
+    "aaB,    3, false, MINORITY_DIFFERS, a",
+    "aaAbb,  5, false, NO_MAJORITY,",
+    "aaAbB,  5, false, MINORITY_DIFFERS, a",
+    "aA-,    3, false, INCOMPLETE,",
+    "aAA,    3, false, EQUAL,            a",
     "a--,    3, true,  NO_MAJORITY,",
     "aaa,    3, true,  EQUAL,            a"
   })
@@ -40,13 +51,20 @@ final class DigestTallyTest {
             .toList();
     DigestTally tally =
         new DigestTally(
-            replicas.stream().limit(voterCount).map(ReplicaDigest::node).toList(), replicas);
+            replicas.stream().limit(voterCount).map(ReplicaDigest::node).toList(),
+            replicas,
+            IntStream.range(0, digests.length())
+                .filter(i -> Character.isUpperCase(digests.charAt(i)))
+                .mapToObj(i -> replicas.get(i).node())
+                .collect(Collectors.toSet()));
 
     assertThat(tally.computeOutcome(hadUnresolvedDivergence)).isEqualTo(expectedOutcome);
     assertThat(tally.findMajorityDigest()).isEqualTo(createDigest(expectedMajority));
   }
 
   private static ContentDigest createDigest(Character symbol) {
-    return symbol == null || symbol == '-' ? null : new ContentDigest(1, 0, symbol);
+    return symbol == null || symbol == '-'
+        ? null
+        : new ContentDigest(1, 0, Character.toLowerCase(symbol));
   }
 }

@@ -16,9 +16,12 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.apache.lucene.tests.mockfile.FilterFileSystemProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   private static final NodeDescription NODE = new NodeDescription("node-0", "a", "localhost", 1, 2);
@@ -55,6 +58,37 @@ class DataDirectoryTest {
     assertThat(reopened.getNodeId()).isNotEqualTo(founder.getNodeId());
     assertThat(reopened.getInitialMap().getVersion()).isZero();
     assertThat(root.resolve("quarantine")).isDirectoryRecursivelyContaining("glob:**/membership");
+  }
+
+  /** A link to itself cannot be examined, like a file on a disk that returns EIO. */
+  @ParameterizedTest
+  @ValueSource(strings = {"invalid", "expelled"})
+  void unreadableFileDoesNotCountAsAbsent(String fileName) throws IOException {
+    open(true);
+    Path file = root.resolve("member").resolve(fileName);
+    Files.createSymbolicLink(file, file);
+
+    assertThatThrownBy(() -> open(false)).hasMessageContaining("cannot read " + file);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"quarantined", "disputed"})
+  void differingReplicaStaysInQuarantine(String markerName) throws IOException {
+    DataDirectory directory = open(true);
+    for (int i = 0; i < 3; i++) {
+      directory.prepareGroupDirectory(GROUP_ID, /* isNew= */ true);
+      Files.createFile(directory.getGroupDirectory(GROUP_ID).resolve(markerName));
+      if (i < 2) {
+        directory.quarantineOrDeleteGroup(GROUP_ID);
+      }
+    }
+    directory.markInvalid("rolled back");
+
+    open(false).deleteQuarantine(directory.getInitialMap());
+
+    try (Stream<Path> paths = Files.walk(root.resolve("quarantine"))) {
+      assertThat(paths.filter(path -> path.endsWith(markerName))).hasSize(3);
+    }
   }
 
   @Test

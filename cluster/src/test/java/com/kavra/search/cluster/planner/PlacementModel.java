@@ -74,6 +74,11 @@ final class PlacementModel implements ReplicaStates {
   }
 
   @Override
+  public boolean isDivergent(ShardInfo shard) {
+    return false;
+  }
+
+  @Override
   public boolean hasFailingDisk(NodeId nodeId) {
     return failingNodes.contains(nodeId);
   }

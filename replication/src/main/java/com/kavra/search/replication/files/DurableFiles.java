@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.kavra.search.replication.UnreadableLogException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,8 +13,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -32,6 +35,27 @@ public final class DurableFiles {
       try (FileChannel channel = FileChannel.open(directory, READ)) {
         channel.force(true);
       }
+    }
+  }
+
+  /** Unlike {@link Files#exists}, does not report a file that cannot be examined as absent. */
+  public static boolean exists(Path path) throws UnreadableLogException {
+    try {
+      Files.readAttributes(path, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw new UnreadableLogException(path, e);
+    }
+  }
+
+  /** Like {@link #exists}, for a task that cannot throw a checked exception. */
+  public static boolean existsUnchecked(Path path) {
+    try {
+      return exists(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

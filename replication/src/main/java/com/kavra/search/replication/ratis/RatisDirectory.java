@@ -15,7 +15,6 @@ import com.kavra.search.replication.raft.storage.StorageSettings;
 import com.kavra.search.replication.raft.storage.Vote;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,10 +164,10 @@ record RatisDirectory(Path root) {
 
   private Vote readVote(boolean isFounder, boolean isLogEmpty) throws IOException {
     boolean isAdmitted =
-        (isFounder || !isLogEmpty) && !Files.exists(root.resolve(JOINING_FILE_NAME));
+        (isFounder || !isLogEmpty) && !DurableFiles.exists(root.resolve(JOINING_FILE_NAME));
     for (Path directory : listRatisFiles()) {
       Path file = directory.resolve("current/raft-meta");
-      if (Files.exists(file)) {
+      if (DurableFiles.exists(file)) {
         String content = new String(UnreadableLogException.readFile(file), UTF_8);
         Matcher term = Pattern.compile("(?m)^term=([0-9]+)$").matcher(content);
         Matcher votedFor = Pattern.compile("(?m)^votedFor=([0-9a-f]{16})?$").matcher(content);
@@ -187,7 +186,7 @@ record RatisDirectory(Path root) {
 
   private OptionalLong readAcknowledgedIndex() throws IOException {
     Path file = root.resolve(ACKNOWLEDGED_INDEX_FILE_NAME);
-    if (!Files.exists(file)) {
+    if (!DurableFiles.exists(file)) {
       return OptionalLong.empty();
     }
     ByteBuffer content = ByteBuffer.wrap(UnreadableLogException.readFile(file));
@@ -199,7 +198,7 @@ record RatisDirectory(Path root) {
   }
 
   private List<Path> listRatisFiles() throws IOException {
-    return Files.isDirectory(root)
+    return DurableFiles.exists(root)
         ? DurableFiles.listDirectory(root).stream()
             .filter(file -> RATIS_FILE_NAME.matcher(String.valueOf(file.getFileName())).matches())
             .toList()

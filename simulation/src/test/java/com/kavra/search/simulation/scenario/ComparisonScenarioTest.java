@@ -12,7 +12,9 @@ import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
@@ -25,9 +27,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas whose documents differ although their logs and checksums are intact. */
@@ -61,10 +65,112 @@ final class ComparisonScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void requestedComparisonReplacesTheMinority(boolean isLeader) {
-    changeDocument(isLeader ? getLeader() : getFollower(), 1);
+    SimulatedNode node = isLeader ? getLeader() : getFollower();
+    changeDocument(node, 1);
 
     assertThat(compareReplicas().outcome()).isEqualTo(Outcome.MINORITY_DIFFERS);
+    assertReplicasConverge();
+    assertThat(cluster.getNodes()).filteredOn(this::hasQuarantinedReplica).containsExactly(node);
+  }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainKeepsTheOtherOfTwoDifferingReplicas(boolean isLeaderWrong) {
+    updateSettings("{\"index.number_of_replicas\": 1}");
+    ShardInfo shard = cluster.getNewestMap().getShard(shardId);
+    SimulatedNode leader = getLeader();
+    SimulatedNode wrongNode =
+        cluster.getNodes().stream()
+            .filter(node -> shard.getServingReplicas().contains(node.getId()))
+            .filter(node -> node.equals(leader) == isLeaderWrong)
+            .findFirst()
+            .orElseThrow();
+    changeDocument(wrongNode, 1);
+    truncateLogs();
+    assertThat(compareReplicas().outcome()).isEqualTo(Outcome.NO_MAJORITY);
+
+    cluster.addNode();
+    drainNode(wrongNode);
+
+    assertDrainEndsWithOriginalDocument(List.of(wrongNode));
+  }
+
+  @Test
+  void replicasWithoutAMajorityAreNeitherCopiedNorMoved() {
+    SimulatedNode wrongNode = getLeader();
+    SimulatedNode lostNode = getFollower();
+    changeDocument(wrongNode, 1);
+    truncateLogs();
+    lostNode.crash();
+    assertThat(compareReplicas().outcome()).isEqualTo(Outcome.NO_MAJORITY);
+    List<NodeId> voters = cluster.getNewestMap().getShard(shardId).getVoters();
+
+    IntStream.range(0, 3).forEach(_ -> cluster.addNode());
+    simulator.runFor(Duration.ofSeconds(100));
+
+    assertThat(getState().lastResult().outcome()).isEqualTo(Outcome.NO_MAJORITY);
+    assertThat(cluster.getNewestMap().getShard(shardId).membership().getHosts()).isEqualTo(voters);
+    assertThat(cluster.getNewestMap().getMoves()).isEmpty();
+
+    drainNode(wrongNode);
+
+    assertDrainEndsWithOriginalDocument(List.of(wrongNode));
+  }
+
+  @Test
+  void copyOfAWrongReplicaDoesNotOutvoteTheCorrectOne() {
+    SimulatedNode wrongNode = getLeader();
+    changeDocument(wrongNode, 1);
+    truncateLogs();
+    getFollower().crash();
+    SimulatedNode replacement = cluster.addNode();
+    simulator.runFor(Duration.ofSeconds(90));
+    assertThat(readDocument(replacement).version()).isEqualTo(original.version() + 1);
+
+    assertThat(compareReplicas().outcome()).isEqualTo(Outcome.NO_MAJORITY);
+
+    IntStream.range(0, 2).forEach(_ -> cluster.addNode());
+    List.of(wrongNode, replacement).forEach(this::drainNode);
+    assertDrainEndsWithOriginalDocument(List.of(wrongNode, replacement));
+  }
+
+  @Test
+  void copyCountsOnceAComparisonHasConfirmedIt() {
+    truncateLogs();
+    getFollower().crash();
+    SimulatedNode replacement = cluster.addNode();
+    simulator.runFor(Duration.ofSeconds(90));
+    assertThat(replacement.findReplica(shardId).getDirectory().root().resolve("copied")).exists();
+    assertThat(compareReplicas().outcome()).isEqualTo(Outcome.EQUAL);
+    changeDocument(
+        cluster.getServingNodes().stream()
+            .filter(node -> !node.equals(replacement))
+            .findFirst()
+            .orElseThrow(),
+        1);
+
+    assertThat(compareReplicas().outcome()).isEqualTo(Outcome.MINORITY_DIFFERS);
+  }
+
+  @Test
+  void healthReportsComparisonsThatStayIncomplete() {
+    String followerName = getFollower().getName();
+    Hold hold =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().equals("comparison.get_digest")
+                        && message.toHost().equals(followerName));
+    assertThat(compareReplicas().outcome()).isEqualTo(Outcome.INCOMPLETE);
+    assertThat(fetchHealthSummary().health()).isEqualTo(Health.GREEN);
+
+    simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(fetchHealthSummary())
+        .isEqualTo(
+            new HealthSummary(Health.YELLOW, List.of(), List.of(), List.of(), List.of(shardId)));
+    hold.release();
     assertReplicasConverge();
   }
 
@@ -155,22 +261,64 @@ final class ComparisonScenarioTest {
     simulator.runFor(Duration.ofMinutes(1));
 
     assertThat(replicas).noneMatch(ShardReplica::isClosed);
-    HealthSummary summary =
-        simulator.waitFor(
-            getLeader()
-                .getClusterNode()
-                .getEnvironment()
-                .transport()
-                .send(
-                    cluster.findController().orElseThrow().getId(),
-                    HealthSummary.REQUEST,
-                    true,
-                    Duration.ofSeconds(1)));
-    assertThat(summary)
-        .isEqualTo(new HealthSummary(Health.YELLOW, List.of(), List.of(shardId), List.of()));
+    assertThat(fetchHealthSummary())
+        .isEqualTo(
+            new HealthSummary(Health.YELLOW, List.of(), List.of(shardId), List.of(), List.of()));
 
     changeDocument(nodes.get(1), 0);
     assertReplicasConverge();
+  }
+
+  private HealthSummary fetchHealthSummary() {
+    return simulator.waitFor(
+        getLeader()
+            .getClusterNode()
+            .getEnvironment()
+            .transport()
+            .send(
+                cluster.findController().orElseThrow().getId(),
+                HealthSummary.REQUEST,
+                true,
+                Duration.ofSeconds(1)));
+  }
+
+  private void drainNode(SimulatedNode node) {
+    simulator.waitFor(node.getClusterNode().getAdmin().drainNodes(List.of(node.getName())));
+  }
+
+  /** Makes every later replica start from a checkpoint. */
+  private void truncateLogs() {
+    for (int i = 0; i < 300; i++) {
+      simulator.waitFor(
+          getLeader().findReplica(shardId).appendCommand(new ShardCommand.DescribeShard()));
+    }
+    simulator.runFor(Duration.ofSeconds(15));
+  }
+
+  private boolean hasQuarantinedReplica(SimulatedNode node) {
+    return Files.exists(node.getDataDirectory().resolve("quarantine/replica-shard-0/checkpoints"));
+  }
+
+  private void assertDrainEndsWithOriginalDocument(List<SimulatedNode> drainedNodes) {
+    simulator.runFor(Duration.ofSeconds(20));
+    cluster.waitUntilSettled();
+    ClusterMap map = cluster.getNewestMap();
+    ShardInfo owner =
+        map.getShard(map.getRouting(cluster.getIndex().id()).findShard(Scenario.PARTITION));
+    assertThat(cluster.getServingNodes())
+        .filteredOn(node -> owner.getServingReplicas().contains(node.getId()))
+        .hasSizeGreaterThan(1)
+        .doesNotContainAnyElementsOf(drainedNodes)
+        .allSatisfy(
+            node ->
+                assertThat(
+                        node.findReplica(owner.id())
+                            .getStateMachine()
+                            .getEngine()
+                            .getDocumentState(Scenario.PARTITION, DOCUMENT_ID)
+                            .version())
+                    .isEqualTo(original.version()));
+    assertThat(drainedNodes).allMatch(this::hasQuarantinedReplica);
   }
 
   private void assertReplicasConverge() {

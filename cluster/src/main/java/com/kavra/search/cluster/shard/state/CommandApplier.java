@@ -31,13 +31,14 @@ final class CommandApplier {
   CommandApplier(
       ShardMetadata metadata,
       ShardEngine engine,
+      ShardDirectory directory,
       Function<ExportId, @Nullable PreparedImport> preparedImports) {
     this.metadata = metadata;
     this.engine = engine;
     this.moveApplier = new MoveApplier(metadata, engine, preparedImports);
     this.assignmentApplier = new AssignmentApplier(metadata, engine, moveApplier);
     this.recoveryApplier = new RecoveryApplier(metadata, engine);
-    this.comparisonApplier = new ComparisonApplier(metadata, engine);
+    this.comparisonApplier = new ComparisonApplier(metadata, engine, directory);
   }
 
   ComparisonApplier getComparisonApplier() {

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.shard.state;
 
 import com.kavra.search.cluster.shard.protocol.ComparisonResult;
+import com.kavra.search.cluster.shard.protocol.ComparisonResult.Outcome;
 import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.ContentDigest;
@@ -15,14 +16,21 @@ import org.jspecify.annotations.Nullable;
  * that it describes. The public methods are thread-safe.
  */
 public final class ComparisonApplier {
-  private record LocalDigest(long comparisonId, CompletableFuture<ContentDigest> future) {}
+  /** With the delay between retries, this many take at least a minute. */
+  private static final int MIN_REPORTED_INCOMPLETE_COUNT = 3;
+
+  private record LocalDigest(
+      long comparisonId, CompletableFuture<ContentDigest> future, boolean isCopy) {}
 
   private final ShardMetadata metadata;
   private final ShardEngine engine;
+  private final ShardDirectory directory;
+  private volatile int consecutiveIncompleteCount;
   private volatile @Nullable LocalDigest localDigest;
   private volatile @Nullable ComparisonResult divergence;
 
-  ComparisonApplier(ShardMetadata metadata, ShardEngine engine) {
+  ComparisonApplier(ShardMetadata metadata, ShardEngine engine, ShardDirectory directory) {
+    this.directory = directory;
     this.metadata = metadata;
     this.engine = engine;
   }
@@ -37,9 +45,28 @@ public final class ComparisonApplier {
     return digest != null && digest.comparisonId() == comparisonId ? digest.future() : null;
   }
 
+  /**
+   * Returns whether the last digest is that of a peer's checkpoint which no comparison has
+   * confirmed since its copy. Its agreement with that peer proves nothing.
+   */
+  public boolean isUnconfirmedCopy() {
+    LocalDigest digest = localDigest;
+    return digest != null && digest.isCopy();
+  }
+
+  /** Returns whether each of the last comparisons lacked the digest of some replica. */
+  public boolean isRepeatedlyIncomplete() {
+    return consecutiveIncompleteCount >= MIN_REPORTED_INCOMPLETE_COUNT;
+  }
+
   /** Returns a result whose majority differs from this replica, or null if there was none. */
   public @Nullable ComparisonResult findDivergence() {
     return divergence;
+  }
+
+  /** Must precede the installation of a peer's checkpoint. Blocks; callable on any thread. */
+  void recordPeerCheckpoint() {
+    directory.setMarker(ShardDirectory.Marker.COPIED, true);
   }
 
   void applyCommand(ShardCommand.ComparisonCommand command) {
@@ -49,25 +76,36 @@ public final class ComparisonApplier {
               getState().withPhase(ComparisonState.Phase.REQUESTED);
           case ShardCommand.ComputeDigest(long comparisonId) -> {
             cancelUnfinishedDigest();
-            localDigest = new LocalDigest(comparisonId, engine.computeDigest());
+            localDigest =
+                new LocalDigest(
+                    comparisonId,
+                    engine.computeDigest(),
+                    directory.hasMarker(ShardDirectory.Marker.COPIED));
             yield getState().withPhase(ComparisonState.Phase.RUNNING);
           }
           case ShardCommand.RecordComparison(ComparisonResult result) -> {
             cancelUnfinishedDigest();
-            if (differsFromMajority(result)) {
-              divergence = result;
-            }
+            recordResult(result);
             yield getState().withResult(result);
           }
         });
   }
 
-  private boolean differsFromMajority(ComparisonResult result) {
-    CompletableFuture<ContentDigest> digest = findDigest(result.comparisonId());
-    return result.majorityDigest() != null
-        && digest != null
-        && digest.state() == Future.State.SUCCESS
-        && !digest.resultNow().equals(result.majorityDigest());
+  private void recordResult(ComparisonResult result) {
+    Outcome outcome = result.outcome();
+    ContentDigest majorityDigest = result.majorityDigest();
+    consecutiveIncompleteCount = outcome == Outcome.INCOMPLETE ? consecutiveIncompleteCount + 1 : 0;
+    CompletableFuture<ContentDigest> scan = findDigest(result.comparisonId());
+    ContentDigest digest =
+        scan != null && scan.state() == Future.State.SUCCESS ? scan.resultNow() : null;
+    if (outcome == Outcome.NO_MAJORITY) {
+      directory.setMarker(ShardDirectory.Marker.DISPUTED, true);
+    } else if (digest != null && majorityDigest != null && !digest.equals(majorityDigest)) {
+      divergence = result;
+    } else if (digest != null && (majorityDigest != null || outcome == Outcome.EQUAL)) {
+      directory.setMarker(ShardDirectory.Marker.DISPUTED, false);
+      directory.setMarker(ShardDirectory.Marker.COPIED, false);
+    }
   }
 
   private void cancelUnfinishedDigest() {

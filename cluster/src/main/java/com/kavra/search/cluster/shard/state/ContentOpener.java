@@ -107,7 +107,7 @@ final class ContentOpener {
           engine,
           engineDirectory,
           new WriteApplier(metadata, engine),
-          new CommandApplier(metadata, engine, importSource));
+          new CommandApplier(metadata, engine, directory, importSource));
     } catch (IOException e) {
       if (checkpoint != null) {
         if (!isSystemError(e)) {

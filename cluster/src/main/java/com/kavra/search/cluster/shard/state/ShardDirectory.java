@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Executor;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * exports/EXPORT/   partitions that are leaving, discarded at each start
  * replay-limit-N    the {@link ReplayLimit}
  * quarantined       present if the content differs from that of the majority
+ * disputed          present while the replicas differ without a majority
+ * copied            present from the copy of a peer's checkpoint until a comparison confirms it
  * </pre>
  *
  * A directory whose name ends in {@code .partial} is still being written. The methods that touch
@@ -29,6 +32,13 @@ import org.slf4j.LoggerFactory;
 public record ShardDirectory(Path root) {
 
   private static final String PARTIAL_SUFFIX = ".partial";
+
+  /** An empty file that records a fact about this replica. */
+  enum Marker {
+    QUARANTINED,
+    DISPUTED,
+    COPIED
+  }
 
   public Path getLogDirectory() {
     return root.resolve("log");
@@ -50,29 +60,48 @@ public record ShardDirectory(Path root) {
     return root.resolve("imports");
   }
 
-  private Path getQuarantineMarker() {
-    return root.resolve("quarantined");
+  private Path getMarkerFile(Marker marker) {
+    return root.resolve(marker.name().toLowerCase(Locale.ROOT));
+  }
+
+  boolean hasMarker(Marker marker) {
+    return DurableFiles.existsUnchecked(getMarkerFile(marker));
+  }
+
+  /** Creates the marker durably, or deletes it. A crash can undo the deletion. */
+  void setMarker(Marker marker, boolean isPresent) {
+    try {
+      if (isPresent && !hasMarker(marker)) {
+        DurableFiles.writeAtomically(getMarkerFile(marker), new byte[0]);
+      } else if (!isPresent && hasMarker(marker)) {
+        Files.delete(getMarkerFile(marker));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns whether this replica has differed from others, or its markers are unreadable. */
+  public boolean mayHoldUniqueData() {
+    return !Files.notExists(getMarkerFile(Marker.QUARANTINED))
+        || !Files.notExists(getMarkerFile(Marker.DISPUTED));
   }
 
   /** Makes every later {@link #prepareForOpen} fail. */
   public void markQuarantined() {
-    try {
-      DurableFiles.writeAtomically(getQuarantineMarker(), new byte[0]);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    setMarker(Marker.QUARANTINED, true);
   }
 
   /** Returns the failure for which the controller replaces a quarantined replica. */
   public CorruptLogException createQuarantineException() {
     return new CorruptLogException(
         "the replica is quarantined, because its documents differ from those of the majority; if every other copy is lost, delete %s to open it"
-            .formatted(getQuarantineMarker()));
+            .formatted(getMarkerFile(Marker.QUARANTINED)));
   }
 
   /** Creates the directories durably, and removes what does not survive a restart. */
   void prepareForOpen() {
-    if (Files.exists(getQuarantineMarker())) {
+    if (hasMarker(Marker.QUARANTINED)) {
       throw createQuarantineException();
     }
     DurableFiles.deleteRecursivelyUnchecked(getEnginesDirectory());

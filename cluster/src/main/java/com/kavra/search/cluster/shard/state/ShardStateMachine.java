@@ -478,6 +478,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
                 CompletableFuture.runAsync(
                     () -> {
                       replayPolicy.recordPeerCheckpoint();
+                      getComparisons().recordPeerCheckpoint();
                       ShardDirectory.renameDurably(download, path);
                     },
                     fileExecutor))

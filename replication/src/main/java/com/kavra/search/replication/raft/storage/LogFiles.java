@@ -53,7 +53,7 @@ final class LogFiles implements Closeable {
     }
     deleteDiscardedFiles();
     Path voteFile = directory.resolve(VOTE_FILE_NAME);
-    if (!Files.exists(voteFile)) {
+    if (!DurableFiles.exists(voteFile)) {
       if (metadata.getLastIndex() > 0 || checkpoint.index() > 0) {
         throw new CorruptLogException(voteFile + " is missing");
       }

@@ -36,7 +36,7 @@ public final class LogImport implements Closeable {
   }
 
   public static boolean isComplete(Path directory) {
-    return Files.exists(directory.resolve(LogFiles.VOTE_FILE_NAME));
+    return DurableFiles.existsUnchecked(directory.resolve(LogFiles.VOTE_FILE_NAME));
   }
 
   public void appendEntries(List<LogEntry> entries) throws IOException {
