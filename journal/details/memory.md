@@ -45,7 +45,10 @@ write may expand to on a replica.
 | A full collection leaves the old generation 92% full | For 1 s, 429 for requests over 1 MB and searches over 10 ms |
 | A write needs over 4 MB for its copies or its parsed form, and that would pass that total, or fill over 90% of a heap of up to 768 MB even after a collection, or other such requests hold a sixth of the heap | 429 |
 | The snapshots of reads keep an eighth of the heap in overwritten values | The oldest reads end, and their coordinators repeat them |
-| The budget is 25% full, and a client reads a response or sends a request at under 256 KB a second | Its connection is closed. Otherwise it has 60 s. |
+| The budget is 25% full, and a client reads a response at under 256 KB a second | Its connection is closed, unless it awaits the outcome of a write. Otherwise it has 60 s. |
+| A client sends a request at under 256 KB a second, another one was refused meanwhile, and the budget is 25% full (87.5% for a request of up to 64 KB) | 429. Otherwise it has 60 s. |
+| The budget is half full, or a connection has 128 requests whose responses it has not read | Its next pipelined request stays in the socket |
+| The connections that have shown no valid key hold 1/16 of the heap, or 1/32 on the transport port | The oldest of them are closed. They are in no account. |
 
 A bulk request reserves its response before it writes anything. [Builds of field data](search.md#caches) reserve from a budget of their own,
 of 3/8 of the heap.

@@ -57,6 +57,8 @@ final class ChannelFactory implements AutoCloseable {
 
   private final LargeFrameExecutor largeFrameExecutor;
   private final BackgroundResolverGroup resolvers = new BackgroundResolverGroup();
+  private final UnauthenticatedConnections unauthenticatedConnections =
+      new UnauthenticatedConnections(Runtime.getRuntime().maxMemory() / 32);
 
   ChannelFactory(@Nullable TlsFiles tlsFiles, int coreCount) throws IOException {
     tlsContexts = tlsFiles == null ? null : tlsFiles.loadContexts();
@@ -85,6 +87,10 @@ final class ChannelFactory implements AutoCloseable {
 
   LargeFrameExecutor getLargeFrameExecutor() {
     return largeFrameExecutor;
+  }
+
+  UnauthenticatedConnections getUnauthenticatedConnections() {
+    return unauthenticatedConnections;
   }
 
   PollingEventLoop selectEventLoop(Lane lane) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,12 @@ abstract class FrameDecoder extends ChannelInboundHandlerAdapter {
             context.close();
           }
         };
-    context.executor().schedule(checkHandshake, HANDSHAKE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    Future<?> timer =
+        context
+            .executor()
+            .schedule(checkHandshake, HANDSHAKE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    // The timer would keep a closed channel and its TLS buffers on the heap.
+    context.channel().closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.kavra.search.transport;
 
+import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.RateLimiter;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -9,6 +11,7 @@ import com.kavra.search.transport.HandlerRegistry.RequestEntry;
 import com.kavra.search.transport.TransportException.Reason;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +32,12 @@ import org.slf4j.LoggerFactory;
 final class InboundConnection extends FrameDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
 
+  private static final int MAX_LOG_LINES_PER_SECOND = 10;
+  private static final int MAX_LOGGED_CAUSE_CHARS = 500;
+
+  /** Whoever reaches the port can cause a failure, and must not be able to fill the disk. */
+  private static final RateLimiter LOG_LIMITER = RateLimiter.create(MAX_LOG_LINES_PER_SECOND);
+
   private record Response(BinaryWriter frame) implements SendQueue.Item {}
 
   private final Channel channel;
@@ -36,6 +45,7 @@ final class InboundConnection extends FrameDecoder {
   private final HandlerRegistry handlers;
   private final ChannelFactory channelFactory;
   private final Consumer<Handshake> peerListener;
+  private final UnauthenticatedConnections.Registration registration;
   private SendQueue<Response> sendQueue;
   private @Nullable NodeId peer;
   private boolean hasReceivedMessage;
@@ -55,6 +65,7 @@ final class InboundConnection extends FrameDecoder {
     this.channelFactory = channelFactory;
     this.peerListener = peerListener;
     this.sendQueue = new SendQueue<>(getEventLoop(), this::writeResponses);
+    this.registration = channelFactory.getUnauthenticatedConnections().registerChannel(channel);
   }
 
   @Override
@@ -62,6 +73,7 @@ final class InboundConnection extends FrameDecoder {
     // Sent before the check, so that a refused peer can report the cause.
     SendQueue.writeImmediately(channel, localHandshake.encode());
     localHandshake.compatibility().checkPeer(handshake.compatibility());
+    registration.markAuthenticated();
     peer = handshake.node();
     peerListener.accept(handshake);
   }
@@ -96,8 +108,8 @@ final class InboundConnection extends FrameDecoder {
                 target
                     .register(channel)
                     .addListener(
-                        registration -> {
-                          if (registration.isSuccess()) {
+                        move -> {
+                          if (move.isSuccess()) {
                             dispatchDeferredMessages(messages);
                           }
                         }));
@@ -169,10 +181,18 @@ final class InboundConnection extends FrameDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
-      LOGGER.warn("Closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
+    if (!(cause instanceof IOException) && (peer != null || LOG_LIMITER.tryAcquire())) {
+      LOGGER.warn(
+          "Closing the connection from {}: {}", channel.remoteAddress(), describeFailure(cause));
     }
     context.close();
+  }
+
+  private static String describeFailure(Throwable failure) {
+    // That exception's message has the peer's input, which may be an HTTP request with an API key.
+    return failure.getCause() instanceof NotSslRecordException
+        ? "the peer does not use TLS; an HTTP client needs [http.port]"
+        : Ascii.truncate(failure.toString(), MAX_LOGGED_CAUSE_CHARS, "...");
   }
 
   private void sendResponse(BinaryWriter frame) {

@@ -1,11 +1,16 @@
 package com.kavra.search.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import com.google.common.base.Stopwatch;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
@@ -26,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.LoggerFactory;
 
 final class NettyTransportTest {
   private static final Codec<String> TEXT =
@@ -325,6 +332,35 @@ final class NettyTransportTest {
     assertThat(member.send(SERVER, ECHO, "secret", TIMEOUT).join()).isEqualTo("secret");
     assertFailsWith(untrustedPeer.send(SERVER, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
     assertFailsWith(startClient(null).send(SERVER, ECHO, "", TIMEOUT), Reason.UNREACHABLE);
+  }
+
+  @Test
+  void plainTextToATlsPortIsLoggedAtALimitedRateWithoutItsBytes(@TempDir Path directory)
+      throws Exception {
+    X509Bundle authority = createAuthority();
+    startServer(issueCertificate(directory, authority, authority));
+    byte[] request = "GET / HTTP/1.1\r\nAuthorization: ApiKey secret\r\n\r\n".getBytes(UTF_8);
+    Logger logger = (Logger) LoggerFactory.getLogger(InboundConnection.class);
+    ListAppender<ILoggingEvent> appender = new ListAppender<>();
+    appender.start();
+    logger.addAppender(appender);
+    Stopwatch stopwatch = Stopwatch.createStarted();
+
+    for (int i = 0; i < 200; i++) {
+      try (Socket socket = new Socket(serverAddress.getHostString(), serverAddress.getPort())) {
+        socket.getOutputStream().write(request);
+        socket.getInputStream().readAllBytes();
+      }
+    }
+    closeTransports();
+    transports.clear();
+    logger.detachAppender(appender);
+
+    assertThat(appender.list)
+        .map(ILoggingEvent::getFormattedMessage)
+        .isNotEmpty()
+        .noneMatch(line -> line.contains(HexFormat.of().formatHex("secret".getBytes(UTF_8))))
+        .hasSizeLessThanOrEqualTo(10 * Math.toIntExact(stopwatch.elapsed().toSeconds() + 3));
   }
 
   @Test

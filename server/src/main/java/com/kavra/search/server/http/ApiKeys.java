@@ -54,11 +54,16 @@ public final class ApiKeys {
           "an API key is required: send it as [Authorization: ApiKey KEY], as a bearer token, or as"
               + " the password of basic authentication");
     }
-    Caller caller = callersByDigest.get(computeDigest(key));
+    return getCaller(computeDigest(key));
+  }
+
+  /** Returns the current holder of the key with {@code digest}, or fails with 401. */
+  Caller getCaller(String digest) {
+    Caller caller = callersByDigest.get(digest);
     if (caller == null) {
       throw ErrorType.UNAUTHENTICATED.createException("the API key is not valid");
     }
-    return caller;
+    return caller.withKeyDigest(digest);
   }
 
   private static @Nullable String extractKey(String authorization) {

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.cluster.IndexScope;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who sent a request.
  *
  * @param name the name of the API key
  * @param scopesByRole empty unless the key is limited to indices
+ * @param keyDigest identifies the key in {@link ApiKeys}; null without one
  */
-public record Caller(String name, Role role, Map<Role, IndexScope> scopesByRole) {
+public record Caller(
+    String name, Role role, Map<Role, IndexScope> scopesByRole, @Nullable String keyDigest) {
   /** Every caller of a node without API keys. */
   static final Caller ANONYMOUS_ADMIN = new Caller("anonymous", Role.ADMIN);
 
@@ -20,6 +23,14 @@ public record Caller(String name, Role role, Map<Role, IndexScope> scopesByRole)
 
   public Caller(String name, Role role) {
     this(name, role, Map.of());
+  }
+
+  public Caller(String name, Role role, Map<Role, IndexScope> scopesByRole) {
+    this(name, role, scopesByRole, null);
+  }
+
+  Caller withKeyDigest(String digest) {
+    return new Caller(name, role, scopesByRole, digest);
   }
 
   boolean isLimited() {

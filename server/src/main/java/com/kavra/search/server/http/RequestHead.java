@@ -36,20 +36,11 @@ public record RequestHead(
     convertToOriginForm(request);
     Caller caller =
         router.isPublic(request.uri()) ? Caller.UNAUTHENTICATED : config.access().admit(request);
-    Role role = caller.role();
     String method = request.method().name();
     RequestTarget target = RequestTarget.parse(request.uri());
     Router.Endpoint endpoint = router.resolve(method, target);
     Route route = endpoint.route();
-    if (!role.includes(route.role())) {
-      throw ErrorType.FORBIDDEN.createException(
-          "[%s %s] requires an API key with role [%s], got [%s]",
-          method, target.path(), formatRole(route.role()), formatRole(role));
-    }
-    if (caller.isLimited() && !endpoint.isScoped()) {
-      throw ErrorType.FORBIDDEN.createException(
-          "[%s %s] requires an API key that is not limited to indices", method, target.path());
-    }
+    checkAccess(caller, method, target, endpoint);
     for (String name : target.parameters().keySet()) {
       if (!route.parameters().contains(name) && !COMMON_PARAMETERS.contains(name)) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
@@ -67,6 +58,33 @@ public record RequestHead(
     }
     boolean isGzip = isGzip(headers.get(HttpHeaderNames.CONTENT_ENCODING));
     return new RequestHead(caller, method, target, endpoint, bodyLength, isGzip);
+  }
+
+  /**
+   * Returns this head with the rights that its key has now, or fails with 401 or 403. A client can
+   * delay the start of a request for long after its head.
+   */
+  public RequestHead checkKeyAgain(AccessPolicy access) {
+    if (access.apiKeys() == null || caller.keyDigest() == null) {
+      return this;
+    }
+    Caller currentCaller = access.apiKeys().getCaller(caller.keyDigest());
+    checkAccess(currentCaller, method, target, endpoint);
+    return new RequestHead(currentCaller, method, target, endpoint, bodyLength, isGzip);
+  }
+
+  private static void checkAccess(
+      Caller caller, String method, RequestTarget target, Router.Endpoint endpoint) {
+    Role requiredRole = endpoint.route().role();
+    if (!caller.role().includes(requiredRole)) {
+      throw ErrorType.FORBIDDEN.createException(
+          "[%s %s] requires an API key with role [%s], got [%s]",
+          method, target.path(), formatRole(requiredRole), formatRole(caller.role()));
+    }
+    if (caller.isLimited() && !endpoint.isScoped()) {
+      throw ErrorType.FORBIDDEN.createException(
+          "[%s %s] requires an API key that is not limited to indices", method, target.path());
+    }
   }
 
   /** Returns whether the request changes nothing, so that it may run beside others like it. */

@@ -63,14 +63,23 @@ final class AuditLog {
 
       caller = Caller.UNAUTHENTICATED;
     }
+    logRefusal(request.method().name(), target, caller, channel, status);
+  }
+
+  /** Logs a request that was refused after its head had passed, if it is administrative. */
+  static void logRefusal(RequestHead head, Channel channel, int status) {
+    if (head.isAdministrative()) {
+      logRefusal(head.method(), head.target(), head.caller(), channel, status);
+    }
+  }
+
+  private static void logRefusal(
+      String method, RequestTarget target, Caller caller, Channel channel, int status) {
     if (REFUSAL_LIMITERS
         .computeIfAbsent(caller, _ -> RateLimiter.create(MAX_REFUSAL_LINES_PER_SECOND))
         .tryAcquire()) {
       String path = Ascii.truncate(target.path(), MAX_REFUSED_PATH_CHARS, "...");
-      LOGGER.info(
-          "Refused {} status={}",
-          describeRequest(request.method().name(), path, caller, channel),
-          status);
+      LOGGER.info("Refused {} status={}", describeRequest(method, path, caller, channel), status);
     }
   }
 

@@ -132,6 +132,7 @@ final class Exchange {
 
   private CompletableFuture<RestResponse> invokeHandler(boolean isOffloaded) {
     try {
+      RequestHead currentHead = head.checkKeyAgain(server.config().access());
       byte[] bytes = body.finish(head.isGzip());
       if (isReadOnly()) {
         memoryAccount.reserve(Json.estimateParsedBytes(bytes));
@@ -148,7 +149,7 @@ final class Exchange {
           .handler()
           .handle(
               new RestRequest(
-                  head,
+                  currentHead,
                   bytes,
                   cancellation,
                   memoryAccount,

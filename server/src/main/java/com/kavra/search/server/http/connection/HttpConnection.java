@@ -5,13 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.memory.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import com.kavra.search.server.http.RequestHead;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.admission.BatchingEventLoopGroup;
 import com.kavra.search.server.http.response.ResponseRenderer;
+import com.kavra.search.transport.UnauthenticatedConnections;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -35,8 +36,6 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +44,11 @@ import org.slf4j.LoggerFactory;
  * One client connection. Confined to its event loop.
  *
  * <p>Responses leave in request order. Pipelined requests that change nothing run concurrently; any
- * other request runs alone, as RFC 9112 requires. While the client does not read its responses, or
- * has {@link #MAX_PIPELINED_COUNT} unanswered, the socket is not read.
+ * other request runs alone, as RFC 9112 requires. {@link #getDemand} decides when the next request
+ * is decoded.
+ *
+ * <p>Until a request has shown a valid key, {@link UnauthenticatedConnections} counts the memory of
+ * the connection. After that, the request budget counts every head, body and response.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The user event that closes a connection unless it has a request in progress. */
@@ -58,6 +60,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_PIPELINED_COUNT = 128;
 
+  /** Bounds the work of a connection without a key, and the responses in its socket. */
+  private static final int MAX_UNAUTHENTICATED_REQUEST_COUNT = 100;
+
+  /** A URI is kept as sent and decoded, in strings of up to two bytes for each character. */
+  private static final int MEMORY_PER_URI_BYTE = 4;
+
+  /** The fixed reservation of a request covers a URI of this length. */
+  private static final int MAX_UNCOUNTED_URI_BYTES = 256;
+
+  /** Only an exhausted budget needs the memory of a request up to this size. */
+  private static final int MAX_SMALL_REQUEST_BYTES = 64 << 10;
+
   /** A position in the order of responses. It has an exchange until it has a response. */
   private final class PendingRequest {
     final MemoryAccount memoryAccount = server.budget().openAccount();
@@ -67,8 +81,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean expectsContinue;
     boolean isStarted;
 
-    /** Kept for the audit log while the request may be administrative. */
-    @Nullable HttpRequest message;
+    /** Whether the request has started, and may change something. */
+    boolean hasEffect;
 
     @Nullable RequestHead head;
     @Nullable Exchange exchange;
@@ -79,6 +93,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final RequestDecoder decoder;
   private final MemoryAccount decoderAccount;
+  private final UnauthenticatedConnections.Registration registration;
+  private final ResponseSender sender;
   private final ArrayDeque<PendingRequest> unanswered = new ArrayDeque<>(2);
 
   /** The complete writes that were unanswered at the disconnect. The first one is running. */
@@ -89,12 +105,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private @Nullable TransferTimer receiveTimer;
   private long receivedBytes;
-
-  /** The write of the latest response. */
-  private @Nullable ChannelFuture lastWrite;
-
-  private boolean isSendTimerRunning;
-  private long writtenBytes;
+  private long lastBudgetRefusalCount;
+  private int unauthenticatedRequestCount;
+  private boolean isResumeScheduled;
 
   /** Whether a request has passed the access checks. Until then, the receive timer runs. */
   private boolean isAdmitted;
@@ -109,7 +122,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A client that pipelines may have sent a request that a closing response would lose. */
   private boolean hasPipelined;
 
-  HttpConnection(ServerContext server, Channel channel, RequestDecoder decoder) {
+  HttpConnection(
+      ServerContext server,
+      Channel channel,
+      RequestDecoder decoder,
+      UnauthenticatedConnections.Registration registration) {
+    this.registration = registration;
+    this.sender =
+        new ResponseSender(
+            server, channel, () -> unanswered.stream().anyMatch(request -> request.hasEffect));
     this.decoder = decoder;
     this.decoderAccount = server.budget().openAccount();
     this.server = server;
@@ -151,7 +172,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    reserveIncompleteHead();
+    reserveDecoderMemory();
     advance();
   }
 
@@ -210,13 +231,36 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
+  /**
+   * A pipelined request waits in the socket unless the client has a key and reads its responses,
+   * and half of the budget is free. The writes that precede a disconnect still run.
+   */
+  RequestDecoder.Demand getDemand() {
+    if (receiving != null) {
+      return RequestDecoder.Demand.DECODE;
+    }
+    if (isClosing || (!isAdmitted && !channel.isActive())) {
+      return RequestDecoder.Demand.DISCARD;
+    }
+    int pendingCount = unanswered.size() + sender.getUnsentCount();
+    boolean hasRoom =
+        pendingCount == 0
+            || !channel.isActive()
+            || (isAdmitted
+                && pendingCount < MAX_PIPELINED_COUNT
+                && channel.isWritable()
+                && server.budget().getUsedBytes() < server.budget().getLimitBytes() / 2);
+    return hasRoom ? RequestDecoder.Demand.DECODE : RequestDecoder.Demand.PAUSE;
+  }
+
   /** Returns whether the next input starts a request, and a response to it could leave at once. */
   boolean isIdle() {
     return unanswered.isEmpty()
         && receiving == null
         && decoder.isBetweenMessages()
         && !isClosing
-        && channel.isWritable()
+        && isAdmitted
+        && !hasUnsentBytes()
         && !server.isDraining().get();
   }
 
@@ -236,6 +280,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         : null;
   }
 
+  private boolean hasUnsentBytes() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return unsent == null || !unsent.isEmpty();
+  }
+
   private void checkAge() {
     if (!hasRecentRequest) {
       closeIfIdle();
@@ -245,13 +294,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void closeIfIdle() {
-    if (unanswered.isEmpty() && receiving == null) {
+    if (unanswered.isEmpty() && receiving == null && !decoder.isPaused()) {
+      isClosing = true;
       channel.writeAndFlush(channel.alloc().buffer(0)).addListener(ChannelFutureListener.CLOSE);
     }
   }
 
-  private void reserveIncompleteHead() {
-    long pendingBytes = decoder.estimatePendingBytes();
+  private void reserveDecoderMemory() {
+    long pendingBytes = decoder.estimateRetainedBytes();
+    if (!isAdmitted) {
+      registration.setDecodedBytes(pendingBytes);
+      return;
+    }
     decoderAccount.releaseAbove(pendingBytes);
     try {
       decoderAccount.reserve(pendingBytes - decoderAccount.getReservedBytes());
@@ -265,12 +319,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     PendingRequest request = new PendingRequest();
-    request.message = head;
     request.isHeadMethod = head.method().equals(HttpMethod.HEAD);
     request.keepAlive = HttpUtil.isKeepAlive(head);
     request.isHttp10 = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
     request.expectsContinue = HttpUtil.is100ContinueExpected(head);
-    isClosing = !request.keepAlive;
     hasRecentRequest = true;
     hasPipelined |= !unanswered.isEmpty();
     receiving = request;
@@ -278,12 +330,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       RequestHead checkedHead = RequestHead.check(head, server.router(), server.config());
       request.head = checkedHead;
-      request.message = checkedHead.isAdministrative() ? head : null;
-      isAdmitted |= checkedHead.caller().role() != Role.PUBLIC;
+      if (checkedHead.caller().role() != Role.PUBLIC) {
+        isAdmitted = true;
+        registration.markAuthenticated();
+      }
       server
           .admission()
           .checkRequest(checkedHead, BatchingEventLoopGroup.getLoad(channel.eventLoop()));
 
+      request.memoryAccount.reserve(estimateHeadBytes(checkedHead));
       request.exchange =
           new Exchange(
               server,
@@ -293,6 +348,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               response -> completeRequest(request, response));
 
     } catch (KavraException e) {
+      if (request.head == null) {
+        AuditLog.logRefusal(head, server, channel, e.getType().getHttpStatus());
+      }
       // A client that waits for 100 Continue may or may not send the body after an error.
       if (request.expectsContinue) {
         abortReceiving(e);
@@ -300,6 +358,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         refuse(request, e);
       }
     }
+    request.keepAlive &=
+        isAdmitted || ++unauthenticatedRequestCount < MAX_UNAUTHENTICATED_REQUEST_COUNT;
+    isClosing |= !request.keepAlive;
+  }
+
+  private static long estimateHeadBytes(RequestHead head) {
+    int uriBytes = head.target().length();
+    return uriBytes > MAX_UNCOUNTED_URI_BYTES ? (long) MEMORY_PER_URI_BYTE * uriBytes : 0;
   }
 
   private void receiveContent(HttpContent content) {
@@ -326,13 +392,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void refuse(PendingRequest request, KavraException error) {
     request.exchange = null;
-    request.memoryAccount.close();
-    if (request.response == null) {
-      if (request.message != null) {
-        AuditLog.logRefusal(request.message, server, channel, error.getType().getHttpStatus());
-      }
-      request.response = ResponseRenderer.renderError(RestResponse.ofError(error), channel.alloc());
+    if (request.response != null) {
+      return;
     }
+    RequestHead head = request.head;
+    if (head != null) {
+      AuditLog.logRefusal(head, channel, error.getType().getHttpStatus());
+    }
+    request.response = ResponseRenderer.renderError(RestResponse.ofError(error), channel.alloc());
+    request.memoryAccount.releaseAbove(0);
+    if (isAdmitted) {
+      request.memoryAccount.reserveUnconditionally(
+          request.response.content().capacity() + (head == null ? 0 : estimateHeadBytes(head)));
+    }
+    // After a disconnect, the first refusal ends the decoding, which nothing else would bound.
+    isClosing |= !channel.isActive();
   }
 
   /** Answers with {@code error} after the earlier responses, and then closes. */
@@ -349,6 +423,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     isClosing = true;
     request.keepAlive = false;
     refuse(request, error);
+    scheduleResume();
   }
 
   /** Sends what is ready and starts what may start. Every change of state ends here. */
@@ -360,16 +435,43 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (channel.isWritable()) {
       startRequests();
     }
-    channel.config().setAutoRead(channel.isWritable() && unanswered.size() < MAX_PIPELINED_COUNT);
+    resumeIfPossible();
     updateReceiveTimer();
+  }
+
+  private void resumeIfPossible() {
+    if (decoder.isPaused() && getDemand() != RequestDecoder.Demand.PAUSE) {
+      scheduleResume();
+    }
+  }
+
+  /** In a new task, because the decoder may be on the stack. */
+  private void scheduleResume() {
+    if (isResumeScheduled) {
+      return;
+    }
+    isResumeScheduled = true;
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              isResumeScheduled = false;
+              ChannelHandlerContext context = channel.pipeline().context(decoder);
+              try {
+                if (context != null && channel.isActive()) {
+                  decoder.resumeDecoding(context);
+                }
+              } catch (Exception e) {
+                channel.pipeline().fireExceptionCaught(e);
+              }
+            });
   }
 
   private void startRequests() {
     boolean isAnyRunning = false;
-    int position = 0;
     for (PendingRequest request : unanswered) {
       Exchange exchange = request.exchange;
-      if (request == receiving || ++position > MAX_PIPELINED_COUNT) {
+      if (request == receiving) {
         return;
       }
       if (exchange == null) {
@@ -380,6 +482,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
       if (!request.isStarted) {
         request.isStarted = true;
+        request.hasEffect = !exchange.isReadOnly();
         exchange.start();
       }
       if (!exchange.isReadOnly()) {
@@ -404,7 +507,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         exchange.cancel();
         refuse(
             request,
-            request.isStarted && !exchange.isReadOnly()
+            request.hasEffect
                 ? ErrorType.WRITE_OUTCOME_UNKNOWN.createException(
                     "the node stopped before the request finished; it may have been applied in part")
                 : ErrorType.UNAVAILABLE.createException("the node is stopping"));
@@ -425,7 +528,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       startDisconnectedWrite();
       return;
     }
-    request.memoryAccount.releaseAbove(response.content().readableBytes());
+    request.head = null;
+    request.memoryAccount.releaseAbove(Math.max(1, response.content().readableBytes()));
     request.response = response;
     advance();
   }
@@ -447,15 +551,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       needsFlush = true;
     }
     if (needsFlush) {
-      channel.flush();
-      updateSendTimer();
+      sender.flushResponses();
     }
   }
 
   private void writeResponse(PendingRequest request, FullHttpResponse response) {
     boolean shouldClose = server.isDraining().get() || (isOld && !hasPipelined);
     boolean isLast =
-        !request.keepAlive || (shouldClose && unanswered.isEmpty() && receiving == null);
+        !request.keepAlive
+            || (shouldClose && unanswered.isEmpty() && receiving == null && !decoder.isPaused());
     if (isLast) {
       isClosing = true;
       response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
@@ -465,54 +569,63 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (request.isHeadMethod) {
       response.content().skipBytes(response.content().readableBytes());
     }
-    server.responseCounts().recordResponse(response.status().code());
-    writtenBytes += response.content().readableBytes();
-    lastWrite =
-        channel
-            .write(response)
-            .addListener(
-                write -> {
-                  request.memoryAccount.close();
-                  if (isLast || !write.isSuccess()) {
-                    channel.close();
-                  }
-                });
-  }
-
-  /** Responses that fit in the socket's buffer, as nearly all do, never start a timer. */
-  private void updateSendTimer() {
-    ChannelFuture write = lastWrite;
-    if (isSendTimerRunning || write == null || write.isDone()) {
-      return;
-    }
-    isSendTimerRunning = true;
-    TransferTimer timer = startTransferTimer(this::getSentBytes, () -> true, channel::close);
-    write.addListener(
-        _ -> {
-          timer.cancel();
-          isSendTimerRunning = false;
-          updateSendTimer();
-        });
-  }
-
-  private long getSentBytes() {
-    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-    return unsent == null
-        ? writtenBytes
-        : writtenBytes - unsent.totalPendingWriteBytes() + unsent.currentProgress();
+    sender
+        .writeResponse(response, request.hasEffect)
+        .addListener(
+            transfer -> {
+              request.memoryAccount.close();
+              if (isLast || !transfer.isSuccess()) {
+                channel.close();
+              } else {
+                resumeIfPossible();
+              }
+            });
   }
 
   /** A request that arrives in one read, as nearly all do, never starts a timer. */
   private void updateReceiveTimer() {
-    if (receiving == null && isAdmitted && decoderAccount.getReservedBytes() == 0) {
+    if (receiving == null && isAdmitted && !decoder.hasIncompleteInput()) {
       cancelReceiveTimer();
     } else if (receiveTimer == null) {
+      lastBudgetRefusalCount = server.budget().getRefusalCount();
       receiveTimer =
-          startTransferTimer(
+          new TransferTimer(
+              channel.eventLoop(),
+              server.config().limits().transferTimeout(),
               () -> receivedBytes,
-              () -> receiving != null || decoderAccount.getReservedBytes() > 0,
+              this::refuseSlowRequestIfMemoryIsNeeded,
               this::expireReceiving);
     }
+  }
+
+  /** A slow request has the whole timeout, unless another one was refused for lack of memory. */
+  private void refuseSlowRequestIfMemoryIsNeeded() {
+    MemoryBudget budget = server.budget();
+    long previousRefusalCount = lastBudgetRefusalCount;
+    lastBudgetRefusalCount = budget.getRefusalCount();
+    PendingRequest request = receiving;
+    boolean hasBody = request != null && request.exchange != null && !decoder.hasIncompleteInput();
+    long heldBytes =
+        request != null && hasBody
+            ? request.memoryAccount.getReservedBytes()
+            : decoder.hasIncompleteInput() ? decoderAccount.getReservedBytes() : 0;
+    boolean isNeeded =
+        heldBytes > MAX_SMALL_REQUEST_BYTES
+            ? budget.isContended()
+            : heldBytes > 0 && budget.getUsedBytes() > budget.getLimitBytes() / 8 * 7;
+    if (!isNeeded || lastBudgetRefusalCount == previousRefusalCount) {
+      return;
+    }
+    KavraException error =
+        ErrorType.BUSY.createException(
+            "the request arrived at less than %d bytes a second while the node was short of memory; send it again",
+            TransferTimer.MIN_CONTENDED_BYTES_PER_SECOND);
+    if (request != null && hasBody) {
+      refuse(request, error);
+    } else {
+      abortReceiving(error);
+    }
+    advance();
   }
 
   private void expireReceiving() {
@@ -522,9 +635,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     abortReceiving(
         ErrorType.REQUEST_TIMEOUT.createException(
-            "the request did not arrive completely within %d ms, or arrived at less than %d bytes a second while the node was short of memory",
-            server.config().limits().transferTimeout().toMillis(),
-            TransferTimer.MIN_CONTENDED_BYTES_PER_SECOND));
+            "the request did not arrive completely within %d ms",
+            server.config().limits().transferTimeout().toMillis()));
     advance();
   }
 
@@ -533,15 +645,5 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       receiveTimer.cancel();
       receiveTimer = null;
     }
-  }
-
-  private TransferTimer startTransferTimer(
-      LongSupplier transferredBytes, BooleanSupplier holdsMemory, Runnable expiryAction) {
-    return new TransferTimer(
-        channel.eventLoop(),
-        server.config().limits().transferTimeout(),
-        transferredBytes,
-        () -> holdsMemory.getAsBoolean() && server.budget().isContended(),
-        expiryAction);
   }
 }

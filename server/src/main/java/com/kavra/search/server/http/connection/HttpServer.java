@@ -8,6 +8,7 @@ import com.kavra.search.server.http.Router;
 import com.kavra.search.server.http.admission.BatchingEventLoopGroup;
 import com.kavra.search.server.http.admission.RequestAdmission;
 import com.kavra.search.server.http.admission.WriteExecutors;
+import com.kavra.search.transport.UnauthenticatedConnections;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -55,6 +56,8 @@ public final class HttpServer implements AutoCloseable {
           new DefaultThreadFactory("http-monitoring", /* daemon= */ true));
   private final ExecutorService adminExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-admin", /* daemon= */ true));
+  private final UnauthenticatedConnections unauthenticatedConnections =
+      new UnauthenticatedConnections(Runtime.getRuntime().maxMemory() / 16);
   private final ServerContext context;
   private final ChannelGroup connections;
   private final Channel listener;
@@ -168,8 +171,14 @@ public final class HttpServer implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.getContext().newHandler(channel.alloc()));
     }
+    UnauthenticatedConnections.Registration registration =
+        unauthenticatedConnections.registerChannel(channel);
+    if (tls == null && context.config().access().apiKeys() == null) {
+      registration.markAuthenticated();
+    }
     RequestDecoder decoder = new RequestDecoder();
-    HttpConnection connection = new HttpConnection(context, channel, decoder);
+    HttpConnection connection = new HttpConnection(context, channel, decoder, registration);
+    decoder.setDemandSupplier(connection::getDemand);
     channel
         .pipeline()
         .addLast(

@@ -4,12 +4,11 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Ends the transfer of a request or a response that takes too long. A slow client may take the
- * whole timeout, unless it holds memory that other requests need. Confined to its event loop.
+ * Reports the transfer of a request or a response that is slow, or takes too long. Confined to its
+ * event loop.
  */
 final class TransferTimer {
   static final long MIN_CONTENDED_BYTES_PER_SECOND = 256 << 10;
@@ -17,21 +16,27 @@ final class TransferTimer {
 
   private final long deadlineNanos;
   private final LongSupplier transferredBytes;
-  private final BooleanSupplier holdsContendedMemory;
+  private final Runnable slowTransferAction;
   private final Runnable expiryAction;
   private final Future<?> checks;
   private long lastTransferredBytes;
 
-  /** Starts the timer. {@code expiryAction} runs at most once. */
+  /**
+   * Starts the timer.
+   *
+   * @param slowTransferAction runs after each second with less than {@link
+   *     #MIN_CONTENDED_BYTES_PER_SECOND}, and may free memory that other requests need
+   * @param expiryAction runs at most once
+   */
   TransferTimer(
       EventLoop eventLoop,
       Duration timeout,
       LongSupplier transferredBytes,
-      BooleanSupplier holdsContendedMemory,
+      Runnable slowTransferAction,
       Runnable expiryAction) {
     this.deadlineNanos = System.nanoTime() + timeout.toNanos();
     this.transferredBytes = transferredBytes;
-    this.holdsContendedMemory = holdsContendedMemory;
+    this.slowTransferAction = slowTransferAction;
     this.expiryAction = expiryAction;
     lastTransferredBytes = transferredBytes.getAsLong();
     long periodNanos = Math.min(PERIOD_NANOS, timeout.toNanos());
@@ -47,11 +52,11 @@ final class TransferTimer {
   private void checkProgress() {
     long progressBytes = transferredBytes.getAsLong() - lastTransferredBytes;
     lastTransferredBytes += progressBytes;
-    if (System.nanoTime() - deadlineNanos >= 0
-        || (progressBytes < MIN_CONTENDED_BYTES_PER_SECOND
-            && holdsContendedMemory.getAsBoolean())) {
+    if (System.nanoTime() - deadlineNanos >= 0) {
       cancel();
       expiryAction.run();
+    } else if (progressBytes < MIN_CONTENDED_BYTES_PER_SECOND) {
+      slowTransferAction.run();
     }
   }
 }

@@ -149,6 +149,48 @@ class HttpSecurityTest {
   }
 
   @Test
+  void connectionWithoutAValidKeyGetsABoundedNumberOfResponses() throws IOException {
+    startServer(HttpServerConfig.of(ADDRESS, WITH_KEYS));
+
+    try (RawConnection connection = new RawConnection(server)) {
+      for (int i = 1; i < 100; i++) {
+        assertThat(connection.send(formatHead("GET /search")).readResponse().headers())
+            .doesNotContainKey("connection");
+      }
+      assertThat(connection.send(formatHead("GET /search")).readResponse().headers())
+          .containsEntry("connection", "close");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other-key, write, 401", "held-key, search, 403", "held-key, admin, 200"})
+  void keyIsCheckedAgainWhenItsRequestStarts(
+      String newKey, String newRole, int status, @TempDir Path directory) throws IOException {
+    ApiKeys keys =
+        new ApiKeys(Map.of(ApiKeys.computeDigest("held-key"), new Caller("a", Role.WRITE)));
+    startServer(HttpServerConfig.of(ADDRESS, new AccessPolicy(keys, Set.of())));
+
+    try (RawConnection connection = new RawConnection(server)) {
+      connection.send(
+          formatHead(
+              "POST /write",
+              "Authorization: ApiKey held-key",
+              "Content-Type: application/json",
+              "Content-Length: 2",
+              "Expect: 100-continue"));
+      assertThat(connection.readHead().status()).isEqualTo(100);
+      keys.reloadKeys(
+          Files.writeString(
+              directory.resolve("api-keys.json"),
+              "[{\"name\":\"a\",\"role\":\"%s\",\"sha256\":\"%s\"}]"
+                  .formatted(newRole, ApiKeys.computeDigest(newKey))));
+
+      assertThat(connection.send("{}").readResponse().status()).isEqualTo(status);
+      assertThat(handledCount).hasValue(status == 200 ? 1 : 0);
+    }
+  }
+
+  @Test
   void connectionWithoutAValidKeyIsClosedAfterTheTimeout() throws IOException {
     HttpLimits limits = new HttpLimits(1000, 10, Duration.ofMillis(100), Duration.ofHours(1));
     startServer(new HttpServerConfig(ADDRESS, WITH_KEYS, null, limits));

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Range;
 import com.google.common.primitives.Bytes;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
@@ -30,6 +31,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPOutputStream;
@@ -375,11 +379,94 @@ class HttpServerTest {
 
   @Test
   void incompleteHeadIsChargedToTheBudget() throws IOException {
-    Response response =
-        connection.send("GET /name/a HTTP/1.1\r\n" + "a:b\r\n".repeat(3000)).readResponse();
+    connection.send("GET /name/a HTTP/1.1\r\n" + "a:b\r\n".repeat(3000));
+    await().until(budget::isContended);
+    try (MemoryAccount account = budget.openAccount();
+        RawConnection other = new RawConnection(server)) {
+      account.reserveUnconditionally(MAX_BODY_BYTES / 2);
+      other.send(formatJsonRequest("POST /echo", createJsonString(MAX_BODY_BYTES)));
+      assertThat(other.readResponse().status()).isEqualTo(429);
+    }
 
-    assertThat(response.status()).isEqualTo(408);
+    Response response = connection.readResponse();
+
+    assertThat(response.status()).isEqualTo(429);
     assertThat(connection.isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void slowUploadKeepsItsMemoryUntilAnotherRequestIsRefused() throws IOException {
+    String request = formatJsonRequest("POST /echo", createJsonString(MAX_BODY_BYTES));
+    String smallRequest = formatJsonRequest("POST /echo", "[1]");
+    try (RawConnection small = new RawConnection(server);
+        RawConnection other = new RawConnection(server)) {
+      small.send(smallRequest.substring(0, smallRequest.length() - 1));
+      connection.send(request.substring(0, request.length() - 1));
+      await()
+          .during(Duration.ofMillis(2500))
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> budget.getUsedBytes() > MAX_BODY_BYTES);
+
+      assertThat(other.send(request).readResponse().status()).isEqualTo(429);
+
+      assertThat(connection.readResponse().status()).isEqualTo(429);
+      assertThat(connection.send("\"" + smallRequest).readResponse().body()).isEqualTo("[1]");
+      assertThat(small.send("]").readResponse().body()).isEqualTo("[1]");
+    }
+  }
+
+  @Test
+  void responseOfAWriteOutlastsContention() throws IOException {
+    stopServer();
+    budget = new MemoryBudget(80 << 20);
+    startServer();
+
+    connection.send(formatHead("POST /zeros/12000000"));
+    await()
+        .during(Duration.ofMillis(2500))
+        .atMost(Duration.ofSeconds(30))
+        .until(budget::isContended);
+
+    assertThat(connection.readResponse().body()).hasSize(24_000_001);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET /name/, 200", "GET /unknown/, 400"})
+  void waitingHeadsAreChargedAndStopTheReadingOfMore(String prefix, int status) throws Exception {
+    int requestCount = 100;
+    String requests =
+        formatJsonRequest("POST /write", "{}")
+            + formatHead(prefix + "x".repeat(15_000)).repeat(requestCount);
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> sending = executor.submit(() -> connection.send(requests));
+      CompletableFuture<RestResponse> write = takeStarted();
+      try {
+        await()
+            .during(Duration.ofMillis(200))
+            .until(
+                budget::getUsedBytes,
+                Range.closed(budget.getLimitBytes() / 2, budget.getLimitBytes() / 4 * 3));
+      } finally {
+        write.complete(createText("written"));
+        assertThat(connection.readResponse().status()).isEqualTo(200);
+        for (int i = 0; i < requestCount; i++) {
+          assertThat(connection.readResponse().status()).isEqualTo(status);
+        }
+      }
+      sending.get();
+    }
+  }
+
+  @Test
+  void disconnectCancelsNoWriteBeyondThePipelineLimit() throws Exception {
+    connection.send(formatJsonRequest("POST /write", "{}").repeat(200));
+    CompletableFuture<RestResponse> first = takeStarted();
+    connection.close();
+    await().until(first::isCancelled);
+
+    for (int i = 1; i < 200; i++) {
+      assertThat(takeStarted().complete(createText("written"))).isTrue();
+    }
   }
 
   @Test
