@@ -1,6 +1,6 @@
 # How the importer reads files
 
-As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+As of release 0.5.0. [The manual](../../docs/README.md) has the summary.
 
 ## JSON
 
@@ -10,6 +10,7 @@ text. A syntax error stops the import at its line; the rows before it are stored
 - In a new field that holds both `5` and `5.99`, `5` is sent as `5.0`, so that dynamic mapping does not
   choose an integer type. In JSON and CSV, a note names a field that is already mapped as an integer
   and receives fractions.
+- A new field with a fraction and an integer that a `double` would round is text.
 - A file such as `{"products": [...]}` is one row, and gets a note. Extract the array first, for
   example with `jq .products`.
 - The body of a `_bulk` request is refused. Post it with `curl --data-binary`.
@@ -25,7 +26,7 @@ That table is then stored, so compare the printed row count with the expected on
   the comma, semicolon, tab or vertical bar that divides the header.
 - A title above the header is skipped with a note if it is padded with delimiters, if it is one line and a blank line follows it, or if
   the header has the `--id-field`. Blank rows and repeats of the header are skipped. A row of totals is imported like any other.
-- A header with a number gets a note, since it may be a row, unless `--header-line` or `--id-field` confirms it. A header with a NUL
+- A header with a number may be a row, so it needs `--header-line` or `--id-field`. Years from 1900 to 2099 only get a note. A header with a NUL
   character needs `--encoding`.
 - A file holds one table. The import stops at the header in another order, and at a line without numbers that follows a blank line,
   starts with the first column's name and has mostly column names.

@@ -41,6 +41,12 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--id-field", paramLabel = "FIELD", description = "Default: generated ids.")
   private @Nullable String idField;
 
+  @Option(
+      names = "--version-field",
+      paramLabel = "FIELD",
+      description = "The external version. A row replaces only a lower one.")
+  private @Nullable String versionField;
+
   @Option(names = "--format", description = "json or csv. Default: by extension.")
   private ImportOptions.@Nullable Format format;
 
@@ -78,6 +84,9 @@ final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (versionField != null && idField == null) {
+      throw new CommandException("--version-field needs --id-field");
+    }
     long totalBytes = 0;
     for (Path file : files) {
       if (!Files.isRegularFile(file)) {
@@ -87,7 +96,7 @@ final class ImportCommand implements Callable<Integer> {
     }
     var csv =
         new ImportOptions.Csv(delimiter, hasQuoting, headerLine, decimalSeparator, allowsShortRows);
-    var options = new ImportOptions(index, idField, format, encoding, csv);
+    var options = new ImportOptions(index, idField, versionField, format, encoding, csv);
     var importer = new Importer(connection.createClient(), options, this::printNote);
     try (ProgressBar progressBar =
         ProgressBars.createBuilder("Importing")
@@ -115,6 +124,10 @@ final class ImportCommand implements Callable<Integer> {
         importer.getStoredCount(), index, importer.getRejectedCount());
     if (importer.getUnknownCount() > 0) {
       output.printf("%d rows may or may not be stored%n", importer.getUnknownCount());
+    }
+    if (importer.getOutdatedCount() > 0) {
+      output.printf(
+          "Skipped %d rows whose id has the same or a higher version%n", importer.getOutdatedCount());
     }
     if (importer.getReplacedCount() > 0) {
       output.printf(

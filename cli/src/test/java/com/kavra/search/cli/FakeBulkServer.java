@@ -25,6 +25,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class FakeBulkServer implements AutoCloseable {
   static final int MAX_LINE_LENGTH = 100_000;
 
+  /** The status of a bulk request whose connection is closed. */
+  static final int NO_RESPONSE = 0;
+
   private final HttpServer server;
   private final List<String> mappingUpdates = new CopyOnWriteArrayList<>();
   private final Queue<Integer> mappingStatuses = new ConcurrentLinkedQueue<>();
@@ -33,6 +36,7 @@ final class FakeBulkServer implements AutoCloseable {
   private final Queue<Integer> requestStatuses = new ArrayDeque<>();
   private final Map<String, Queue<Integer>> itemStatuses = new HashMap<>();
 
+  private final Map<String, Long> versions = new HashMap<>();
   private volatile boolean refusesMappingUpdates;
 
   FakeBulkServer() {
@@ -85,6 +89,26 @@ final class FakeBulkServer implements AutoCloseable {
     return bodies;
   }
 
+  /** Answers every request for {@code path} and below with 200 and {@code json}. */
+  void serveJson(String path, String json) {
+    server.createContext(path, exchange -> respond(exchange, 200, json.replace('\'', '"')));
+  }
+
+  /** Gives the index {@code json} as its mapping once a write creates it. */
+  void setTemplate(String json) {
+    serveJson("/_template", "{'all':{'index_patterns':['list*']}}");
+    server.createContext(
+        "/listings/_update",
+        exchange -> {
+          setMapping(json);
+          respond(exchange, 404, "{}");
+        });
+  }
+
+  synchronized void setVersion(String id, long version) {
+    versions.put(id, version);
+  }
+
   void refuseMappingUpdates() {
     refusesMappingUpdates = true;
   }
@@ -127,6 +151,11 @@ final class FakeBulkServer implements AutoCloseable {
       respond(exchange, 413, "{\"error\":{\"reason\":\"too large\"}}");
       return;
     }
+    if (Objects.equals(requestStatuses.peek(), NO_RESPONSE)) {
+      requestStatuses.remove();
+      exchange.close();
+      return;
+    }
     if (!requestStatuses.isEmpty()) {
       respond(exchange, requestStatuses.remove(), "{}");
       return;
@@ -137,6 +166,11 @@ final class FakeBulkServer implements AutoCloseable {
       String id = Json.MAPPER.readTree(lines.get(i)).at("/index/_id").asString(lines.get(i + 1));
       int status =
           Objects.requireNonNullElse(itemStatuses.getOrDefault(id, new ArrayDeque<>()).poll(), 201);
+      JsonNode metadata = Json.MAPPER.readTree(lines.get(i)).get("index");
+      if (metadata.path("version_type").asString("").equals("external")
+          && metadata.get("version").asLong() <= versions.getOrDefault(id, -1L)) {
+        status = 409;
+      }
       ObjectNode item = items.addObject().putObject("index").put("status", status);
       if (status == 201) {
         item.put("status", documents.put(id, lines.get(i + 1)) == null ? 201 : 200);

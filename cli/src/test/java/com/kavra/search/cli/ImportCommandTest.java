@@ -264,4 +264,27 @@ final class ImportCommandTest extends ImportTestCase {
     assertThat(runImport(writeFile("rows.jsonl", "{\"id\":\"1\"}\n" + JSON_LINES))).isZero();
     assertThat(server.getDocuments()).isEqualTo(EXPECTED);
   }
+
+  @Test
+  void versionFieldKeepsNewerDocuments() throws IOException {
+    server.setVersion("repriced", 9);
+    server.setVersion("older", 4);
+    Path file = writeFile("a.csv", "_id,_version,price\nrepriced,5,100\nolder,5,50\nnew,5,1\n");
+
+    assertThat(
+            runCommand(List.of("--id-field=_id", "--version-field=_version", file.toString())))
+        .isZero();
+    assertThat(server.getDocuments())
+        .isEqualTo(Map.of("older", "{\"price\":50}", "new", "{\"price\":1}"));
+    assertThat(messages.toString()).contains("Stored 2 rows", "Skipped 1 rows");
+  }
+
+  @Test
+  void rowWithoutAValidVersionIsRejected() throws IOException {
+    Path file = writeFile("a.jsonl", "{\"id\":1}\n{\"id\":2,\"v\":1.5}\n{\"id\":3,\"v\":-1}");
+
+    assertThat(runImport(file, "--version-field=v")).isOne();
+    assertThat(server.getDocuments()).isEmpty();
+    assertThat(messages.toString()).contains("rejected 3", "--version-field [v] must be");
+  }
 }

@@ -256,4 +256,14 @@ final class ImportDamagedFileTest extends ImportTestCase {
         buffer.toString(ISO_8859_1).replace(original, replacement),
         ISO_8859_1);
   }
+
+  @Test
+  void firstLineWithANumberOtherThanAYearNeedsTheHeaderLine() throws IOException {
+    String file = writeFile("a.csv", "A1,Sofa,19.99\nA2,Desk,650\n").toString();
+
+    assertThat(runCommand(List.of(file))).isOne();
+    assertThat(server.getDocuments()).isEmpty();
+    assertThat(messages.toString()).contains("[19.99]", "--header-line 1");
+    assertThat(runCommand(List.of("--header-line=1", file))).isZero();
+  }
 }

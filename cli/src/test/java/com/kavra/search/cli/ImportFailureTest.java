@@ -66,4 +66,21 @@ final class ImportFailureTest extends ImportTestCase {
     assertThat(messages.toString())
         .contains("Stored 20 rows in listings, rejected 1", "line 1: too large");
   }
+
+  @Test
+  void resendsARowWithAnIdAfterALostConnection() throws IOException {
+    server.queueRequestStatuses(FakeBulkServer.NO_RESPONSE);
+
+    assertThat(runImport(writeFile("a.jsonl", "{\"id\":1}"))).isZero();
+    assertThat(server.getDocuments()).containsOnlyKeys("1");
+  }
+
+  @Test
+  void doesNotResendARowWithoutAnIdAfterALostConnection() throws IOException {
+    server.queueRequestStatuses(FakeBulkServer.NO_RESPONSE);
+
+    assertThat(runCommand(List.of(writeFile("a.jsonl", "{\"n\":1}").toString()))).isOne();
+    assertThat(server.getBulkBodies()).hasSize(1);
+    assertThat(messages.toString()).contains("1 rows may or may not be stored");
+  }
 }

@@ -268,4 +268,53 @@ final class ImportMappingTest extends ImportTestCase {
     assertThat(creations)
         .containsExactly("{\"settings\":{\"index.mapping.total_fields.limit\":2203}}");
   }
+
+  @Test
+  void templateOfAMissingIndexDecidesTheTypes() throws IOException {
+    server.setTemplate("{\"properties\":{\"size\":{\"type\":\"keyword\"}}}");
+
+    assertThat(runImport(writeFile("a.csv", "id,size\na,9\nb,9.5\n"))).isZero();
+    assertThat(server.getDocuments().get("a")).contains("\"size\":\"9\"");
+  }
+
+  @Test
+  void writeIndexOfAnAliasDecidesTheTypes() throws IOException {
+    String current = "'new':{'mappings':{'properties':{'size':{'type':'keyword'}}}}";
+    server.serveJson("/listings/_mapping", "{'old':{'mappings':{}}," + current + "}");
+    server.serveJson(
+        "/_alias/listings",
+        "{'old':{'aliases':{'listings':{}}},'new':{'aliases':{'listings':{'is_write_index':true}}}}");
+
+    assertThat(runImport(writeFile("a.csv", "id,size\na,9\nb,9.5\n"))).isZero();
+    assertThat(server.getDocuments().get("a")).contains("\"size\":\"9\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fractionBesideAnIntegerThatADoubleRoundsGivesText(boolean isFractionFirst)
+      throws IOException {
+    server.setMapping("{}");
+    String fraction = "{\"id\":\"a\",\"v\":0.5}\n";
+    String integer = "{\"id\":\"b\",\"v\":9007199254740993}\n";
+    Path file = writeFile("a.jsonl", isFractionFirst ? fraction + integer : integer + fraction);
+
+    assertThat(runImport(file)).isZero();
+    assertThat(server.getMappingUpdates()).singleElement().asString().contains("\"text\"");
+    assertThat(server.getDocuments().get("b")).contains(":9007199254740993}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{} | \"9007199254740993\"",
+        "{\"properties\":{\"v\":{\"type\":\"double\"}}} | 9007199254740993"
+      })
+  void cellThatADoubleRoundsIsNotSentAsAFraction(String mapping, String expectedValue)
+      throws IOException {
+    server.setMapping(mapping);
+
+    assertThat(runImport(writeFile("a.csv", "id,v\na,0.5\nb,9007199254740993\n"))).isZero();
+    assertThat(server.getDocuments().get("b")).contains(":" + expectedValue + "}");
+  }
 }

@@ -32,7 +32,7 @@ final class BulkSender {
   private static final int MAX_BATCH_ROW_COUNT = 1000;
   private static final int MAX_BATCH_BYTES = 2 << 20;
 
-  private record Item(String location, @Nullable String id, byte[] lines) {}
+  private record Item(String location, @Nullable String id, boolean hasVersion, byte[] lines) {}
 
   private final RestClient client;
   private final String path;
@@ -54,11 +54,14 @@ final class BulkSender {
   }
 
   /** Adds a row to the next request, and blocks if that is full while another is in flight. */
-  void addRow(Row row, @Nullable String id) {
+  void addRow(Row row, @Nullable String id, @Nullable Long version) {
     ObjectNode action = Json.MAPPER.createObjectNode();
     ObjectNode metadata = action.putObject("index");
     if (id != null) {
       metadata.put("_id", id);
+    }
+    if (version != null) {
+      metadata.put("version", version).put("version_type", "external");
     }
     byte[] lines = Bytes.concat(encodeLine(action), encodeLine(row.document()));
     if (batch.size() == MAX_BATCH_ROW_COUNT
@@ -67,7 +70,7 @@ final class BulkSender {
       requestInFlight.join();
       flush();
     }
-    batch.add(new Item(row.getLocation(), id, lines));
+    batch.add(new Item(row.getLocation(), id, version != null, lines));
     batchBytes += lines.length;
     if (id != null) {
       batchIds.add(id);
@@ -108,7 +111,7 @@ final class BulkSender {
     JsonNode results;
     try {
       byte[] body = Bytes.concat(items.stream().map(Item::lines).toArray(byte[][]::new));
-      RestResponse response = client.send("POST", path, BodyPublishers.ofByteArray(body));
+      RestResponse response = Retries.tryRequest(() -> client.send("POST", path, BodyPublishers.ofByteArray(body)));
       if (response.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE && items.size() > 1) {
         return Lists.partition(items, Math.ceilDiv(items.size(), 2)).stream()
             .flatMap(half -> sendOnce(half).stream())
@@ -125,9 +128,6 @@ final class BulkSender {
       results = response.requireSuccess().required("items");
     } catch (ErrorResponseException e) {
       countUnconfirmedRows(items, e.toString());
-      throw e;
-    } catch (UncheckedIOException e) {
-      items.forEach(item -> sink.countUnknownRow(item.location(), String.valueOf(e.getMessage())));
       throw e;
     }
     List<Item> retries = new ArrayList<>();
@@ -148,6 +148,10 @@ final class BulkSender {
     if (RestResponse.isRetryable(status)) {
       return true;
     }
+    if (status == HttpURLConnection.HTTP_CONFLICT && item.hasVersion()) {
+      sink.countOutdatedRow();
+      return false;
+    }
     boolean isOutcomeUnknown = status >= HttpURLConnection.HTTP_INTERNAL_ERROR;
     if (isOutcomeUnknown && item.id() != null) {
       unconfirmedItemsById.putIfAbsent(item.id(), item);
@@ -163,7 +167,7 @@ final class BulkSender {
 
   private void countStoredRow(Item item, boolean isReplacement) {
     Item unconfirmed = unconfirmedItemsById.get(item.id());
-    if (unconfirmed == null || unconfirmed.equals(item)) {
+    if (unconfirmed == null || unconfirmed.equals(item) || item.hasVersion()) {
       // A row that was sent twice may have replaced only itself.
       sink.countStoredRow(isReplacement && unconfirmed == null);
     } else {

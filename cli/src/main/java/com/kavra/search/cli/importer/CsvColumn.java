@@ -41,6 +41,7 @@ final class CsvColumn {
       boolean isInRange,
       boolean isBoolean,
       Set<DecimalSeparator> separators,
+      boolean isUnsafeInteger,
       boolean fitsFloat) {}
 
   /** Matches what a reader would take for a number or a date, such as $5, 12% or 31/01/2026. */
@@ -66,6 +67,7 @@ final class CsvColumn {
   private @Nullable String firstGroupingComma;
   private @Nullable String firstContradiction;
   private @Nullable String firstGroupedInteger;
+  private @Nullable String firstUnsafeInteger;
 
   CsvColumn(
       String name,
@@ -129,6 +131,9 @@ final class CsvColumn {
     if (firstGroupedInteger == null && GROUPED_INTEGER.matcher(cell).matches()) {
       firstGroupedInteger = describeCell(cell, inputName, lineNumber);
     }
+    if (firstUnsafeInteger == null && readings.values().stream().allMatch(Scalar::isUnsafeInteger)) {
+      firstUnsafeInteger = describeCell(cell, inputName, lineNumber);
+    }
     if (firstAmbiguity == null && Set.copyOf(readings.values()).size() > 1) {
       firstAmbiguity = describeCell(cell, inputName, lineNumber);
     }
@@ -180,7 +185,10 @@ final class CsvColumn {
           firstGroupedInteger
               + " is read as one number; for a code or a list, map the column as keyword in a new index");
     }
-    if (!isNumeric() && 2 * numberLikeCount > cellCount) {
+    if (declaration == Declaration.NONE && firstText == null && !isNumeric()) {
+      sink.printNote(
+          firstUnsafeInteger + " has too many digits for a column with fractions, so the column is imported as text");
+    } else if (!isNumeric() && 2 * numberLikeCount > cellCount) {
       sink.printNote(
           firstText + " is not a plain number or an ISO date, so the column is imported as text");
     }
@@ -198,7 +206,7 @@ final class CsvColumn {
     if (number == null) {
       return StringNode.valueOf(cell);
     }
-    int minScale = hasFractions() ? 1 : 0;
+    int minScale = hasFractions() && !Scalar.isUnsafeInteger(number) ? 1 : 0;
     BigDecimal scaled = number.setScale(Math.max(minScale, number.scale()));
     return scaled.scale() == 0
         ? BigIntegerNode.valueOf(scaled.toBigInteger())
@@ -207,7 +215,11 @@ final class CsvColumn {
 
   /** Returns whether the column is numeric and some cell has decimal places. */
   boolean hasFractions() {
-    return isNumeric() && hasFraction.getOrDefault(possibleSeparators.iterator().next(), false);
+    return isNumeric() && hasDecimalPlaces();
+  }
+
+  private boolean hasDecimalPlaces() {
+    return hasFraction.getOrDefault(possibleSeparators.iterator().next(), false);
   }
 
   private void recordSample(String cell, Map<DecimalSeparator, BigDecimal> readings) {
@@ -221,6 +233,7 @@ final class CsvColumn {
             scalar.isInRangeOf(asString),
             isBooleanCell(cell),
             readings.keySet(),
+            readings.values().stream().anyMatch(Scalar::isUnsafeInteger),
             readings.values().stream().allMatch(ObservedField::fitsFloat)),
         cell);
   }
@@ -231,7 +244,7 @@ final class CsvColumn {
 
   private boolean isNumeric() {
     return declaration == Declaration.NUMBER
-        || (declaration == Declaration.NONE && firstText == null);
+        || (declaration == Declaration.NONE && firstText == null && (firstUnsafeInteger == null || !hasDecimalPlaces()));
   }
 
   private String describeCell(String cell, String inputName, long lineNumber) {

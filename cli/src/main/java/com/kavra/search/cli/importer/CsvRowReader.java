@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.IntNode;
@@ -21,6 +22,8 @@ import tools.jackson.databind.node.StringNode;
 
 /** Reads a CSV input twice: to find the type of each column, then to convert the rows. */
 final class CsvRowReader {
+
+  private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
   private final CsvTable table;
   private final String inputName;
@@ -83,6 +86,7 @@ final class CsvRowReader {
             .scanTable(
                 table -> new CsvRowReader(table, options, mapping, sink),
                 CsvRowReader::observeLine);
+    reader.checkHeader();
     for (CsvColumn column : reader.columns) {
       column.checkType(reader.table.dialect());
       column
@@ -90,6 +94,19 @@ final class CsvRowReader {
           .forEach(value -> valueObserver.accept(ObjectMapping.trimName(column.getName()), value));
     }
     return reader::readRows;
+  }
+
+  /** Years are common column names. Any other number suggests a file without a header. */
+  private void checkHeader() {
+    for (String name : table.header().cells()) {
+      if (!hasExplicitHeader
+          && CsvColumn.FORMATTED_VALUE.matcher(name).matches()
+          && !YEAR.matcher(name).matches()) {
+        throw new CommandException(
+            "%s: [%s] is a value or a column name; add a header if that line is a row, or pass --header-line %d"
+                .formatted(getLocation(table.header()), name, table.header().number()));
+      }
+    }
   }
 
   private void readRows(LongConsumer progress) throws IOException {

@@ -2,6 +2,7 @@ package com.kavra.search.cli.importer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.ImportOptions.Format;
 import com.kavra.search.client.RestClient;
@@ -34,6 +35,7 @@ public final class Importer {
   private final RowSink sink = new RoutingSink();
   private final LongAdder storedCount = new LongAdder();
   private final LongAdder replacedCount = new LongAdder();
+  private final LongAdder outdatedCount = new LongAdder();
   private final AtomicLong rejectedCount = new AtomicLong();
   private final AtomicLong unknownCount = new AtomicLong();
   private final List<BulkSender> senders;
@@ -61,6 +63,8 @@ public final class Importer {
    * @param progress receives the number of bytes of a file that each read used
    */
   public void importFiles(List<Path> files, LongConsumer progress) throws IOException {
+    // This request is not retried, so that a wrong address fails at once.
+    client.get("/");
     if (files.size() > 1 || Input.isArchive(files.getFirst())) {
       observeFiles(files);
     }
@@ -80,6 +84,10 @@ public final class Importer {
 
   public long getReplacedCount() {
     return replacedCount.sum();
+  }
+
+  public long getOutdatedCount() {
+    return outdatedCount.sum();
   }
 
   public long getRejectedCount() {
@@ -155,12 +163,10 @@ public final class Importer {
     public void acceptRow(Row row) {
       String idField = options.idField();
       if (idField == null) {
-        sendRow(row, null);
+        sendRow(row, null, null);
         return;
       }
-      // A document may not contain _id, so a field of that name serves only as the id.
-      JsonNode id =
-          idField.equals("_id") ? row.document().remove("_id") : row.document().get(idField);
+      JsonNode id = extractField(row, idField);
       if (id == null) {
         rejectRow(row.getLocation(), "the row has no value for --id-field [%s]".formatted(idField));
         return;
@@ -171,14 +177,34 @@ public final class Importer {
             "--id-field [%s] must be a string or an integer, got [%s]".formatted(idField, id));
         return;
       }
-      sendRow(row, id.asString());
+      String versionField = options.versionField();
+      if (versionField == null) {
+        sendRow(row, id.asString(), null);
+        return;
+      }
+      JsonNode value = extractField(row, versionField);
+      Long version = value != null && Row.isValidId(value) ? Longs.tryParse(value.asString()) : null;
+      if (version == null || version < 0) {
+        rejectRow(
+            row.getLocation(),
+            "--version-field [%s] must be an integer from 0 to 2^63 - 1, got [%s]".formatted(versionField, value));
+        return;
+      }
+      sendRow(row, id.asString(), version);
     }
 
-    private void sendRow(Row row, @Nullable String id) {
+    /** A document may not contain {@code _id} or {@code _version}, so those are removed. */
+    private static @Nullable JsonNode extractField(Row row, String name) {
+      return name.equals("_id") || name.equals("_version")
+          ? row.document().remove(name)
+          : row.document().get(name);
+    }
+
+    private void sendRow(Row row, @Nullable String id, @Nullable Long version) {
       boolean decidesType = newFields.convertDocument(row.document());
       senders
           .get(Math.floorMod(id == null ? rowCount++ : id.hashCode(), SENDER_COUNT))
-          .addRow(row, id);
+          .addRow(row, id, version);
       if (decidesType) {
         storePendingRows();
       }
@@ -188,6 +214,11 @@ public final class Importer {
     public void countStoredRow(boolean isReplacement) {
       storedCount.increment();
       replacedCount.add(isReplacement ? 1 : 0);
+    }
+
+    @Override
+    public void countOutdatedRow() {
+      outdatedCount.increment();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.kavra.search.cli.importer;
 
+import static com.kavra.search.cli.importer.Retries.sendWithRetries;
+
 import com.google.common.base.Splitter;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.client.ErrorResponseException;
@@ -41,15 +43,14 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
   private static final int MAX_RAISED_FIELD_LIMIT = 20_000;
 
   static IndexMapping fetchMapping(RestClient client, String index) {
-    String indexPath = "/" + RestClient.escapePathSegment(index);
-    RestResponse response = sendWithRetries(() -> client.get(indexPath + "/_mapping"));
-    if (response.status() == 404) {
-      return new IndexMapping(client, indexPath, Mapping.EMPTY);
+    TargetIndex target = TargetIndex.fetchTarget(client, index);
+    JsonNode json = target.mappings();
+    if (json == null) {
+      return new IndexMapping(client, target.path(), Mapping.EMPTY);
     }
-    JsonNode json = response.requireSuccess().iterator().next().required("mappings");
     // An existing field may have a date pattern that a new mapping must not. Only its type matters.
     removeDateFormats(json.path("properties"));
-    return new IndexMapping(client, indexPath, MappingParser.parseWithStoredOptions(json));
+    return new IndexMapping(client, target.path(), MappingParser.parseWithStoredOptions(json));
   }
 
   /**
@@ -169,12 +170,5 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
       field.remove(List.of("format", "null_value"));
     }
     json.forEach(IndexMapping::removeDateFormats);
-  }
-
-  private static RestResponse sendWithRetries(Supplier<RestResponse> request) {
-    return Retries.retryUntil(
-        request.get(),
-        _ -> request.get(),
-        response -> !RestResponse.isRetryable(response.status()));
   }
 }

@@ -69,7 +69,7 @@ final class NewFields {
             if (!value.isNull()) {
               undecidedPaths.remove(path);
             }
-            return value.isIntegralNumber() && fractionalPaths.contains(path)
+            return value.isIntegralNumber() && !Scalar.isUnsafeInteger(value) && fractionalPaths.contains(path)
                 ? Scalar.createFractionNode(value.asString() + ".0")
                 : value;
           });

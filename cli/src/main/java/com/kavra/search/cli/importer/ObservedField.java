@@ -29,6 +29,7 @@ final class ObservedField {
   private boolean isMixed;
   private boolean hasFractions;
   private boolean hasOverflow;
+  private boolean hasUnsafeIntegers;
   private boolean fitsFirstField = true;
   private boolean fitsFloat = true;
   private boolean fitsDouble = true;
@@ -61,6 +62,7 @@ final class ObservedField {
     hasOverflow = hasOverflow || !scalar.isInRangeOf(inferredField);
     isMixed |= hasOverflow || !inferredField.equals(firstField);
     hasFractions |= scalar.token() == JsonToken.VALUE_NUMBER_FLOAT;
+    hasUnsafeIntegers |= Scalar.isUnsafeInteger(value);
     fitsFirstField =
         fitsFirstField
             && (templateDateField == null
@@ -102,6 +104,9 @@ final class ObservedField {
   @Nullable FieldType findRequiredType() {
     if (!isMixed) {
       return null;
+    }
+    if (isNumber(firstField) && hasFractions && hasUnsafeIntegers) {
+      return FieldType.TEXT;
     }
     // Integers beyond long are codes, and a double would make different ones equal.
     if (!isNumber(firstField) || !fitsDouble || (hasOverflow && !hasFractions)) {

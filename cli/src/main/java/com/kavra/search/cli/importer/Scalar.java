@@ -4,6 +4,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DynamicMapper;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.MappingOptions;
+import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
@@ -58,6 +59,16 @@ record Scalar(JsonToken token, String text) {
     }
     double number = Double.parseDouble(text);
     return number < 1e4 || (number >= 1e10 && number < 1e13) || number >= 1e14;
+  }
+
+  /** Returns whether {@code number} is written as an integer that a double rounds. */
+  static boolean isUnsafeInteger(BigDecimal number) {
+    return number.scale() == 0
+        && (Double.isInfinite(number.doubleValue()) || new BigDecimal(number.doubleValue()).compareTo(number) != 0);
+  }
+
+  static boolean isUnsafeInteger(JsonNode node) {
+    return node.isIntegralNumber() && isUnsafeInteger(node.decimalValue());
   }
 
   boolean isYearOrMonth() {
