@@ -8,4 +8,6 @@
 
 **Fix.** Each read of the completion's body counts as progress, for at most an hour an attempt. A stall needs at least twice the `read_timeout`.
 
+**Failed attempt.** The progress first went to the detector with which the repository was opened, but each file has its own. The unit test passed, and the run on a process did not.
+
 **Test.** `S3RepositoryTest.whiteSpaceOfASlowCompletionCountsAsProgress`. No test covers the long `read_timeout`.

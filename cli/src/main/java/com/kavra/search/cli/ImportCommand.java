@@ -127,7 +127,8 @@ final class ImportCommand implements Callable<Integer> {
     }
     if (importer.getOutdatedCount() > 0) {
       output.printf(
-          "Skipped %d rows whose id has the same or a higher version%n", importer.getOutdatedCount());
+          "Skipped %d rows whose id has the same or a higher version%n",
+          importer.getOutdatedCount());
     }
     if (importer.getReplacedCount() > 0) {
       output.printf(

@@ -271,8 +271,7 @@ final class ImportCommandTest extends ImportTestCase {
     server.setVersion("older", 4);
     Path file = writeFile("a.csv", "_id,_version,price\nrepriced,5,100\nolder,5,50\nnew,5,1\n");
 
-    assertThat(
-            runCommand(List.of("--id-field=_id", "--version-field=_version", file.toString())))
+    assertThat(runCommand(List.of("--id-field=_id", "--version-field=_version", file.toString())))
         .isZero();
     assertThat(server.getDocuments())
         .isEqualTo(Map.of("older", "{\"price\":50}", "new", "{\"price\":1}"));

@@ -58,7 +58,16 @@ final class S3RepositoryTest extends RepositoryContract {
 
   private final String basePath = UUID.randomUUID().toString();
 
-  private record ArraySource(byte[] bytes) implements BlobSource {
+  private record ArraySource(byte[] bytes, AtomicInteger progressCount) implements BlobSource {
+    ArraySource(byte[] bytes) {
+      this(bytes, new AtomicInteger());
+    }
+
+    @Override
+    public void recordProgress() {
+      progressCount.incrementAndGet();
+    }
+
     @Override
     public long getSizeBytes() {
       return bytes.length;
@@ -337,14 +346,12 @@ final class S3RepositoryTest extends RepositoryContract {
   @Test
   void whiteSpaceOfASlowCompletionCountsAsProgress() throws IOException {
     proxy.setFaultSelector(request -> isCompletion(request) ? Fault.PADDED_RESPONSE : Fault.NONE);
-    AtomicInteger progressCount = new AtomicInteger();
+    var source = new ArraySource(new byte[6 << 20]);
 
-    clients
-        .openStore(createInfo("proxied"), progressCount::incrementAndGet)
-        .writeBlob("large", new ArraySource(new byte[6 << 20]));
+    openStore("proxied").writeBlob("large", source);
 
-    // The upload itself reports once. A slow reader receives several chunks in one read.
-    assertThat(progressCount).hasValueGreaterThan(2);
+    // A slow reader receives several chunks in one read.
+    assertThat(source.progressCount()).hasValueGreaterThan(1);
   }
 
   @Test

@@ -7,7 +7,6 @@ import com.kavra.search.client.ErrorResponseException;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
 import com.kavra.search.model.codec.Json;
-import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
@@ -111,7 +110,8 @@ final class BulkSender {
     JsonNode results;
     try {
       byte[] body = Bytes.concat(items.stream().map(Item::lines).toArray(byte[][]::new));
-      RestResponse response = Retries.tryRequest(() -> client.send("POST", path, BodyPublishers.ofByteArray(body)));
+      RestResponse response =
+          Retries.tryRequest(() -> client.send("POST", path, BodyPublishers.ofByteArray(body)));
       if (response.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE && items.size() > 1) {
         return Lists.partition(items, Math.ceilDiv(items.size(), 2)).stream()
             .flatMap(half -> sendOnce(half).stream())

@@ -131,7 +131,8 @@ final class CsvColumn {
     if (firstGroupedInteger == null && GROUPED_INTEGER.matcher(cell).matches()) {
       firstGroupedInteger = describeCell(cell, inputName, lineNumber);
     }
-    if (firstUnsafeInteger == null && readings.values().stream().allMatch(Scalar::isUnsafeInteger)) {
+    if (firstUnsafeInteger == null
+        && readings.values().stream().allMatch(Scalar::isUnsafeInteger)) {
       firstUnsafeInteger = describeCell(cell, inputName, lineNumber);
     }
     if (firstAmbiguity == null && Set.copyOf(readings.values()).size() > 1) {
@@ -187,7 +188,8 @@ final class CsvColumn {
     }
     if (declaration == Declaration.NONE && firstText == null && !isNumeric()) {
       sink.printNote(
-          firstUnsafeInteger + " has too many digits for a column with fractions, so the column is imported as text");
+          firstUnsafeInteger
+              + " has too many digits for a column with fractions, so the column is imported as text");
     } else if (!isNumeric() && 2 * numberLikeCount > cellCount) {
       sink.printNote(
           firstText + " is not a plain number or an ISO date, so the column is imported as text");
@@ -244,7 +246,9 @@ final class CsvColumn {
 
   private boolean isNumeric() {
     return declaration == Declaration.NUMBER
-        || (declaration == Declaration.NONE && firstText == null && (firstUnsafeInteger == null || !hasDecimalPlaces()));
+        || (declaration == Declaration.NONE
+            && firstText == null
+            && (firstUnsafeInteger == null || !hasDecimalPlaces()));
   }
 
   private String describeCell(String cell, String inputName, long lineNumber) {

@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param encoding the encoding of inputs that have no byte order mark
  */
 public record ImportOptions(
-    String index, @Nullable String idField, @Nullable String versionField, @Nullable Format format, Charset encoding, Csv csv) {
+    String index,
+    @Nullable String idField,
+    @Nullable String versionField,
+    @Nullable Format format,
+    Charset encoding,
+    Csv csv) {
   /** What the user said about CSV inputs. Each component that is null comes from the input. */
   public record Csv(
       @Nullable Character delimiter,

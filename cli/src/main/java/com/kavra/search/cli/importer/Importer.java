@@ -183,11 +183,13 @@ public final class Importer {
         return;
       }
       JsonNode value = extractField(row, versionField);
-      Long version = value != null && Row.isValidId(value) ? Longs.tryParse(value.asString()) : null;
+      Long version =
+          value != null && Row.isValidId(value) ? Longs.tryParse(value.asString()) : null;
       if (version == null || version < 0) {
         rejectRow(
             row.getLocation(),
-            "--version-field [%s] must be an integer from 0 to 2^63 - 1, got [%s]".formatted(versionField, value));
+            "--version-field [%s] must be an integer from 0 to 2^63 - 1, got [%s]"
+                .formatted(versionField, value));
         return;
       }
       sendRow(row, id.asString(), version);

@@ -22,7 +22,6 @@ import com.kavra.search.model.mapping.MappingRenderer;
 import com.kavra.search.model.mapping.ObjectMapping;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;

@@ -69,7 +69,9 @@ final class NewFields {
             if (!value.isNull()) {
               undecidedPaths.remove(path);
             }
-            return value.isIntegralNumber() && !Scalar.isUnsafeInteger(value) && fractionalPaths.contains(path)
+            return value.isIntegralNumber()
+                    && !Scalar.isUnsafeInteger(value)
+                    && fractionalPaths.contains(path)
                 ? Scalar.createFractionNode(value.asString() + ".0")
                 : value;
           });

@@ -44,7 +44,8 @@ final class Retries {
     } catch (UncheckedIOException e) {
       ObjectNode body = Json.MAPPER.createObjectNode();
       body.putObject("error").put("reason", e.getMessage());
-      return new RestResponse(e.getCause() instanceof ConnectException ? 503 : 500, body.toString());
+      return new RestResponse(
+          e.getCause() instanceof ConnectException ? 503 : 500, body.toString());
     }
   }
 

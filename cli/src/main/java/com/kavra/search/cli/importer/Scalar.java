@@ -64,7 +64,8 @@ record Scalar(JsonToken token, String text) {
   /** Returns whether {@code number} is written as an integer that a double rounds. */
   static boolean isUnsafeInteger(BigDecimal number) {
     return number.scale() == 0
-        && (Double.isInfinite(number.doubleValue()) || new BigDecimal(number.doubleValue()).compareTo(number) != 0);
+        && (Double.isInfinite(number.doubleValue())
+            || new BigDecimal(number.doubleValue()).compareTo(number) != 0);
   }
 
   static boolean isUnsafeInteger(JsonNode node) {

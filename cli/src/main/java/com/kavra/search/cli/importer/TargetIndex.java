@@ -18,7 +18,9 @@ import tools.jackson.databind.JsonNode;
  * @param mappings null if the index is missing and no template matches it
  */
 record TargetIndex(String path, @Nullable JsonNode mappings) {
-  /** Creates a missing index that a template may match, so that the cluster composes its mapping. */
+  /**
+   * Creates a missing index that a template may match, so that the cluster composes its mapping.
+   */
   static TargetIndex fetchTarget(RestClient client, String name) {
     String path = formatPath(name);
     RestResponse response = sendWithRetries(() -> client.get(path + "/_mapping"));
@@ -35,7 +37,8 @@ record TargetIndex(String path, @Nullable JsonNode mappings) {
       return new TargetIndex(path, indices.iterator().next().required("mappings"));
     }
     String writeIndex = fetchWriteIndex(client, name);
-    return new TargetIndex(formatPath(writeIndex), indices.required(writeIndex).required("mappings"));
+    return new TargetIndex(
+        formatPath(writeIndex), indices.required(writeIndex).required("mappings"));
   }
 
   /** Returns true also if the key may not list the templates. */

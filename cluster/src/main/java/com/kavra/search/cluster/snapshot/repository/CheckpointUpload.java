@@ -65,6 +65,7 @@ public final class CheckpointUpload {
     copier.checkNotCancelled();
     Path source = checkpoint.resolve(fileName);
     long sizeBytes = Files.size(source);
+    stallDetector.allowRetry(repository.store);
     stallDetector.startStep(sizeBytes);
     String key = computeKey(fileName);
     SharedFile shared = sharedFilesByKey.get(key);

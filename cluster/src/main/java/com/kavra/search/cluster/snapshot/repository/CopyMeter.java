@@ -71,6 +71,11 @@ final class CopyMeter {
       }
 
       @Override
+      public void recordProgress() {
+        stallDetector.recordProgress();
+      }
+
+      @Override
       public InputStream openRange(long offset, long length) {
         return ByteStreams.limit(new MeteredStream(file::read, offset), length);
       }

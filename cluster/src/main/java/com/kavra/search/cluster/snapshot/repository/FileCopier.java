@@ -69,6 +69,7 @@ public final class FileCopier {
       Repository repository, StoredFile file, Path directory, StallDetector stallDetector)
       throws IOException {
     FileStore disk = Files.getFileStore(directory);
+    stallDetector.allowRetry(repository.store);
     CopyMeter meter =
         startMeter(
             copyLimiter,

@@ -54,7 +54,7 @@ public final class Repository {
   public static Repository openBucket(
       S3Clients clients, RepositoryInfo info, StallDetector stallDetector) {
     S3BlobStore store = clients.openStore(info, stallDetector::recordProgress);
-    stallDetector.setMinTimeout(store.getReadTimeout().multipliedBy(2));
+    stallDetector.allowRetry(store);
     return new Repository(store, new S3Catalog(store), stallDetector);
   }
 

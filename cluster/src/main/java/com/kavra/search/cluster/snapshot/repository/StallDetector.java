@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.snapshot.repository;
 
+import com.kavra.search.cluster.snapshot.store.BlobStore;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -33,9 +34,9 @@ public final class StallDetector {
     return remainingTickCount.get() <= 0;
   }
 
-  /** Gives each later step at least {@code timeout}. */
-  void setMinTimeout(Duration timeout) {
-    minTickCount = timeout.toSeconds();
+  /** Leaves each later step the time for two attempts of a request to {@code store}. */
+  void allowRetry(BlobStore store) {
+    minTickCount = 2 * store.getReadTimeout().toSeconds();
   }
 
   void recordProgress() {

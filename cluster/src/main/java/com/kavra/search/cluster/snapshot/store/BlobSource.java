@@ -8,4 +8,7 @@ public interface BlobSource {
 
   /** Returns a stream that needs no closing. */
   InputStream openRange(long offset, long length);
+
+  /** Reports that the store is still working on bytes that it has read. */
+  void recordProgress();
 }

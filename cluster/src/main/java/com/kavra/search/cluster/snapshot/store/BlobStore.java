@@ -2,6 +2,7 @@ package com.kavra.search.cluster.snapshot.store;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -32,4 +33,9 @@ public interface BlobStore {
 
   /** Deletes a blob if it exists. */
   void deleteBlob(String path) throws IOException;
+
+  /** Returns how long a request may make no progress before it is repeated, or zero. */
+  default Duration getReadTimeout() {
+    return Duration.ZERO;
+  }
 }

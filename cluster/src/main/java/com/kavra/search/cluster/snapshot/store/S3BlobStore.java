@@ -62,6 +62,7 @@ public final class S3BlobStore implements BlobStore {
     minPartBytes = repository.getPartBytes();
   }
 
+  @Override
   public Duration getReadTimeout() {
     return readTimeout;
   }
@@ -242,7 +243,7 @@ public final class S3BlobStore implements BlobStore {
                     .overrideConfiguration(
                         UPLOAD_TIMEOUT.toBuilder()
                             .putExecutionAttribute(
-                                S3ResponseInterceptor.PROGRESS_LISTENER, progressListener)
+                                S3ResponseInterceptor.PROGRESS_LISTENER, source::recordProgress)
                             .build()))
         .eTag();
   }
