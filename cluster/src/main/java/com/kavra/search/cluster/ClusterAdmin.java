@@ -12,6 +12,7 @@ import com.kavra.search.model.cluster.IndexDefinition;
 import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
@@ -139,4 +140,12 @@ public interface ClusterAdmin {
 
   /** Applies {@code change}. An attempt that is not the current one gets {@code JOB_SUPERSEDED}. */
   CompletableFuture<Void> changeJob(JobChange change);
+
+  /**
+   * Adds {@code job} to the cluster map. Repeated calls add it at most once, even if its result has
+   * been removed in between.
+   *
+   * @param minOperationId the next operation id of a map from before the first call
+   */
+  CompletableFuture<Void> registerJob(Job job, long minOperationId);
 }

@@ -32,6 +32,7 @@ import com.kavra.search.model.cluster.IndexNames;
 import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
@@ -248,6 +249,14 @@ public final class ControllerClient implements ClusterAdmin {
   }
 
   @Override
+  public CompletableFuture<Void> registerJob(Job job, long minOperationId) {
+    return sendRequest(
+            () -> new ControllerRequest.ChangeJob(new JobChange.Register(job)),
+            new RequestId(job.id(), minOperationId))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
   public CompletableFuture<Void> finishRecovery() {
     return sendRequest(new ControllerRequest.FinishRecovery()).thenAccept(_ -> {});
   }
@@ -344,9 +353,15 @@ public final class ControllerClient implements ClusterAdmin {
   /** Calls {@code createRequest} again whenever the controller finds this node's map stale. */
   private CompletableFuture<ControllerReply.Accepted> sendRequest(
       Supplier<ControllerRequest> createRequest) {
+    return sendRequest(createRequest, /* id= */ null);
+  }
+
+  private CompletableFuture<ControllerReply.Accepted> sendRequest(
+      Supplier<ControllerRequest> createRequest, @Nullable RequestId id) {
     return executor.submit(
         () -> {
           Call call = new Call(createRequest);
+          call.id = id;
           call.sendTo(mapSource.getMap().getMetadataGroup().leader());
           return awaitUntilDeadline(call.result, () -> call.delayReason);
         });

@@ -11,6 +11,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.job.JobCursor;
 import com.kavra.search.model.job.JobIndex;
@@ -18,7 +19,9 @@ import com.kavra.search.model.job.JobRequest;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -87,6 +90,20 @@ record IndexScanner(SearchCoordinator searches, JobRequest request, long nowMill
             ParsedSearch.parseDerived(body).withNowMillis(nowMillis),
             account)
         .thenApply(response -> response.hits().stream().map(SearchResponse.Hit::document).toList());
+  }
+
+  /** Returns those of {@code ids} that {@code index} has. They must fit its result window. */
+  CompletableFuture<Set<String>> findExistingIds(
+      JobIndex index, List<String> ids, MemoryAccount account) {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("size", ids.size()).put("_source", false);
+    ids.forEach(body.withArray("/query/ids/values")::add);
+    return searches
+        .search(new Target(index, /* isBatchWork= */ false), ParsedSearch.parseDerived(body), account)
+        .thenApply(
+            response ->
+                response.hits().stream()
+                    .map(hit -> hit.document().id())
+                    .collect(Collectors.toSet()));
   }
 
   private ObjectNode createBody(int size) {

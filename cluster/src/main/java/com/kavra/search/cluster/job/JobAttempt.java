@@ -7,16 +7,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.job.ChangePosition;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.job.JobCounter;
 import com.kavra.search.model.job.JobCursor;
 import com.kavra.search.model.job.JobIndex;
-import com.kavra.search.model.job.JobLimits;
 import com.kavra.search.model.job.JobPlan;
 import com.kavra.search.model.job.JobProgress;
 import com.kavra.search.model.job.JobResult;
@@ -31,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,9 +35,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One node's run of a job: its progress, checkpoints, retries and throttle.
  *
- * <p>A job whose client waits is registered in the cluster map only at its first checkpoint, so a
- * short one needs no controller. Until then it is an ordinary request, which ends with its node or
- * at a 503. Confined to the job executor, on which its futures complete.
+ * <p>A job whose client waits is registered in the cluster map only after a second, so a short one
+ * needs no controller. Until then it is an ordinary request, which ends with its node or at a 503.
+ * Confined to the job executor, on which its futures complete.
  */
 final class JobAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobAttempt.class);
@@ -55,39 +51,62 @@ final class JobAttempt {
   /** How soon a throttled job notices a cancellation or a new rate. */
   private static final long THROTTLE_POLL_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** An untagged job pauses while it tries to register, for at most a tenth of its time. */
+  private static final int REGISTRATION_INTERVAL_FACTOR = 9;
+
+  /** When a job becomes a task. */
+  enum Start {
+    /** It is one. */
+    REGISTERED,
+    /** After a second, whatever it waits for. Its writes have tags from the start. */
+    TAGGED,
+    /** Before its first write, if it can. */
+    REGISTERING,
+    /** At a checkpoint, if it can. */
+    UNTAGGED
+  }
+
   final JobContext context;
   final JobPlan plan;
   final IndexScanner scanner;
   JobCursor cursor;
   @Nullable List<ChangePosition> changePositions;
+  boolean hasOpenedShards;
 
   private final Job job;
   private final Map<JobCounter, Long> counts = new EnumMap<>(JobCounter.class);
   private final List<JobResult.Failure> failures = new ArrayList<>();
   private final CompletableFuture<Job> completion = new CompletableFuture<>();
-  private JobCursor storedCursor;
+  private final Start start;
+  private final JobRegistration registration;
+
+  /** Where the next attempt would start. Only this node has it until the registration. */
+  private JobProgress storedProgress;
+
   private long checkpointNumber;
   private long checkpointNanos;
   private long receiptBytes;
   private long throttledNanos;
   private int batchSize;
-  private boolean isRegistered;
+  private long nextRegistrationNanos;
 
-  JobAttempt(JobContext context, Job job, boolean isRegistered) {
+  JobAttempt(JobContext context, Job job, Start start) {
     this.context = context;
     this.job = job;
-    this.isRegistered = isRegistered;
+    this.start = start;
     plan = requireNonNull(job.plan());
     scanner = new IndexScanner(context.searches(), plan.request(), job.startEpochMillis());
     JobProgress progress = job.state().progress();
     cursor = progress.cursor();
-    storedCursor = cursor;
+    storedProgress = progress;
     changePositions = progress.changePositions();
     counts.putAll(progress.counts());
     checkpointNumber = progress.number();
     checkpointNanos = context.executor().getMonotonicNanos();
     throttledNanos = TimeUnit.MILLISECONDS.toNanos(progress.getCount(JobCounter.THROTTLED_MILLIS));
     batchSize = plan.request().batchSize();
+    nextRegistrationNanos = checkpointNanos;
+    registration = new JobRegistration(this, start == Start.REGISTERED);
   }
 
   /** Returns the job as this attempt found it. */
@@ -97,12 +116,21 @@ final class JobAttempt {
 
   /** Returns whether the cluster map has the job, or may get it. */
   boolean isRegistered() {
-    return isRegistered;
+    return registration.isSent();
+  }
+
+  /** Returns whether writes carry a tag, by which shards fence and deduplicate them. */
+  boolean isTagged() {
+    return start == Start.TAGGED || isRegistered();
+  }
+
+  Job getCheckpointedJob() {
+    return job.withState(job.state().withProgress(storedProgress, null));
   }
 
   /** Returns the position before which no attempt will read again. */
   JobCursor getWatermark() {
-    return plan.isRemote() ? cursor : storedCursor;
+    return plan.isRemote() ? cursor : storedProgress.cursor();
   }
 
   int getBatchSize() {
@@ -118,15 +146,24 @@ final class JobAttempt {
   }
 
   void incrementCount(JobCounter counter) {
-    counts.merge(counter, 1L, Long::sum);
+    addCount(counter, 1);
+  }
+
+  void addCount(JobCounter counter, long count) {
+    counts.merge(counter, count, Long::sum);
   }
 
   void addFailure(JobIndex index, String id, KavraException error) {
-    failures.add(new JobResult.Failure(index.name(), id, JobResult.Cause.fromException(error)));
+    failures.add(JobResult.Failure.create(index.name(), id, error));
   }
 
   boolean shouldStop() {
-    return !failures.isEmpty() || getLatestState().isCancelled() || completion.isDone();
+    return !failures.isEmpty() || isInterrupted();
+  }
+
+  /** Returns whether even the current batch is not to be finished. */
+  boolean isInterrupted() {
+    return getLatestState().isCancelled() || completion.isDone();
   }
 
   /**
@@ -134,11 +171,19 @@ final class JobAttempt {
    * the result cannot be stored.
    */
   CompletableFuture<Job> runToEnd(Supplier<CompletableFuture<Void>> work) {
+    if (start == Start.TAGGED) {
+      Duration age =
+          Duration.ofMillis(
+              Math.clamp(
+                  context.executor().getEpochMillis() - job.startEpochMillis(),
+                  0,
+                  JobRegistration.DELAY.toMillis()));
+      registration.scheduleSend(JobRegistration.DELAY.minus(age));
+    }
     AsyncSteps.propagateFailure(
         completion,
-        context
-            .executor()
-            .submit(work)
+        (start == Start.REGISTERING ? storeCheckpoint() : CompletableFuture.allOf())
+            .thenComposeAsync(_ -> work.get(), context.executor())
             .handleAsync((_, failure) -> createResult(failure), context.executor())
             .thenComposeAsync(this::storeResult, context.executor())
             .thenAccept(completion::complete));
@@ -199,52 +244,58 @@ final class JobAttempt {
                 context.repeatUntil(
                     () -> remainingNanos.getAsLong() == 0,
                     () -> {
+                      checkCurrent();
                       long delayNanos = Math.min(THROTTLE_POLL_NANOS, remainingNanos.getAsLong());
                       throttledNanos += delayNanos;
                       return context.awaitDelay(Duration.ofNanos(delayNanos));
                     }));
   }
 
-  /**
-   * Does nothing for an unregistered job that the cluster map cannot take, or for a stopping one,
-   * whose cursor may have passed unwritten documents.
-   */
+  /** Does nothing for a stopping job, whose cursor may have passed unwritten documents. */
   CompletableFuture<Void> storeCheckpoint() {
     checkpointNanos = getNanos();
     receiptBytes = 0;
-    if (shouldStop()
-        || (!isRegistered && findRegistrationRefusal(context.mapSource().getMap(), plan) != null)) {
+    if (shouldStop()) {
       return completedFuture(null);
     }
     JobProgress progress = createProgress();
-    JobChange change =
-        isRegistered
-            ? new JobChange.Checkpoint(job.id(), job.state().attempt(), progress, null)
-            : new JobChange.Register(job.withState(job.state().withProgress(progress, null)));
-    isRegistered = true;
-    return callWithRetries(() -> context.admin().changeJob(change))
-        .thenRun(() -> storedCursor = progress.cursor());
-  }
-
-  /** Returns why {@code map} cannot take a job with {@code plan} now, or null if it can. */
-  static @Nullable KavraException findRegistrationRefusal(ClusterMap map, JobPlan plan) {
-    String feature = "a task that runs in the background";
-    try {
-      map.checkSupports(FeatureVersion.V4, feature);
-      Stream.concat(plan.sources().stream(), Stream.ofNullable(plan.destination()))
-          .map(index -> map.resolveIndex(index.id(), index.name()).schema().featureVersion())
-          .forEach(version -> version.checkSupports(FeatureVersion.V4, feature));
-    } catch (KavraException e) {
-      return e;
+    if (isRegistered()) {
+      return sendCheckpoint(progress, null).thenRun(() -> storedProgress = progress);
     }
-    return JobLimits.ADMISSION.findRefusal(map.getJobs(), plan);
+    storedProgress = progress;
+    if (isTagged() || getNanos() - nextRegistrationNanos < 0) {
+      return completedFuture(null);
+    }
+    return registration
+        .trySend()
+        .thenCompose(
+            _ -> {
+              nextRegistrationNanos =
+                  getNanos() + REGISTRATION_INTERVAL_FACTOR * (getNanos() - checkpointNanos);
+              return registration.awaitAcknowledgement();
+            });
   }
 
-  /** Throws if another attempt has replaced this one. */
+  /** Throws if another attempt has replaced this one, even if the map has dropped its result. */
   void checkCurrent() {
-    if (completion.isDone() || getLatestState().attempt() != job.state().attempt()) {
+    Job latest = context.mapSource().getMap().findJob(job.id());
+    if (completion.isDone()
+        || (latest == null
+            ? registration.isAcknowledged()
+            : latest.state().attempt() != job.state().attempt())) {
       throw new KavraException(ErrorType.JOB_SUPERSEDED, "another attempt of the task has begun");
     }
+  }
+
+  /** Like {@link #checkCurrent}, for every attempt that has begun before this call. */
+  CompletableFuture<Void> confirmCurrent() {
+    if (!isRegistered()) {
+      return completedFuture(null);
+    }
+    return registration
+        .awaitAcknowledgement()
+        .thenCompose(_ -> context.mapSource().confirmLatestMap())
+        .thenRunAsync(this::checkCurrent, context.executor());
   }
 
   JobState getLatestState() {
@@ -257,6 +308,7 @@ final class JobAttempt {
   }
 
   private JobResult createResult(@Nullable Throwable failure) {
+    registration.close();
     KavraException error = failure == null ? null : KavraException.from(failure);
     if (error != null && error.getType() == ErrorType.JOB_SUPERSEDED) {
       throw error;
@@ -273,11 +325,16 @@ final class JobAttempt {
   private CompletableFuture<Job> storeResult(JobResult result) {
     changePositions = null;
     JobProgress progress = createProgress();
-    JobChange change =
-        new JobChange.Checkpoint(job.id(), job.state().attempt(), progress, result.toStoredForm());
-    return (isRegistered
-            ? callWithRetries(() -> context.admin().changeJob(change))
+    return (isRegistered()
+            ? sendCheckpoint(progress, result.toStoredForm())
             : CompletableFuture.allOf())
         .thenApply(_ -> job.withState(getLatestState().withProgress(progress, result)));
+  }
+
+  private CompletableFuture<Void> sendCheckpoint(JobProgress progress, @Nullable JobResult result) {
+    JobChange change = new JobChange.Checkpoint(job.id(), job.state().attempt(), progress, result);
+    return registration
+        .awaitAcknowledgement()
+        .thenCompose(_ -> callWithRetries(() -> context.admin().changeJob(change)));
   }
 }

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.job.JobIndex;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
@@ -25,10 +26,12 @@ import java.util.function.Supplier;
  * What the jobs of one node use.
  *
  * @param executor owns the state of every job
+ * @param writeExecutor runs scripts and validates writes, so that these delay no timer of a job
  */
 public record JobContext(
     NodeId nodeId,
     SerialExecutor executor,
+    SerialExecutor writeExecutor,
     ClusterMapSource mapSource,
     ClusterAdmin admin,
     ShardClient shardClient,
@@ -40,6 +43,10 @@ public record JobContext(
   public interface Writer {
     CompletableFuture<List<WriteOutcome>> write(
         List<WriteRequest> requests, Duration timeout, boolean isBatchWork);
+  }
+
+  int getMaxResultWindow(JobIndex index) {
+    return mapSource.getMap().resolveIndex(index.id(), index.name()).schema().maxResultWindow();
   }
 
   CompletableFuture<Void> awaitDelay(Duration delay) {

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -11,6 +13,7 @@ import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.job.JobCounter;
 import com.kavra.search.model.job.JobCursor;
+import com.kavra.search.model.job.JobLimits;
 import com.kavra.search.model.job.JobPlan;
 import com.kavra.search.model.job.JobProgress;
 import com.kavra.search.model.job.JobRequest;
@@ -21,9 +24,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,12 @@ public final class JobService {
   /** Bounds the unregistered jobs, which outlast the connections of their clients. */
   private static final int MAX_LOCAL_JOB_COUNT = 1024;
 
+  /**
+   * For all nodes together. Beside the tasks, it fits a shard's table of jobs, which would otherwise
+   * evict the receipts of a running one.
+   */
+  private static final int MAX_UNREGISTERED_TAGGED_COUNT = 192;
+
   /** An id stays exact as a double, for JavaScript clients. */
   private static final long MAX_JOB_ID = 1L << 53;
 
@@ -51,15 +60,24 @@ public final class JobService {
   /** The jobs that this node runs, or is taking over. */
   private final Set<Long> localJobIds = new HashSet<>();
 
-  /** The requests that wait for a job whose local attempt has been replaced. */
-  private final Map<Long, CompletableFuture<Job>> waiters = new LinkedHashMap<>();
+  /**
+   * The requests that wait for a job whose local attempt has been replaced. They get null if the map
+   * lacks the job.
+   */
+  private final Map<Long, CompletableFuture<@Nullable Job>> waiters = new LinkedHashMap<>();
 
   /**
    * How a job is started.
    *
    * @param waitsForCompletion if false, the start completes once the cluster map has the job
+   * @param isClientGone whether the client has closed its connection; thread-safe
    */
-  public record Options(double requestsPerSecond, boolean waitsForCompletion) {}
+  public record Options(
+      double requestsPerSecond, boolean waitsForCompletion, BooleanSupplier isClientGone) {
+    public Options(double requestsPerSecond, boolean waitsForCompletion) {
+      this(requestsPerSecond, waitsForCompletion, () -> false);
+    }
+  }
 
   public JobService(JobContext context, RandomGenerator random) {
     this.context = context;
@@ -107,6 +125,13 @@ public final class JobService {
       throw ErrorType.BUSY.createException(
           "the node already runs %d by-query and reindex requests", localJobIds.size());
     }
+    // That client may have found no task, and repeated the request.
+    if (options.isClientGone().getAsBoolean()
+        && executor.getEpochMillis() - resolution.startEpochMillis()
+            > JobRegistration.DELAY.toMillis()) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "the client disconnected before the matches of the job were counted");
+    }
     JobRequest request = resolution.plan().request();
     JobProgress progress =
         new JobProgress(
@@ -132,20 +157,31 @@ public final class JobService {
                 null));
     localJobIds.add(job.id());
     if (options.waitsForCompletion()) {
-      return runAttempt(new JobAttempt(context, job, /* isRegistered= */ false), remote)
+      return runAttempt(new JobAttempt(context, job, chooseStart(resolution.plan())), remote)
           .exceptionallyComposeAsync(failure -> awaitOtherAttempt(job, failure), executor);
     }
     return registerJob(job, resolution.plan())
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure == null) {
-                var _ = runAttempt(new JobAttempt(context, job, /* isRegistered= */ true), remote);
+                var _ = runAttempt(new JobAttempt(context, job, JobAttempt.Start.REGISTERED), remote);
               } else {
                 releaseJob(job.id());
               }
             },
             executor)
         .thenApply(_ -> job);
+  }
+
+  private JobAttempt.Start chooseStart(JobPlan plan) {
+    ClusterMap map = context.mapSource().getMap();
+    if (localJobIds.size() > JobLimits.ADMISSION.maxActiveCount()
+        || JobRegistration.findRefusal(map, plan) != null) {
+      return JobAttempt.Start.UNTAGGED;
+    }
+    return localJobIds.size() * map.getMembers().size() <= MAX_UNREGISTERED_TAGGED_COUNT
+        ? JobAttempt.Start.TAGGED
+        : JobAttempt.Start.REGISTERING;
   }
 
   /** A client repeats a request after a 503, which would run the job twice if it was registered. */
@@ -155,7 +191,7 @@ public final class JobService {
         .confirmLatestMap()
         .thenComposeAsync(
             map -> {
-              KavraException refusal = JobAttempt.findRegistrationRefusal(map, plan);
+              KavraException refusal = JobRegistration.findRefusal(map, plan);
               if (refusal != null) {
                 throw refusal;
               }
@@ -188,6 +224,8 @@ public final class JobService {
               } else if (attempt.isRegistered()) {
                 LOGGER.info("Task [{}] has ended: {}", job.getTaskId(), job.description());
                 JobWriter.closeShards(context, job.id(), attempt.plan);
+              } else if (attempt.hasOpenedShards) {
+                JobWriter.closeShards(context, job.id(), attempt.plan);
               }
               if (remote != null) {
                 remote.close();
@@ -203,8 +241,13 @@ public final class JobService {
       return new QueryJob(attempt).processRemote(remote);
     }
     if (attempt.plan.isRemote()) {
-      throw ErrorType.WRITE_OUTCOME_UNKNOWN.createException(
-          "the node that had the remote scroll and its credentials was lost; start the reindex again");
+      return new JobWriter(attempt, requireNonNull(attempt.plan.destination()))
+          .fenceEarlierAttempts()
+          .thenRun(
+              () -> {
+                throw ErrorType.WRITE_OUTCOME_UNKNOWN.createException(
+                    "the node that had the remote scroll and its credentials was lost; start the reindex again");
+              });
     }
     return attempt.plan.request().action() instanceof JobAction.Replace
         ? new LiveReindex(attempt).replaceIndex()
@@ -217,13 +260,16 @@ public final class JobService {
         .refreshMap()
         .thenComposeAsync(
             _ -> {
-              if (context.mapSource().getMap().findJob(job.id()) == null) {
-                throw createUnknownOutcome(job, KavraException.from(failure));
-              }
-              CompletableFuture<Job> waiter = new CompletableFuture<>();
+              CompletableFuture<@Nullable Job> waiter = new CompletableFuture<>();
               waiters.put(job.id(), waiter);
               reconcileJobs();
-              return waiter;
+              return waiter.thenApply(
+                  endedJob -> {
+                    if (endedJob == null) {
+                      throw createUnknownOutcome(job, KavraException.from(failure));
+                    }
+                    return endedJob;
+                  });
             },
             executor);
   }
@@ -241,10 +287,14 @@ public final class JobService {
 
   private void reconcileJobs() {
     ClusterMap map = context.mapSource().getMap();
+    for (long jobId : List.copyOf(waiters.keySet())) {
+      Job job = map.findJob(jobId);
+      if (job == null || !job.isActive()) {
+        requireNonNull(waiters.remove(jobId)).complete(job);
+      }
+    }
     for (Job job : map.getJobs()) {
-      if (!job.isActive()) {
-        Optional.ofNullable(waiters.remove(job.id())).ifPresent(waiter -> waiter.complete(job));
-      } else if (chooseOwner(map, job).equals(context.nodeId()) && localJobIds.add(job.id())) {
+      if (job.isActive() && chooseOwner(map, job).equals(context.nodeId()) && localJobIds.add(job.id())) {
         takeOverJob(job);
       }
     }
@@ -275,7 +325,7 @@ public final class JobService {
                     LOGGER.info("Resuming task [{}]: {}", job.getTaskId(), job.description());
                     var _ =
                         runAttempt(
-                            new JobAttempt(context, current, /* isRegistered= */ true), null);
+                            new JobAttempt(context, current, JobAttempt.Start.REGISTERED), null);
                   } else {
                     executor.schedule(TAKE_OVER_RETRY_DELAY, () -> releaseJob(job.id()));
                   }

@@ -91,7 +91,10 @@ final class LiveReindex {
   }
 
   CompletableFuture<Void> replaceIndex() {
-    return context.repeatUntil(() -> isSwapRecorded || attempt.shouldStop(), this::runStep);
+    // Also a cancelled job must fence the earlier attempts. A swap follows their last write.
+    return (isSwapRecorded ? CompletableFuture.allOf() : writer.fenceEarlierAttempts())
+        .thenCompose(
+            _ -> context.repeatUntil(() -> isSwapRecorded || attempt.shouldStop(), this::runStep));
   }
 
   private CompletableFuture<Void> runStep() {
@@ -128,13 +131,7 @@ final class LiveReindex {
     long startNanos = attempt.getNanos();
     boolean isCopying = stage == LiveStage.COPYING;
     JobIndex index = isCopying ? source : destination;
-    int maxSize =
-        context
-            .mapSource()
-            .getMap()
-            .resolveIndex(index.id(), index.name())
-            .schema()
-            .maxResultWindow();
+    int maxSize = context.getMaxResultWindow(index);
     return context
         .callWithAccount(
             account ->

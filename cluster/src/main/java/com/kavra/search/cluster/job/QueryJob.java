@@ -1,6 +1,8 @@
 package com.kavra.search.cluster.job;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -10,12 +12,16 @@ import com.google.common.collect.Multiset;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobCounter;
 import com.kavra.search.model.job.JobCursor;
 import com.kavra.search.model.job.JobIndex;
 import com.kavra.search.model.job.JobPlan;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,6 +39,8 @@ import java.util.function.Predicate;
 final class QueryJob {
   private static final List<JobCounter> PROCESSED_COUNTERS =
       List.of(JobCounter.CREATED, JobCounter.UPDATED, JobCounter.DELETED, JobCounter.NOOPS);
+
+  private static final int MAX_LOOKUP_COUNT = 1000;
 
   private final JobAttempt attempt;
   private final JobContext context;
@@ -103,7 +111,7 @@ final class QueryJob {
 
   private CompletableFuture<Void> collectReceipts() {
     return createWriter()
-        .openShards()
+        .fenceEarlierAttempts()
         .thenAccept(
             shards ->
                 shards.stream()
@@ -122,7 +130,7 @@ final class QueryJob {
             () -> attempt.cursor.stage() > stage || shouldStop(), () -> processPage(writer))
         .thenCompose(
             _ ->
-                attempt.isRegistered() && !hasReadAllSources() && !shouldStop()
+                attempt.isTagged() && !hasReadAllSources() && !shouldStop()
                     ? attempt.storeCheckpoint()
                     : completedFuture(null));
   }
@@ -170,52 +178,110 @@ final class QueryJob {
         () -> remaining.isEmpty() || shouldStop(),
         () -> {
           attempt.incrementCount(JobCounter.BATCHES);
-          List<JobWriter.Write> writes = new ArrayList<>();
+          List<FetchedDocument> batch = new ArrayList<>();
           for (long count = Math.min(remaining.size(), computeRemainingCount());
               count > 0;
               count--) {
-            addWrite(remaining.remove(), writer.getIndex(), writes);
+            batch.add(remaining.remove());
           }
-          return writer.writeAll(
-              writes,
-              /* isBatchWork= */ true,
-              (write, outcome) -> recordOutcome(writer.getIndex(), write.id(), outcome));
+          return context.repeatUntil(
+              () -> batch.isEmpty() || attempt.isInterrupted(),
+              () -> context.callWithAccount(account -> writeSlice(batch, writer, account)));
         });
   }
 
-  private void addWrite(FetchedDocument document, JobIndex index, List<JobWriter.Write> writes) {
-    try {
-      JobWriter.Write write = writeFactory.createWrite(document);
-      if (write == null) {
-        attempt.incrementCount(JobCounter.NOOPS);
-      } else {
-        writes.add(write);
-      }
-    } catch (KavraException e) {
-      attempt.addFailure(index, document.id(), e);
-    }
+  /** Removes at least one document from {@code batch}, and writes it. */
+  private CompletableFuture<Void> writeSlice(
+      List<FetchedDocument> batch, JobWriter writer, MemoryAccount account) {
+    JobIndex index = writer.getIndex();
+    SerialExecutor writeExecutor = context.writeExecutor();
+    return attempt
+        .callWithRetries(
+            () -> {
+              account.releaseAbove(0);
+              return CompletableFuture.supplyAsync(
+                  () -> WriteSlice.create(batch, writeFactory, account, writeExecutor),
+                  writeExecutor);
+            })
+        .thenCompose(
+            slice -> {
+              batch.subList(0, slice.documentCount()).clear();
+              attempt.addCount(JobCounter.NOOPS, slice.getNoopCount());
+              slice.errorsById().forEach((id, error) -> attempt.addFailure(index, id, error));
+              Map<Boolean, List<JobWriter.Write>> writesByRefusal =
+                  slice.writes().stream().collect(partitioningBy(this::isCreateOnlyDeletion));
+              return countCreateOnlyDeletions(index, requireNonNull(writesByRefusal.get(true)))
+                  .thenCompose(
+                      _ ->
+                          writer.writeAll(
+                              requireNonNull(writesByRefusal.get(false)),
+                              /* isBatchWork= */ true,
+                              (write, outcome) -> recordOutcome(index, write.id(), outcome)));
+            });
+  }
+
+  private boolean isCreateOnlyDeletion(JobWriter.Write write) {
+    return write.action() instanceof WriteAction.Delete
+        && plan.request().action() instanceof JobAction.Copy copy
+        && copy.mode() == JobAction.CopyMode.NEVER;
+  }
+
+  /** Such a deletion conflicts with an existing document, and otherwise has nothing to delete. */
+  private CompletableFuture<Void> countCreateOnlyDeletions(
+      JobIndex index, List<JobWriter.Write> deletions) {
+    Deque<String> remaining = new ArrayDeque<>(Lists.transform(deletions, JobWriter.Write::id));
+    return context.repeatUntil(
+        remaining::isEmpty,
+        () -> {
+          List<String> ids =
+              remaining.stream()
+                  .limit(Math.min(MAX_LOOKUP_COUNT, context.getMaxResultWindow(index)))
+                  .toList();
+          return context
+              .callWithAccount(
+                  account ->
+                      attempt.callWithRetries(
+                          () -> attempt.scanner.findExistingIds(index, ids, account)))
+              .thenAccept(
+                  existingIds -> {
+                    for (String id : ids) {
+                      remaining.remove();
+                      if (existingIds.contains(id)) {
+                        recordConflict(
+                            index, id, "[" + id + "]: version conflict, document already exists");
+                      } else {
+                        countResult(WriteResult.NOT_FOUND);
+                      }
+                    }
+                  });
+        });
   }
 
   private void recordOutcome(JobIndex index, String id, WriteOutcome outcome) {
     switch (outcome) {
-      case WriteOutcome.Success success ->
-          attempt.incrementCount(JobCounter.fromResult(success.result()));
-      case WriteOutcome.Failure(KavraException error)
-          when error.getType() == ErrorType.VERSION_CONFLICT
-              || error.getType() == ErrorType.DOCUMENT_MISSING -> {
-        attempt.incrementCount(JobCounter.VERSION_CONFLICTS);
-        if (!plan.request().proceedsAfterConflicts()) {
-          attempt.addFailure(
-              index, id, new KavraException(ErrorType.VERSION_CONFLICT, error.getMessage()));
-        }
-      }
+      case WriteOutcome.Success success -> countResult(success.result());
+      case WriteOutcome.Failure(KavraException error) when JobWriter.isConflict(error) ->
+          recordConflict(index, id, error.getMessage());
       case WriteOutcome.Failure(KavraException error) -> attempt.addFailure(index, id, error);
     }
   }
 
+  private void recordConflict(JobIndex index, String id, String reason) {
+    attempt.incrementCount(JobCounter.VERSION_CONFLICTS);
+    if (!plan.request().proceedsAfterConflicts()) {
+      attempt.addFailure(index, id, new KavraException(ErrorType.VERSION_CONFLICT, reason));
+    }
+  }
+
+  /** As in OpenSearch, a script's deletion counts even if the destination lacks the document. */
+  private void countResult(WriteResult result) {
+    attempt.incrementCount(
+        result == WriteResult.NOT_FOUND ? JobCounter.DELETED : JobCounter.fromResult(result));
+  }
+
   private void countEarlierResults(Predicate<String> isPassed) {
     Map<String, WriteResult> passed = Maps.filterKeys(earlierResults, isPassed::test);
-    passed.values().forEach(result -> attempt.incrementCount(JobCounter.fromResult(result)));
+    passed.values().forEach(this::countResult);
     passed.clear();
   }
 

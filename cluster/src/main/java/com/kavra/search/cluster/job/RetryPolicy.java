@@ -21,10 +21,16 @@ final class RetryPolicy {
 
   private final JobAttempt attempt;
   private final long startNanos;
+  private final boolean isCancellable;
   private int retryCount;
 
   RetryPolicy(JobAttempt attempt) {
+    this(attempt, /* isCancellable= */ true);
+  }
+
+  RetryPolicy(JobAttempt attempt, boolean isCancellable) {
     this.attempt = attempt;
+    this.isCancellable = isCancellable;
     startNanos = attempt.getNanos();
   }
 
@@ -35,7 +41,7 @@ final class RetryPolicy {
     }
     return (type == ErrorType.BUSY || type == ErrorType.UNAVAILABLE)
         && attempt.getNanos() - startNanos < MAX_STALL_NANOS
-        && !attempt.getLatestState().isCancelled();
+        && !(isCancellable && attempt.getLatestState().isCancelled());
   }
 
   CompletableFuture<Void> awaitBackoff() {

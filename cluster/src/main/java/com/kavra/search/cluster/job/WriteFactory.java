@@ -4,19 +4,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.model.document.ParsedSize;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.job.JobAction;
+import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.script.ScriptJson;
 import com.kavra.search.model.script.ScriptRequest;
 import com.kavra.search.model.script.UpdateScript;
 import com.kavra.search.model.script.WorkMeter;
+import com.kavra.search.scheduler.memory.HeapReservation;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a matching document into the write of a by-query job. */
 interface WriteFactory {
-  /** Returns null if a script skips {@code document}, and throws a 400 if it fails on it. */
-  JobWriter.@Nullable Write createWrite(FetchedDocument document);
+  /** A script's strings have two bytes a character, and its result is built and then encoded. */
+  int SCRIPT_COPY_COUNT = 5;
+
+  /**
+   * Returns null if a script skips {@code document}, and throws a 400 if it fails on it.
+   *
+   * @param account is charged for a source that a script has created
+   */
+  JobWriter.@Nullable Write createWrite(FetchedDocument document, MemoryAccount account);
 
   static WriteFactory forAction(JobAction action) {
     return switch (action) {
@@ -31,13 +42,13 @@ interface WriteFactory {
                       /* isScriptedUpsert= */ false,
                       /* returnsSource= */ false));
       case JobAction.Delete _ -> forUnchangedDocument(new WriteAction.Delete());
-      case JobAction.Copy copy -> document -> createCopy(copy, document);
+      case JobAction.Copy copy -> (document, account) -> createCopy(copy, document, account);
       case JobAction.Replace _ -> throw new IllegalArgumentException("a live reindex has no query");
     };
   }
 
   private static WriteFactory forUnchangedDocument(WriteAction action) {
-    return document ->
+    return (document, _) ->
         new JobWriter.Write(
             document.id(),
             action,
@@ -45,7 +56,7 @@ interface WriteFactory {
   }
 
   private static JobWriter.@Nullable Write createCopy(
-      JobAction.Copy copy, FetchedDocument document) {
+      JobAction.Copy copy, FetchedDocument document, MemoryAccount account) {
     WriteCondition condition =
         switch (copy.mode()) {
           case ALWAYS, NEVER -> WriteCondition.NONE;
@@ -56,21 +67,28 @@ interface WriteFactory {
     byte[] source = requireNonNull(document.source());
     ScriptRequest script = copy.script();
     if (script != null) {
-      WorkMeter meter = new WorkMeter((long) source.length + script.encodedParams().length);
-      UpdateScript.Result result =
-          UpdateScript.decodeProgram(UpdateScript.compileJobSource(script.source()))
-              .execute(
-                  ScriptJson.parseObject(source),
-                  document.id(),
-                  document.version(),
-                  script.encodedParams(),
-                  meter);
-      if (result.effect() != UpdateScript.Effect.WRITE) {
-        return result.effect() == UpdateScript.Effect.NOOP
-            ? null
-            : new JobWriter.Write(document.id(), new WriteAction.Delete(), condition);
+      long inputBytes = (long) source.length + script.encodedParams().length;
+      WorkMeter meter = new WorkMeter(inputBytes);
+      try (var _ =
+          HeapReservation.reserveBytes(
+              ParsedSize.forMapping(Mapping.EMPTY).estimateBytes(source)
+                  + SCRIPT_COPY_COUNT * inputBytes)) {
+        UpdateScript.Result result =
+            UpdateScript.decodeProgram(UpdateScript.compileJobSource(script.source()))
+                .execute(
+                    ScriptJson.parseObject(source),
+                    document.id(),
+                    document.version(),
+                    script.encodedParams(),
+                    meter);
+        if (result.effect() != UpdateScript.Effect.WRITE) {
+          return result.effect() == UpdateScript.Effect.NOOP
+              ? null
+              : new JobWriter.Write(document.id(), new WriteAction.Delete(), condition);
+        }
+        source = ScriptJson.encodeObject(result.source(), meter);
       }
-      source = ScriptJson.encodeObject(result.source(), meter);
+      account.reserve(source.length);
     }
     return new JobWriter.Write(
         document.id(),

@@ -225,6 +225,7 @@ public final class ClusterNode {
             new JobContext(
                 environment.getLocalNodeId(),
                 resources.executors().createExecutor("jobs"),
+                resources.executors().createExecutor("job-writes"),
                 mapSource,
                 admin,
                 shardClient,

@@ -15,7 +15,14 @@ public record JobResult(long endEpochMillis, List<Failure> failures, @Nullable C
   private static final int MAX_STORED_FAILURE_COUNT = 10;
   private static final int MAX_REASON_LENGTH = 1000;
 
-  public record Failure(String index, String id, Cause cause) {}
+  /** Above the length of any valid id. A remote cluster can return longer ones. */
+  private static final int MAX_ID_LENGTH = 600;
+
+  public record Failure(String index, String id, Cause cause) {
+    public static Failure create(String index, String id, KavraException error) {
+      return new Failure(index, Job.truncateText(id, MAX_ID_LENGTH), Cause.fromException(error));
+    }
+  }
 
   public record Cause(ErrorType type, String reason) {
     public static Cause fromException(KavraException error) {

@@ -10,6 +10,7 @@ import com.kavra.search.cluster.job.JobService;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobChange;
+import com.kavra.search.model.job.JobRequest;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.model.job.LiveStage;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
@@ -160,6 +161,36 @@ final class LiveReindexScenarioTest {
     fixture.awaitSuccess();
     assertThat(fixture.client.getIndex(ALIAS).name()).isEqualTo(DESTINATION);
     assertThat(fixture.readValues(ALIAS)).hasSize(DOCUMENT_COUNT - 1);
+  }
+
+  @Test
+  void largeDocumentsThatKeepChangingAreCopiedOverASlowNetwork() {
+    JobFixture fixture = createFixture(1, SimulationSettings.DEFAULT.withDiskBytes(1L << 30));
+    Simulator simulator = fixture.simulator;
+    String source = "{" + " ".repeat(100_000) + "'value':1}";
+    List<String> ids = JobFixture.listIds();
+    fixture.cluster.getNetwork().setMinDelay(Duration.ofMillis(17));
+    fixture.startJob(
+        new JobRequest(
+            new JobAction.Replace(DESTINATION, /* deletesSource= */ false),
+            "{}",
+            /* batchSize= */ 1000,
+            Long.MAX_VALUE,
+            /* proceedsAfterConflicts= */ false,
+            /* timeoutMillis= */ 25_000),
+        ALIAS,
+        /* requestsPerSecond= */ 40);
+
+    for (int i = 0; i < 25 * 30 && !fixture.hasJobEnded(); i++) {
+      var _ =
+          fixture.client.startBulk(
+              NodeClient.createIndexRequest(ALIAS, ids.get(i % ids.size()), source));
+      simulator.runFor(Duration.ofMillis(40));
+    }
+
+    assertThat(fixture.hasJobEnded()).isTrue();
+    fixture.awaitSuccess();
+    assertThat(fixture.client.getIndex(ALIAS).name()).isEqualTo(DESTINATION);
   }
 
   private static JobFixture createFixture(long seed, SimulationSettings settings) {

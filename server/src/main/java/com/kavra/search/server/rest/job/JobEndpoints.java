@@ -113,6 +113,8 @@ public final class JobEndpoints {
 
   private static JobService.Options readOptions(RestRequest request) {
     return new JobService.Options(
-        JobRequestParser.parseRate(request), request.getBoolean("wait_for_completion", true));
+        JobRequestParser.parseRate(request),
+        request.getBoolean("wait_for_completion", true),
+        request.cancelOnDisconnect(new CompletableFuture<>())::isCancelled);
   }
 }

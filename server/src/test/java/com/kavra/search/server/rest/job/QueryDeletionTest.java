@@ -151,6 +151,7 @@ final class QueryDeletionTest {
           new JobContext(
               new NodeId(1),
               executor,
+              executor,
               mapSource,
               null,
               null,
