@@ -10,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +58,8 @@ final class ReindexCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     RestClient client = connection.createClient();
-    String runningTaskId = findRunningTask(client);
-    String taskId = runningTaskId != null ? runningTaskId : startTask(client);
+    JsonNode runningTask = findRunningTask(client);
+    String taskId = runningTask != null ? joinTask(client, runningTask) : startTask(client);
     System.out.printf(
         "Task %s runs in the cluster. To stop it: POST /_tasks/%s/_cancel%n", taskId, taskId);
     JsonNode task = awaitTask(client, taskId);
@@ -72,17 +71,58 @@ final class ReindexCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private @Nullable String findRunningTask(RestClient client) {
+  /** A destination has one task at a time. The nodes of release 0.4.0 give only a description. */
+  private @Nullable JsonNode findRunningTask(RestClient client) {
     String description = "live reindex from [%s] to [%s]".formatted(source, destination);
     return client
-        .get("/_tasks?group_by=parents")
+        .get("/_tasks?group_by=none")
         .requireSuccess()
         .get("tasks")
-        .propertyStream()
-        .filter(task -> task.getValue().get("description").asString().equals(description))
-        .map(Map.Entry::getKey)
+        .valueStream()
+        .filter(
+            task ->
+                task.at("/status/destination").asString("").equals(destination)
+                    || task.get("description").asString().equals(description))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns the id of {@code task}, unless the command asks for something that it does not do. */
+  private String joinTask(RestClient client, JsonNode task) {
+    String taskId = task.get("node").asString() + ":" + task.get("id").asLong();
+    JsonNode status = task.get("status");
+    if (!status.has("source")) {
+      throw new CommandException(
+          "task %s is running, but this node's release does not report its options; see GET /_tasks/%1$s"
+              .formatted(taskId));
+    }
+    String taskSource = status.get("source").asString();
+    boolean taskDeletesSource = status.get("delete_source").asBoolean();
+    if (taskDeletesSource != deletesSource || !isNameOfSource(client, taskSource)) {
+      throw new CommandException(
+          "task %s already copies [%s] to [%s] %s --delete-source; repeat the command that way, or stop the task with POST /_tasks/%1$s/_cancel"
+              .formatted(taskId, taskSource, destination, taskDeletesSource ? "with" : "without"));
+    }
+    double taskRate = status.get("requests_per_second").asDouble();
+    if (taskRate != requestsPerSecond) {
+      System.out.printf(
+          "The task keeps its rate of %s. To change it: POST /_reindex/%s/_rethrottle?requests_per_second=%s%n",
+          taskRate, taskId, requestsPerSecond);
+    }
+    if (definitionFile != null) {
+      System.out.printf("Index [%s] exists, so --definition is not applied again.%n", destination);
+    }
+    return taskId;
+  }
+
+  /** The swap may just have moved the name to the destination. */
+  private boolean isNameOfSource(RestClient client, String indexName) {
+    if (source.equals(indexName)) {
+      return true;
+    }
+    JsonNode indices =
+        client.get("/" + RestClient.escapePathSegment(source) + "/_alias").requireSuccess();
+    return indices.size() == 1 && (indices.has(indexName) || indices.has(destination));
   }
 
   private String startTask(RestClient client) throws IOException {

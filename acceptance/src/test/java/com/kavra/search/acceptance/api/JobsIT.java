@@ -10,6 +10,8 @@ import com.kavra.search.client.RestResponse;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -108,6 +110,54 @@ final class JobsIT {
                 "version_conflicts"))
         .containsExactly(3, 2);
     assertThat(post("/_reindex", "{" + create + "}").status()).isEqualTo(409);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"create, 2, 3, 3", "index, 5, 0, 0"})
+  void scriptDeletesExistingDocumentsUnlessTheReindexOnlyCreates(
+      String opType, int expectedDeletedCount, int expectedConflictCount, int expectedCount) {
+    String destination = "refilled-" + opType;
+    fillIndex("backup", 5);
+    createIndex(destination, "{'settings': {'max_result_window': 2}}");
+    fillIndex(destination, 3);
+
+    JsonNode response =
+        post(
+                "/_reindex",
+                """
+        {'source': {'index': 'backup'}, 'dest': {'index': '%s', 'op_type': '%s'}, 'conflicts': 'proceed',
+         'script': {'source': 'ctx.op = params.op', 'params': {'op': 'delete'}}}"""
+                    .formatted(destination, opType))
+            .requireSuccess();
+
+    assertThat(countMatches(destination, "*")).isEqualTo(expectedCount);
+    assertThat(listCounts(response, "deleted", "version_conflicts", "noops"))
+        .containsExactly(expectedDeletedCount, expectedConflictCount, 0);
+  }
+
+  @Test
+  void repeatedReindexCommandJoinsOnlyATaskWithItsOptions() {
+    String source = "s".repeat(250);
+    String destination = "d".repeat(250);
+    createIndex(source, "{'aliases': {'joined': {}}}");
+    fillIndex(source, 2);
+    createIndex(destination, "{}");
+    String taskId =
+        post("/_kavra/%s/reindex/%s?requests_per_second=0.001".formatted(source, destination), "")
+            .requireSuccess()
+            .get("task")
+            .asString();
+    String url = "--url=" + cluster.getClient(0).baseUrl();
+    StringWriter errors = new StringWriter();
+
+    int exitCode =
+        KavraCommand.createCommandLine()
+            .setErr(new PrintWriter(errors, /* autoFlush= */ true))
+            .execute("reindex", "joined", destination, "--delete-source", url);
+
+    assertThat(exitCode).isEqualTo(1);
+    assertThat(errors.toString()).contains(taskId, "without --delete-source");
+    post("/_tasks/" + taskId + "/_cancel?wait_for_completion=true", "").requireSuccess();
   }
 
   @Test
@@ -456,7 +506,7 @@ final class JobsIT {
       'http://127.0.0.1:PORT' | 'PASSWORD' | redirect | 1 | status 307
       'http://127.0.0.1:PORT' | 'PASSWORD' | echo | 1 | status 401: [redacted]
       'http://127.0.0.1:PORT' | 'PASSWORD' | partial | 1 | failed shards
-      'http://127.0.0.1:PORT' | 'PASSWORD' | missing | 1 | no such index
+      'http://127.0.0.1:PORT' | 'PASSWORD' | missing | 1 | status 404: index_not_found_exception
       """)
   void failedRemoteReindexRevealsNoCredentials(
       String host, String password, String index, int expectedRequestCount, String expectedReason)

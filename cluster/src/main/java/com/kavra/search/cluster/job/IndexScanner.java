@@ -98,7 +98,8 @@ record IndexScanner(SearchCoordinator searches, JobRequest request, long nowMill
     ObjectNode body = Json.MAPPER.createObjectNode().put("size", ids.size()).put("_source", false);
     ids.forEach(body.withArray("/query/ids/values")::add);
     return searches
-        .search(new Target(index, /* isBatchWork= */ false), ParsedSearch.parseDerived(body), account)
+        .search(
+            new Target(index, /* isBatchWork= */ false), ParsedSearch.parseDerived(body), account)
         .thenApply(
             response ->
                 response.hits().stream()

@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.job.ChangePosition;
 import com.kavra.search.model.job.Job;
@@ -54,10 +55,15 @@ final class JobAttempt {
   /** An untagged job pauses while it tries to register, for at most a tenth of its time. */
   private static final int REGISTRATION_INTERVAL_FACTOR = 9;
 
+  /** A job that ends each node that runs it must not be resumed for ever. */
+  private static final int MAX_LOST_ATTEMPT_COUNT = 5;
+
   /** When a job becomes a task. */
   enum Start {
     /** It is one. */
     REGISTERED,
+    /** It is one, and its last attempt has ended with its node. */
+    RESUMED,
     /** After a second, whatever it waits for. Its writes have tags from the start. */
     TAGGED,
     /** Before its first write, if it can. */
@@ -106,7 +112,7 @@ final class JobAttempt {
     throttledNanos = TimeUnit.MILLISECONDS.toNanos(progress.getCount(JobCounter.THROTTLED_MILLIS));
     batchSize = plan.request().batchSize();
     nextRegistrationNanos = checkpointNanos;
-    registration = new JobRegistration(this, start == Start.REGISTERED);
+    registration = new JobRegistration(this, start == Start.REGISTERED || start == Start.RESUMED);
   }
 
   /** Returns the job as this attempt found it. */
@@ -226,13 +232,21 @@ final class JobAttempt {
 
   /** Stores a checkpoint if one is due, and waits as {@code requests_per_second} requires. */
   CompletableFuture<Void> finishBatch(long startNanos, List<String> ids) {
+    return finishBatch(startNanos, ids, Long.MAX_VALUE);
+  }
+
+  /** Waits until at most {@code maxPauseNanos} after {@code startNanos}. */
+  CompletableFuture<Void> finishBatch(long startNanos, List<String> ids, long maxPauseNanos) {
     ids.forEach(id -> receiptBytes += RECEIPT_OVERHEAD_BYTES + 2L * id.length());
     LongSupplier remainingNanos =
         () -> {
           double rate = getLatestState().requestsPerSecond();
           return rate <= 0 || shouldStop()
               ? 0
-              : Math.max(0, (long) (1e9 * ids.size() / rate) - (getNanos() - startNanos));
+              : Math.max(
+                  0,
+                  Math.min(maxPauseNanos, (long) (1e9 * ids.size() / rate))
+                      - (getNanos() - startNanos));
         };
     boolean isCheckpointDue =
         receiptBytes >= MAX_RECEIPT_BYTES
@@ -258,6 +272,7 @@ final class JobAttempt {
     if (shouldStop()) {
       return completedFuture(null);
     }
+    counts.remove(JobCounter.LOST_ATTEMPTS);
     JobProgress progress = createProgress();
     if (isRegistered()) {
       return sendCheckpoint(progress, null).thenRun(() -> storedProgress = progress);
@@ -274,6 +289,22 @@ final class JobAttempt {
                   getNanos() + REGISTRATION_INTERVAL_FACTOR * (getNanos() - checkpointNanos);
               return registration.awaitAcknowledgement();
             });
+  }
+
+  /** Stores the loss of the last attempt before the work that may have caused it is repeated. */
+  CompletableFuture<Void> recordLostAttempt() {
+    if (start != Start.RESUMED
+        || shouldStop()
+        || !context.mapSource().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
+      return completedFuture(null);
+    }
+    incrementCount(JobCounter.LOST_ATTEMPTS);
+    if (getCount(JobCounter.LOST_ATTEMPTS) >= MAX_LOST_ATTEMPT_COUNT) {
+      throw ErrorType.INTERNAL.createException(
+          "the task lost its node %d times without progress, and may be the cause",
+          MAX_LOST_ATTEMPT_COUNT);
+    }
+    return sendCheckpoint(createProgress(), null);
   }
 
   /** Throws if another attempt has replaced this one, even if the map has dropped its result. */

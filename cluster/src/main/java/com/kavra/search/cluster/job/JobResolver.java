@@ -59,10 +59,10 @@ record JobResolver(JobContext context, JobRequest request, long startEpochMillis
             });
   }
 
-  CompletableFuture<Resolution> resolveRemote(RemoteSource source) {
+  CompletableFuture<Resolution> resolveRemote(RemoteSource source, double requestsPerSecond) {
     JobAction.Copy copy = (JobAction.Copy) request.action();
     return source
-        .startSearch()
+        .startSearch(requestsPerSecond)
         .thenCompose(
             matchCount ->
                 createDestination(copy.destination(), List.of())

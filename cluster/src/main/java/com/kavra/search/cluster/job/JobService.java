@@ -20,6 +20,7 @@ import com.kavra.search.model.job.JobRequest;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,8 +46,8 @@ public final class JobService {
   private static final int MAX_LOCAL_JOB_COUNT = 1024;
 
   /**
-   * For all nodes together. Beside the tasks, it fits a shard's table of jobs, which would otherwise
-   * evict the receipts of a running one.
+   * For all nodes together. Beside the tasks, it fits a shard's table of jobs, which would
+   * otherwise evict the receipts of a running one.
    */
   private static final int MAX_UNREGISTERED_TAGGED_COUNT = 192;
 
@@ -60,9 +61,12 @@ public final class JobService {
   /** The jobs that this node runs, or is taking over. */
   private final Set<Long> localJobIds = new HashSet<>();
 
+  /** The attempt of each job that has last stopped here without a result. */
+  private final Map<Long, Long> stoppedAttemptsByJobId = new HashMap<>();
+
   /**
-   * The requests that wait for a job whose local attempt has been replaced. They get null if the map
-   * lacks the job.
+   * The requests that wait for a job whose local attempt has been replaced. They get null if the
+   * map lacks the job.
    */
   private final Map<Long, CompletableFuture<@Nullable Job>> waiters = new LinkedHashMap<>();
 
@@ -109,7 +113,8 @@ public final class JobService {
     return executor
         .submit(
             () ->
-                new JobResolver(context, request, executor.getEpochMillis()).resolveRemote(source))
+                new JobResolver(context, request, executor.getEpochMillis())
+                    .resolveRemote(source, options.requestsPerSecond()))
         .thenComposeAsync(resolution -> startResolved(resolution, options, source), executor)
         .whenComplete(
             (_, failure) -> {
@@ -164,7 +169,8 @@ public final class JobService {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure == null) {
-                var _ = runAttempt(new JobAttempt(context, job, JobAttempt.Start.REGISTERED), remote);
+                var _ =
+                    runAttempt(new JobAttempt(context, job, JobAttempt.Start.REGISTERED), remote);
               } else {
                 releaseJob(job.id());
               }
@@ -216,6 +222,7 @@ public final class JobService {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
+                stoppedAttemptsByJobId.put(job.id(), job.state().attempt());
                 LOGGER.info(
                     "Attempt {} of task [{}] has stopped: {}",
                     job.state().attempt(),
@@ -287,6 +294,7 @@ public final class JobService {
 
   private void reconcileJobs() {
     ClusterMap map = context.mapSource().getMap();
+    stoppedAttemptsByJobId.keySet().removeIf(jobId -> map.findJob(jobId) == null);
     for (long jobId : List.copyOf(waiters.keySet())) {
       Job job = map.findJob(jobId);
       if (job == null || !job.isActive()) {
@@ -294,7 +302,9 @@ public final class JobService {
       }
     }
     for (Job job : map.getJobs()) {
-      if (job.isActive() && chooseOwner(map, job).equals(context.nodeId()) && localJobIds.add(job.id())) {
+      if (job.isActive()
+          && chooseOwner(map, job).equals(context.nodeId())
+          && localJobIds.add(job.id())) {
         takeOverJob(job);
       }
     }
@@ -323,9 +333,11 @@ public final class JobService {
                       && current.isActive()
                       && current.state().attempt() == previousAttempt + 1) {
                     LOGGER.info("Resuming task [{}]: {}", job.getTaskId(), job.description());
-                    var _ =
-                        runAttempt(
-                            new JobAttempt(context, current, JobAttempt.Start.REGISTERED), null);
+                    JobAttempt.Start start =
+                        stoppedAttemptsByJobId.getOrDefault(job.id(), 0L) == previousAttempt
+                            ? JobAttempt.Start.REGISTERED
+                            : JobAttempt.Start.RESUMED;
+                    var _ = runAttempt(new JobAttempt(context, current, start), null);
                   } else {
                     executor.schedule(TAKE_OVER_RETRY_DELAY, () -> releaseJob(job.id()));
                   }

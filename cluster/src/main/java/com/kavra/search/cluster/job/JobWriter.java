@@ -34,8 +34,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
- * The writes of one attempt to one index. If they carry a {@link JobTag},
- * shards refuse them once a later attempt has begun. Confined to the job executor.
+ * The writes of one attempt to one index. If they carry a {@link JobTag}, shards refuse them once a
+ * later attempt has begun. Confined to the job executor.
  */
 final class JobWriter {
   /** The write coordinator admits a request of this size on the smallest heap. */
@@ -49,13 +49,14 @@ final class JobWriter {
   /** A write that lacks its index and tag. */
   record Write(String id, WriteAction action, WriteCondition condition) {
     long getSizeBytes() {
-      return WRITE_OVERHEAD_BYTES + switch (action) {
-        case WriteAction.Index index -> index.source().length;
-        case WriteAction.Create create -> create.source().length;
-        case WriteAction.ScriptedUpdate update ->
-            (long) update.program().length + update.params().length;
-        case WriteAction.Update _, WriteAction.Delete _ -> 0;
-      };
+      return WRITE_OVERHEAD_BYTES
+          + switch (action) {
+            case WriteAction.Index index -> index.source().length;
+            case WriteAction.Create create -> create.source().length;
+            case WriteAction.ScriptedUpdate update ->
+                (long) update.program().length + update.params().length;
+            case WriteAction.Update _, WriteAction.Delete _ -> 0;
+          };
     }
   }
 
@@ -123,8 +124,8 @@ final class JobWriter {
   }
 
   /**
-   * Like {@link #openShards()}, but a cancellation does not end the wait of a resumed job. Until the
-   * shards have answered, an earlier attempt can write.
+   * Like {@link #openShards()}, but a cancellation does not end the wait of a resumed job. Until
+   * the shards have answered, an earlier attempt can write.
    */
   CompletableFuture<List<JobReceipts>> fenceEarlierAttempts() {
     return openShards(
@@ -240,7 +241,11 @@ final class JobWriter {
     return request
         .policy
         .awaitBackoff()
-        .thenCompose(_ -> areShardsOpen || !attempt.isTagged() ? completedFuture(null) : context.mapSource().refreshMap())
+        .thenCompose(
+            _ ->
+                areShardsOpen || !attempt.isTagged()
+                    ? completedFuture(null)
+                    : context.mapSource().refreshMap())
         .thenComposeAsync(_ -> sendWithRetries(request), context.executor());
   }
 

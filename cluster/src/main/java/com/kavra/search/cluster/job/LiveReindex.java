@@ -92,7 +92,9 @@ final class LiveReindex {
 
   CompletableFuture<Void> replaceIndex() {
     // Also a cancelled job must fence the earlier attempts. A swap follows their last write.
-    return (isSwapRecorded ? CompletableFuture.allOf() : writer.fenceEarlierAttempts())
+    return (isSwapRecorded
+            ? CompletableFuture.allOf()
+            : writer.fenceEarlierAttempts().thenCompose(_ -> attempt.recordLostAttempt()))
         .thenCompose(
             _ -> context.repeatUntil(() -> isSwapRecorded || attempt.shouldStop(), this::runStep));
   }

@@ -63,7 +63,7 @@ final class QueryJob {
   CompletableFuture<Void> processSources() {
     // Also a cancelled job must fence the earlier attempts, and count their writes.
     return (attempt.isRegistered() && !hasReadAllSources()
-            ? collectReceipts()
+            ? collectReceipts().thenCompose(_ -> attempt.recordLostAttempt())
             : CompletableFuture.allOf())
         .thenCompose(
             _ ->
@@ -79,16 +79,21 @@ final class QueryJob {
         () -> {
           long startNanos = attempt.getNanos();
           return context
-              .callWithAccount(account -> attempt.readWithRetries(account, source::readPage))
+              .callWithAccount(
+                  account ->
+                      attempt.readWithRetries(
+                          account,
+                          () -> source.readPage(attempt.getLatestState().requestsPerSecond())))
               .thenCompose(
                   page ->
                       writeRemotePage(page, writer)
-                          .thenCompose(
-                              _ -> {
-                                isExhausted.set(page.isEmpty());
-                                return attempt.finishBatch(
-                                    startNanos, Lists.transform(page, FetchedDocument::id));
-                              }));
+                          .thenApply(_ -> page.stream().map(FetchedDocument::id).toList()))
+              .thenCompose(
+                  ids -> {
+                    source.releasePage();
+                    isExhausted.set(ids.isEmpty());
+                    return attempt.finishBatch(startNanos, ids, source.getMaxPause().toNanos());
+                  });
         });
   }
 

@@ -13,7 +13,10 @@ public enum JobCounter {
   NOOPS,
   BULK_RETRIES,
   SEARCH_RETRIES,
-  THROTTLED_MILLIS;
+  THROTTLED_MILLIS,
+
+  /** The attempts that have ended with their node since the last progress. Feature version 5. */
+  LOST_ATTEMPTS;
 
   public static JobCounter fromResult(WriteResult result) {
     return switch (result) {

@@ -11,6 +11,7 @@ import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.job.JobCounter;
+import com.kavra.search.model.job.JobCursor;
 import com.kavra.search.model.job.JobRequest;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.model.script.ScriptRequest;
@@ -185,6 +186,62 @@ final class JobLifetimeScenarioTest {
     simulator.runFor(Duration.ofSeconds(5));
 
     assertThat(fixture.readValues(DESTINATION)).hasSize(countAtEnd);
+  }
+
+  @Test
+  void taskThatEndsEachOfItsNodesFails() {
+    Hold writes =
+        cluster.getNetwork().holdMessages(message -> message.typeName().equals("shard.write"));
+    fixture.startJob(createRequest(INCREMENT, 1000), INDEX, JobState.UNTHROTTLED);
+
+    int crashCount = 0;
+    for (; crashCount < 10; crashCount++) {
+      int heldCount = writes.getHeldCount();
+      simulator.waitUntil(() -> writes.getHeldCount() > heldCount || fixture.hasJobEnded());
+      if (fixture.hasJobEnded()) {
+        break;
+      }
+      simulator.runFor(Duration.ofMillis(100));
+      SimulatedNode node = fixture.findOwner().orElseThrow();
+      node.crash();
+      node.ensureRunning();
+    }
+
+    assertThat(crashCount).isEqualTo(5);
+    assertThat(fixture.findJob().state().result().error().reason()).contains("without progress");
+  }
+
+  @Test
+  void taskThatMakesProgressSurvivesAnyNumberOfCrashes() {
+    fixture.startJob(createRequest(INCREMENT, 5), INDEX, 2);
+
+    for (int i = 0; i < 8; i++) {
+      JobCursor cursor = fixture.findJob().state().progress().cursor();
+      simulator.waitUntil(() -> !fixture.findJob().state().progress().cursor().equals(cursor));
+      SimulatedNode node = fixture.findOwner().orElseThrow();
+      node.crash();
+      node.ensureRunning();
+    }
+
+    assertThat(fixture.awaitSuccess().attempt()).isGreaterThan(8);
+    assertThat(fixture.readValues(INDEX)).hasSize(DOCUMENT_COUNT).containsOnly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobWhoseClientHasLeftStartsOnlyWithinItsFirstSecond(boolean isCountSlow) {
+    Hold count = holdFromOwner("search.query");
+    var _ =
+        fixture.submitJob(
+            createRequest(INCREMENT, 1000),
+            INDEX,
+            new JobService.Options(
+                JobState.UNTHROTTLED, /* waitsForCompletion= */ true, () -> true));
+    simulator.runFor(Duration.ofMillis(isCountSlow ? 1500 : 10));
+    count.release();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.readValues(INDEX)).containsOnly(isCountSlow ? 0L : 1L);
   }
 
   private static JobAction createUpdate(String script) {

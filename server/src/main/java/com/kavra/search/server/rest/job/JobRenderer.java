@@ -1,5 +1,7 @@
 package com.kavra.search.server.rest.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
@@ -8,6 +10,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobCounter;
+import com.kavra.search.model.job.JobPlan;
 import com.kavra.search.model.job.JobProgress;
 import com.kavra.search.model.job.JobResult;
 import com.kavra.search.model.job.JobState;
@@ -116,7 +119,12 @@ final class JobRenderer {
             .put("cancelled", state.isCancelled());
     task.putObject("headers");
     ObjectNode status = putStatus(task.putObject("status"), state);
-    if (job.isActive() && job.actionName().equals(JobAction.LIVE_REINDEX_API_NAME)) {
+    JobPlan plan = job.plan();
+    if (plan != null && plan.request().action() instanceof JobAction.Replace replace) {
+      status
+          .put("source", plan.sources().getFirst().name())
+          .put("destination", requireNonNull(plan.destination()).name())
+          .put("delete_source", replace.deletesSource());
       status.put(
           "phase",
           formatName(

@@ -3,8 +3,10 @@ package com.kavra.search.server.rest.job;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.net.HostAndPort;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
@@ -20,6 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,8 +36,11 @@ final class RemoteConnection {
   private static final Set<String> KEYS =
       Set.of("host", "username", "password", "socket_timeout", "connect_timeout");
 
+  /** The error types of OpenSearch. No encoding changes these characters. */
+  private static final Pattern ERROR_TYPE = Pattern.compile("[a-z_]{1,64}_exception");
+
   private final URI baseUri;
-  private final InetSocketAddress address;
+  private final HostAndPort address;
   private final Duration connectTimeout;
   private final Duration responseTimeout;
   private final @Nullable String encodedCredentials;
@@ -48,8 +56,9 @@ final class RemoteConnection {
         defaultPort != null && baseUri.getRawQuery() == null && baseUri.getRawFragment() == null);
     // Also refuses credentials whose slash would make them a part of the path.
     checkArgument(baseUri.toString().indexOf('@') < 0);
+    checkArgument(baseUri.getHost() != null);
     address =
-        InetSocketAddress.createUnresolved(
+        HostAndPort.fromParts(
             baseUri.getHost(), baseUri.getPort() < 0 ? defaultPort : baseUri.getPort());
     connectTimeout = parseTimeout(fields, "connect_timeout");
     responseTimeout = parseTimeout(fields, "socket_timeout");
@@ -62,10 +71,9 @@ final class RemoteConnection {
     secrets =
         encodedCredentials == null
             ? List.of()
-            : List.of(
-                encodedCredentials,
-                fields.getOrDefault("username", ""),
-                fields.getOrDefault("password", ""));
+            : Stream.of(fields.getOrDefault("username", ""), fields.getOrDefault("password", ""))
+                .filter(secret -> !secret.isEmpty())
+                .toList();
   }
 
   static RemoteConnection read(JsonCursor cursor) {
@@ -84,7 +92,8 @@ final class RemoteConnection {
 
   /** Throws a 400 unless the unresolved addresses {@code allowlist} include the host. */
   void checkAllowed(List<InetSocketAddress> allowlist) {
-    if (!allowlist.contains(address)) {
+    if (!allowlist.contains(
+        InetSocketAddress.createUnresolved(address.getHost(), address.getPort()))) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "[%s] not allowlisted in reindex.remote.allowlist", this);
     }
@@ -102,23 +111,37 @@ final class RemoteConnection {
     return responseTimeout;
   }
 
-  HttpRequest createRequest(String method, String path, ObjectNode body) {
+  HttpRequest createRequest(String method, String path, @Nullable ObjectNode body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(baseUri + path))
             .timeout(responseTimeout)
             .header("content-type", "application/json")
             .method(
                 method,
-                HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+                body == null
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
     return (encodedCredentials == null
             ? request
             : request.header("authorization", "Basic " + encodedCredentials))
         .build();
   }
 
-  /** Returns a text of the remote cluster, unless it repeats a credential. */
+  /**
+   * Returns a text that may quote the remote cluster. That can repeat a credential in any encoding,
+   * so with credentials only an error type remains of it.
+   */
   String redactText(String text) {
-    return secrets.stream().anyMatch(text::contains) ? "[redacted]" : text;
+    if (encodedCredentials == null) {
+      return text;
+    }
+    Matcher type = ERROR_TYPE.matcher(text);
+    return type.find()
+            && secrets.stream()
+                .map(Ascii::toLowerCase)
+                .noneMatch(secret -> type.group().contains(secret) || secret.contains(type.group()))
+        ? type.group() + " [redacted]"
+        : "[redacted]";
   }
 
   private static Duration parseTimeout(Map<String, String> fields, String key) {
@@ -129,6 +152,6 @@ final class RemoteConnection {
 
   @Override
   public String toString() {
-    return address.getHostString() + ":" + address.getPort();
+    return address.toString();
   }
 }

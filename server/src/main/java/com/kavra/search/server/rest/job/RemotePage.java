@@ -13,25 +13,37 @@ final class RemotePage {
   long totalCount;
   private boolean hasHits;
   private boolean isPartial;
+  private long shardCount;
+  private @Nullable Long successfulShardCount;
 
   RemotePage(JsonCursor cursor) {
     readObject(cursor, "");
   }
 
-  void checkComplete() {
-    if (isPartial || !hasHits) {
-      throw JsonCursor.createError(
-          "the response lacks [hits], has failed shards, or has timed out");
-    }
+  /** OpenSearch counts an unassigned shard neither as failed nor as successful. */
+  boolean isComplete() {
+    return hasHits
+        && !isPartial
+        && (successfulShardCount == null ? shardCount == 0 : successfulShardCount >= shardCount);
   }
 
   private void readObject(JsonCursor cursor, String prefix) {
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (prefix + key) {
-        case "hits", "hits.total", "_shards" -> readObject(cursor, prefix + key + ".");
+        case "hits", "_shards", "_clusters" -> readObject(cursor, prefix + key + ".");
         case "_scroll_id" -> scrollId = cursor.readString();
         case "timed_out" -> isPartial |= cursor.readBoolean();
-        case "_shards.failed" -> isPartial |= cursor.readLong() > 0;
+        case "_shards.failed", "_clusters.skipped", "_clusters.partial", "_clusters.failed" ->
+            isPartial |= cursor.readLong() > 0;
+        case "_shards.total" -> shardCount = cursor.readLong();
+        case "_shards.successful" -> successfulShardCount = cursor.readLong();
+        case "hits.total" -> {
+          if (cursor.isObject()) {
+            readObject(cursor, "hits.total.");
+          } else {
+            totalCount = cursor.readLong();
+          }
+        }
         case "hits.total.value" -> totalCount = cursor.readLong();
         case "hits.hits" -> {
           documents = cursor.readArray(() -> readHit(cursor));

@@ -20,10 +20,12 @@ import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,7 +33,12 @@ import tools.jackson.databind.node.ObjectNode;
 /** A scroll of another OpenSearch cluster. One request runs at a time, on a virtual thread. */
 final class RemoteScroll implements RemoteSource {
   /** Outlasts the longest time for which a job waits for an unavailable shard. */
-  private static final String KEEP_ALIVE = "30m";
+  private static final Duration MIN_KEEP_ALIVE = Duration.ofMinutes(30);
+
+  /** The default {@code search.max_keep_alive} of OpenSearch. */
+  private static final Duration MAX_KEEP_ALIVE = Duration.ofHours(24);
+
+  private static final Duration MEMORY_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final int CHUNK_BYTES = 64 << 10;
 
@@ -46,6 +53,8 @@ final class RemoteScroll implements RemoteSource {
   private final AtomicReference<@Nullable String> scrollId = new AtomicReference<>();
   private final AtomicReference<@Nullable List<FetchedDocument>> firstPage =
       new AtomicReference<>();
+  private final AtomicLong unreadCount = new AtomicLong();
+  private volatile Duration keepAlive = MIN_KEEP_ALIVE;
 
   RemoteScroll(
       RemoteConnection connection,
@@ -60,34 +69,44 @@ final class RemoteScroll implements RemoteSource {
   }
 
   @Override
-  public CompletableFuture<Long> startSearch() {
+  public CompletableFuture<Long> startSearch(double requestsPerSecond) {
     ObjectNode body =
         RequestTrees.parseObject(request.search().getBytes(UTF_8))
             .put("version", true)
             .put("sort", "_doc");
-    return fetchPage(
-            "/%s/_search?scroll=%s"
-                .formatted(UrlEscapers.urlPathSegmentEscaper().escape(indexExpression), KEEP_ALIVE),
-            body)
+    String path =
+        "/%s/_search?scroll=%s"
+            .formatted(
+                UrlEscapers.urlPathSegmentEscaper().escape(indexExpression),
+                updateKeepAlive(requestsPerSecond));
+    return fetchPage(path, body, /* isFirstPage= */ true)
         .thenApply(
             page -> {
               firstPage.set(page.documents);
+              unreadCount.addAndGet(page.totalCount);
               return page.totalCount;
             });
   }
 
   @Override
-  public CompletableFuture<List<FetchedDocument>> readPage() {
-    List<FetchedDocument> documents = firstPage.getAndSet(null);
-    return documents != null
-        ? completedFuture(documents)
-        : fetchPage(
-                "/_search/scroll",
-                Json.MAPPER
-                    .createObjectNode()
-                    .put("scroll", KEEP_ALIVE)
-                    .put("scroll_id", scrollId.get()))
-            .thenApply(page -> page.documents);
+  public CompletableFuture<List<FetchedDocument>> readPage(double requestsPerSecond) {
+    List<FetchedDocument> first = firstPage.getAndSet(null);
+    return (first != null ? completedFuture(first) : fetchNextDocuments(requestsPerSecond))
+        .thenCompose(
+            documents ->
+                unreadCount.addAndGet(-documents.size()) > 0 && documents.isEmpty()
+                    ? checkEarlyEnd().thenApply(_ -> documents)
+                    : completedFuture(documents));
+  }
+
+  @Override
+  public void releasePage() {
+    account.releaseAbove(0);
+  }
+
+  @Override
+  public Duration getMaxPause() {
+    return keepAlive.minus(MIN_KEEP_ALIVE.dividedBy(2));
   }
 
   @Override
@@ -112,25 +131,82 @@ final class RemoteScroll implements RemoteSource {
             .whenComplete((_, _) -> client.shutdownNow());
   }
 
-  /** Only a 429 is retryable: after any other failure the scroll may have advanced. */
-  private CompletableFuture<RemotePage> fetchPage(String path, ObjectNode body) {
-    return CompletableFuture.supplyAsync(
-            () -> sendRequest(connection.createRequest("POST", path, body)),
-            Thread::startVirtualThread)
-        .orTimeout(connection.getResponseTimeout().toMillis(), TimeUnit.MILLISECONDS)
-        .handle(
-            (response, failure) -> {
-              if (failure != null) {
-                throw createError(KavraException.unwrap(failure).toString());
+  private String updateKeepAlive(double requestsPerSecond) {
+    double pauseMinutes = Math.max(0, request.batchSize() / requestsPerSecond / 60);
+    keepAlive =
+        Duration.ofMinutes(
+            (long)
+                Math.min(
+                    (double) MAX_KEEP_ALIVE.toMinutes(),
+                    (double) MIN_KEEP_ALIVE.toMinutes() + Math.ceil(pauseMinutes)));
+    return keepAlive.toMinutes() + "m";
+  }
+
+  private CompletableFuture<List<FetchedDocument>> fetchNextDocuments(double requestsPerSecond) {
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("scroll", updateKeepAlive(requestsPerSecond))
+            .put("scroll_id", scrollId.get());
+    return fetchPage("/_search/scroll", body, /* isFirstPage= */ false)
+        .thenApply(page -> page.documents);
+  }
+
+  /** Only a scroll of Kavra Search omits the documents that were deleted after its first page. */
+  private CompletableFuture<Void> checkEarlyEnd() {
+    return fetchResponse(connection.createRequest("GET", "/", null), /* isRepeatable= */ true)
+        .thenAccept(
+            response -> {
+              if (response.status() == 429) {
+                throw ErrorType.BUSY.createException("[%s] answered with status 429", connection);
               }
-              return parseResponse(response.status(), response.body());
+              if (!new String(response.body(), UTF_8).contains("\"Kavra Search\"")) {
+                throw createError(
+                    ErrorType.INTERNAL,
+                    "the scroll ended %d documents before its [hits.total]"
+                        .formatted(unreadCount.get()));
+              }
+            });
+  }
+
+  /** Only a 429 is retryable: after any other failure the scroll may have advanced. */
+  private CompletableFuture<RemotePage> fetchPage(
+      String path, ObjectNode body, boolean isFirstPage) {
+    return fetchResponse(connection.createRequest("POST", path, body), isFirstPage)
+        .thenApply(
+            response -> {
+              RemotePage page = parseResponse(response.status(), response.body());
+              account.releaseAbove(response.body().length);
+              if (!page.isComplete()) {
+                throw createError(
+                    isFirstPage ? ErrorType.UNAVAILABLE : ErrorType.INTERNAL,
+                    "the response lacks [hits], has unavailable or failed shards, or has timed out");
+              }
+              return page;
             });
   }
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   private record Response(int status, byte[] body) {}
 
-  private Response sendRequest(HttpRequest httpRequest) {
+  private CompletableFuture<Response> fetchResponse(HttpRequest httpRequest, boolean isRepeatable) {
+    return CompletableFuture.supplyAsync(
+            () -> sendRequest(httpRequest, isRepeatable), Thread::startVirtualThread)
+        .orTimeout(connection.getResponseTimeout().toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(
+            failure -> {
+              Throwable cause = KavraException.unwrap(failure);
+              throw cause instanceof KavraException refusal
+                  ? refusal
+                  : createError(
+                      ErrorType.INTERNAL,
+                      cause.getClass().getSimpleName()
+                          + ": "
+                          + connection.redactText(String.valueOf(cause.getMessage())));
+            });
+  }
+
+  private Response sendRequest(HttpRequest httpRequest, boolean isRepeatable) {
     account.releaseAbove(0);
     try {
       HttpResponse<InputStream> response =
@@ -140,13 +216,36 @@ final class RemoteScroll implements RemoteSource {
         for (byte[] chunk = input.readNBytes(CHUNK_BYTES);
             chunk.length > 0;
             chunk = input.readNBytes(CHUNK_BYTES)) {
-          account.reserve((long) RESPONSE_COPY_COUNT * chunk.length);
+          reserveBytes((long) RESPONSE_COPY_COUNT * chunk.length, isRepeatable);
           body.write(chunk);
         }
         return new Response(response.statusCode(), body.toByteArray());
       }
     } catch (IOException | InterruptedException e) {
       throw new CompletionException(e);
+    }
+  }
+
+  /**
+   * A later page cannot be requested again, so it waits for memory instead of getting 429. The wait
+   * ends when the job, after the response's timeout, closes the account.
+   */
+  private void reserveBytes(long byteCount, boolean isRepeatable) throws InterruptedException {
+    while (true) {
+      try {
+        account.reserve(byteCount);
+        return;
+      } catch (KavraException e) {
+        if (e.getType() == ErrorType.TOO_LARGE) {
+          throw ErrorType.TOO_LARGE.createException(
+              "a page of [%s] is too large, so lower [source.size]: %s",
+              connection, e.getMessage());
+        }
+        if (isRepeatable) {
+          throw e;
+        }
+        Thread.sleep(MEMORY_POLL_INTERVAL);
+      }
     }
   }
 
@@ -163,15 +262,14 @@ final class RemoteScroll implements RemoteSource {
     try {
       RemotePage page = JsonCursor.parse(body, RemotePage::new);
       scrollId.set(page.scrollId);
-      page.checkComplete();
       return page;
     } catch (KavraException e) {
-      throw createError(e.getMessage());
+      throw createError(
+          ErrorType.INTERNAL, "malformed response: " + connection.redactText(e.getMessage()));
     }
   }
 
-  private KavraException createError(String cause) {
-    return ErrorType.INTERNAL.createException(
-        "cannot read from [%s]: %s", connection, connection.redactText(cause));
+  private KavraException createError(ErrorType type, String cause) {
+    return type.createException("cannot read from [%s]: %s", connection, cause);
   }
 }
