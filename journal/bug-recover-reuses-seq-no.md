@@ -14,7 +14,7 @@ lost count cannot be known, so a survivor that lacks more changes of one partiti
 Changing `_primary_term` was rejected: it is constant in logged conditions, and would have to follow partitions across
 moves.
 
-A restore creates a new index, so it may repeat the numbers of an earlier index of that name, as any new index does.
+A restore may repeat the numbers of an earlier index of that name, and so [changes the term](bug-restore-reuses-seq-no.md).
 
 ## Cost
 

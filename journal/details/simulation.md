@@ -107,6 +107,9 @@ All are caught, most within a dozen seeds and the rarest after more than a thous
 | `SnapshotRun`: snapshots and their deletion during faults, moves and rollovers; restores into another cluster | A restored index lacks a write from before its snapshot, or holds an id twice |
 | `LostMajorityRun`: most nodes die during moves, often while the survivor lags | The recovered index refuses a write or holds an id twice, or a returning node serves old data |
 
+`CombinedOperationsScenarioTest` takes the same options. A client writes through an alias during random live reindexes, snapshots, restores, mapping changes and
+recoveries. It fails if the alias loses a write although its index kept its majority, repeats a `_seq_no` and term, or is restored to a state that never existed, or if one epoch names two schemas.
+
 `LastingFaultTest` gives one node a fault that does not end (a crash, a full, one-way or partial cut, a hung, slow, full or failing disk)
 at a random step of a mapping change, creation, move, drain or voter change. The operation must end and the other nodes must
 serve. If the operation waits for a node that answers polls but cannot receive a copy, the test drains that node. It runs 50 cases.

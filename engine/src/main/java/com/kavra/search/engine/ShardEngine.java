@@ -212,6 +212,11 @@ public interface ShardEngine extends AutoCloseable {
   /** Returns a cursor over the current ids of {@code partition}. The caller closes it. */
   IdCursor openIdCursor(PartitionId partition);
 
+  /** Like {@link #openIdCursor}, but may omit the ids of live documents. */
+  default IdCursor openTombstoneCursor(PartitionId partition) {
+    return openIdCursor(partition);
+  }
+
   /** Returns the document or tombstone with {@code id}, or null if the partition has neither. */
   @Nullable DocumentState getDocumentState(PartitionId partition, String id);
 

@@ -81,7 +81,13 @@ final class StoredFormatGeneratorIT {
     answers.add(Answer.fetch(client, "/_snapshot/backups/_all", ""));
     // The restore is one of the answers, so StoredFormatIT repeats it.
     answers.add(restoreSnapshot(client, "listings,options", "restored-"));
-    answers.addAll(ListingsData.fetchSearchAnswers(new FixtureIndex(client, "restored-listings")));
+    for (Answer search :
+        ListingsData.fetchSearchAnswers(new FixtureIndex(client, "restored-listings"))) {
+      // Each further restore under one name has another primary term.
+      answers.add(
+          Answer.fetch(
+              client, search.path() + "?filter_path=-hits.hits._primary_term", search.body()));
+    }
     for (String indexName : List.of("options", "copied-options", "restored-options")) {
       answers.addAll(OptionsData.fetchAnswers(new FixtureIndex(client, indexName)));
     }

@@ -389,10 +389,7 @@ final class Controller {
       ClusterMap map = context.getMap();
       context.commitIfNeeded("record observations", nodeRegistry::planObservations);
       // Until the map records its own recovery, these two could drop an index that has opened.
-      boolean isRecoveryRecorded =
-          context.metadataGroup().getVoterChangeNumber()
-              < map.getMetadataGroup().computeForcedChangeNumber();
-      if (isRecoveryRecorded) {
+      if (!context.hasUnrecordedRecovery(map)) {
         schemas.reconcile(map);
         snapshots.reconcile(map);
         upgrades.reconcile(map);

@@ -36,6 +36,14 @@ record ControllerContext(
   }
 
   /**
+   * Returns whether the metadata group's voters were forced in a recovery that {@code map} lacks.
+   */
+  boolean hasUnrecordedRecovery(ClusterMap map) {
+    return metadataGroup.getVoterChangeNumber()
+        >= map.getMetadataGroup().computeForcedChangeNumber();
+  }
+
+  /**
    * Commits what {@code planChanges} decides, as the step {@code key}, if it has anything to
    * change.
    */

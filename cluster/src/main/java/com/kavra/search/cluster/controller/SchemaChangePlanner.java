@@ -63,6 +63,7 @@ final class SchemaChangePlanner {
   private final Set<String> affectedNames = new HashSet<>();
 
   private boolean refusesPreviousEpoch;
+  private boolean opensRestore;
 
   SchemaChangePlanner(ClusterMap map) {
     this.map = map;
@@ -103,7 +104,6 @@ final class SchemaChangePlanner {
               source.getAliasOptions(alias),
               null));
     }
-    updatedIndices.computeIfPresent(destination.id(), (_, next) -> next.asReplacementOf(source));
     checkWriteIndices();
     refusesPreviousEpoch = true;
   }
@@ -162,6 +162,7 @@ final class SchemaChangePlanner {
     if (failure.isPresent()) {
       throw ErrorType.SNAPSHOT_FAILED.createException("%s", failure.get());
     }
+    opensRestore = true;
     for (IndexId indexId : job.getRestoredIndexIds()) {
       IndexMetadata index = map.findIndex(indexId);
       if (index != null && !index.open()) {
@@ -314,15 +315,37 @@ final class SchemaChangePlanner {
 
   /** Returns the change to record, or nothing if the request changes nothing. */
   Optional<SchemaChange> buildChange() {
-    return updatedIndices.isEmpty() && deletedIndices.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new SchemaChange(
-                map.getNextOperationId(),
-                refusesPreviousEpoch
-                    ? List.copyOf(updatedIndices.values())
-                    : EpochCompatibility.markCompatibleIndices(map, updatedIndices.values()),
-                List.copyOf(deletedIndices)));
+    if (updatedIndices.isEmpty() && deletedIndices.isEmpty()) {
+      return Optional.empty();
+    }
+    // Later operation ids must also exceed the terms that a snapshot of another cluster brings.
+    long changeId =
+        updatedIndices.values().stream()
+            .mapToLong(index -> opensRestore ? index.predecessorCount() + 1 : 0)
+            .reduce(map.getNextOperationId(), Math::max);
+    List<IndexMetadata> definitions =
+        updatedIndices.values().stream()
+            .map(index -> PrimaryTerms.assignTerm(map, index, changeId))
+            .toList();
+    return Optional.of(
+        new SchemaChange(
+            changeId,
+            refusesPreviousEpoch
+                ? definitions
+                : EpochCompatibility.markCompatibleIndices(map, definitions),
+            List.copyOf(deletedIndices)));
+  }
+
+  /**
+   * Returns the name of an open index whose epoch the request advances. The opening of a restore
+   * has none, because a recovery itself decides it.
+   */
+  Optional<String> findChangedIndexName() {
+    return updatedIndices.keySet().stream()
+        .map(map::findIndex)
+        .filter(index -> !opensRestore && index != null && index.open())
+        .map(IndexMetadata::name)
+        .findFirst();
   }
 
   /**

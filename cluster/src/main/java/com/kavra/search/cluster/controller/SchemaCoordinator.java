@@ -84,7 +84,7 @@ final class SchemaCoordinator {
             .tasks()
             .startTask(
                 "activate shard " + shard.id(),
-                () -> activateShard(shard, map.getNewestDefinition(shard.indexId())));
+                () -> activateShard(shard, getDefinitionForNewShard(map, shard.indexId())));
       }
     }
     for (SchemaChange change : map.getSchemaChanges()) {
@@ -131,7 +131,7 @@ final class SchemaCoordinator {
           if (current == null
               || current.state() != ShardState.CREATING
               || map.isBeingDeleted(shard.indexId())
-              || map.getNewestDefinition(shard.indexId()).schema().epoch()
+              || getDefinitionForNewShard(map, shard.indexId()).schema().epoch()
                   != definition.schema().epoch()) {
             return List.of();
           }
@@ -217,8 +217,9 @@ final class SchemaCoordinator {
   }
 
   /**
-   * Removes a new index that cannot open because a shard has lost its majority. No shard has
-   * received {@code change} while that index lacks a generation, so its epochs can be used again.
+   * Removes a new index that cannot open because a shard has lost its majority. The other indices
+   * of {@code change} still get their next epoch, which alters nothing else: a recovery may have
+   * sent it to a shard, so it must never name another schema.
    */
   private static List<MapChange> planAbandonment(ClusterMap map, SchemaChange change) {
     IndexMetadata index = change.updatedIndices().getFirst();
@@ -232,6 +233,15 @@ final class SchemaCoordinator {
     List<MapChange> changes = new ArrayList<>();
     changes.add(new MapChange.RemoveSchemaChange(change.id()));
     changes.add(new MapChange.RemoveIndex(index.id()));
+    List<IndexMetadata> otherIndices = change.updatedIndices().stream().skip(1).toList();
+    if (!otherIndices.isEmpty()) {
+      changes.add(
+          new MapChange.PutSchemaChange(
+              new SchemaChange(
+                  map.getNextOperationId(),
+                  EpochCompatibility.markCompatibleIndices(map, otherIndices),
+                  List.of())));
+    }
     for (AppliedRequest request : map.getAppliedRequests()) {
       if (request.operationId() == change.id()) {
         changes.add(
@@ -243,12 +253,34 @@ final class SchemaCoordinator {
     return changes;
   }
 
+  /**
+   * The shards may have the next epoch from a change that a recovered map has lost, and a lost
+   * shard gets its schema only once, from the recovery.
+   */
+  private void checkNoRecovery(ClusterMap map, String indexName) {
+    if (context.hasUnrecordedRecovery(map)) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "a change of index [%s] must wait for the recovery of the metadata group", indexName);
+    }
+    map.checkNoUnfinishedRecovery("a change of index [%s]".formatted(indexName));
+  }
+
+  /**
+   * Returns the definition for a new shard of {@code indexId}. While the creation of another index
+   * may be abandoned, the existing shards lack its change, and requests carry the published epoch.
+   */
+  private static IndexMetadata getDefinitionForNewShard(ClusterMap map, IndexId indexId) {
+    return map.findSchemaChange(indexId).filter(change -> change.canBeAbandoned(map)).isPresent()
+        ? map.getIndex(indexId)
+        : map.getNewestDefinition(indexId);
+  }
+
   private static boolean isPending(ClusterMap map, SchemaChange change) {
     return map.getSchemaChanges().stream().anyMatch(pending -> pending.id() == change.id());
   }
 
   /** One try at recording a request. Afterwards it names the change to wait for, if any. */
-  private static final class Attempt {
+  private final class Attempt {
     private final @Nullable RequestId requestId;
     private final Consumer<SchemaChangePlanner> request;
     @Nullable SchemaChange awaitedChange;
@@ -284,6 +316,7 @@ final class SchemaCoordinator {
       if (rejection != null) {
         throw rejection;
       }
+      planner.findChangedIndexName().ifPresent(name -> checkNoRecovery(map, name));
       awaitedChange = planner.buildChange().orElse(null);
       List<MapChange> changes = new ArrayList<>(planner.getPreparations());
       if (awaitedChange != null) {

@@ -11,12 +11,15 @@ import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.IdCursor;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.PartitionId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Removes from a sealed partition of a suspended shard the ids that a later generation holds (I9).
- * Such an id was deleted, and created again, in entries that the shard has lost. Used once, on the
+ * Removes from a sealed partition the ids that a later generation holds (I9). In a suspended shard,
+ * such an id was deleted, and created again, in entries that the shard has lost. In a restored one,
+ * it is a tombstone that expired between two checkpoints of the snapshot. Used once, on the
  * replica's writer thread.
  */
 record DuplicateRemoval(ShardReplica replica, ShardClient shardClient, DuplicateCheck check) {
@@ -26,16 +29,21 @@ record DuplicateRemoval(ShardReplica replica, ShardClient shardClient, Duplicate
   /** Callable on any thread. */
   CompletableFuture<Boolean> removeDuplicates() {
     return replica
-        .getWriterExecutor()
-        .submit(
-            () -> {
+        .awaitReadBarrier()
+        .thenComposeAsync(
+            _ -> {
+              PartitionId partition = check.copy().partition();
+              ShardEngine engine = replica.getStateMachine().getEngine();
               IdCursor cursor =
-                  replica.getStateMachine().getEngine().openIdCursor(check.copy().partition());
+                  isSuspended()
+                      ? engine.openIdCursor(partition)
+                      : engine.openTombstoneCursor(partition);
               CompletableFuture<Boolean> result = new CompletableFuture<>();
               processNextBatch(cursor, result);
               return result.whenCompleteAsync(
                   (_, _) -> cursor.close(), replica.getWriterExecutor());
-            });
+            },
+            replica.getWriterExecutor());
   }
 
   private void processNextBatch(IdCursor cursor, CompletableFuture<Boolean> result) {
@@ -71,14 +79,12 @@ record DuplicateRemoval(ShardReplica replica, ShardClient shardClient, Duplicate
             later.shard(),
             new ShardCommand.FindIds(later.partition(), ids),
             CommandResult.FoundIds.class)
-        .thenCompose(
+        .thenComposeAsync(
             found ->
                 found.ids().isEmpty()
                     ? completedFuture(found)
-                    : replica
-                        .appendCommand(
-                            new ShardCommand.RemoveIds(check.copy().partition(), found.ids()))
-                        .thenApply(_ -> found))
+                    : replica.appendCommand(createRemoval(found.ids())).thenApply(_ -> found),
+            replica.getWriterExecutor())
         .thenCompose(
             found -> {
               ShardLocation successor = found.successor();
@@ -86,5 +92,29 @@ record DuplicateRemoval(ShardReplica replica, ShardClient shardClient, Duplicate
                   ? completedFuture(true)
                   : removeIdsOfCopy(new PartitionCopy(later.partition(), successor), ids);
             });
+  }
+
+  /**
+   * Tombstones expire in the order of their {@code _seq_no}s, so those before an expired one had
+   * also passed {@code shard.tombstone_retention}.
+   */
+  private ShardCommand createRemoval(List<String> ids) {
+    PartitionId partition = check.copy().partition();
+    if (isSuspended()) {
+      return new ShardCommand.RemoveIds(partition, ids);
+    }
+    long endSequenceNumber =
+        ids.stream()
+            .map(id -> replica.getStateMachine().getEngine().getDocumentState(partition, id))
+            .filter(state -> state != null && state.isTombstone())
+            .mapToLong(state -> state.sequenceNumber() + 1)
+            .max()
+            .orElse(0);
+    return new ShardCommand.ExpireTombstonesBelow(
+        List.of(new ShardCommand.SequenceNumberLimit(partition, endSequenceNumber)));
+  }
+
+  private boolean isSuspended() {
+    return replica.getStateMachine().getMetadata().isIndexDeleted();
   }
 }

@@ -11,7 +11,7 @@ import com.kavra.search.transport.MessageType;
 import java.util.List;
 
 /** The messages from the node that runs a recovery to the others. */
-final class RecoveryMessages {
+public final class RecoveryMessages {
   static final MessageType<Boolean, Survey> SURVEY =
       MessageType.ofRecords("recovery.survey", Boolean.class, Survey.class);
 
@@ -23,7 +23,7 @@ final class RecoveryMessages {
   static final MessageType<GroupId, ReplicaPosition> GET_POSITION =
       MessageType.ofRecords("recovery.get_position", GroupId.class, ReplicaPosition.class);
 
-  /** Since feature version 4. */
+  /** Since release 0.4.0. */
   static final MessageType<ShardId, MissingImports> LIST_MISSING_IMPORTS =
       MessageType.ofRecords("recovery.list_missing_imports", ShardId.class, MissingImports.class);
 
@@ -34,8 +34,11 @@ final class RecoveryMessages {
   static final MessageType<CloseRequest, Boolean> CLOSE_REPLICA =
       MessageType.ofRecords("recovery.close_replica", CloseRequest.class, Boolean.class);
 
-  /** Starts a {@link DuplicateRemoval} unless it is running, and returns whether it has ended. */
-  static final MessageType<DuplicateCheck, Boolean> REMOVE_DUPLICATES =
+  /**
+   * Starts a {@link DuplicateRemoval} unless it is running, and returns whether it has ended. A
+   * restore sends it too.
+   */
+  public static final MessageType<DuplicateCheck, Boolean> REMOVE_DUPLICATES =
       MessageType.ofRecords("recovery.remove_duplicates", DuplicateCheck.class, Boolean.class);
 
   /** Makes the receiver remove every host of the metadata group from its own map. */
@@ -117,10 +120,10 @@ final class RecoveryMessages {
   record CloseRequest(GroupId groupId, long changeNumber, NodeId survivor) {}
 
   /** One shard's copy of a partition. */
-  record PartitionCopy(PartitionId partition, ShardLocation shard) {}
+  public record PartitionCopy(PartitionId partition, ShardLocation shard) {}
 
   /** The ids that any of {@code laterCopies} holds are to be removed from {@code copy}. */
-  record DuplicateCheck(
+  public record DuplicateCheck(
       PartitionCopy copy, List<PartitionCopy> laterCopies, List<ShardId> lostShards) {}
 
   private RecoveryMessages() {}

@@ -1,6 +1,8 @@
 package com.kavra.search.cluster.recovery;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.NodeEnvironment;
@@ -10,21 +12,28 @@ import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.job.Job;
+import com.kavra.search.model.job.JobChange;
+import com.kavra.search.model.job.JobPlan;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +44,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Every remaining node stores the expelled ids, and stops talking to them.
  *   <li>The metadata group, if it is lost, continues from its best replica or from the newest map.
- *   <li>Each lost shard continues from its best replica: see {@link IndexRecovery}.
+ *   <li>The jobs on affected indices are cancelled, and each lost shard continues from its best
+ *       replica: see {@link IndexRecovery}.
  * </ol>
  *
  * The planner then adds voters as after any failure. Confined to the control executor.
@@ -142,12 +152,54 @@ final class RecoveryRun {
   private CompletableFuture<Boolean> recoverShards() {
     return admin
         .recordRecovery(plan.expelledNodes(), null)
-        .thenComposeAsync(_ -> recoverIndices(mapSource.getMap()), groups.environment().executor())
+        .thenComposeAsync(
+            _ -> cancelAffectedJobs(mapSource.getMap()), groups.environment().executor())
+        .thenCompose(_ -> recoverIndices(mapSource.getMap()))
         .thenCompose(
             needsAnotherPlan ->
                 sendExpulsion()
                     .thenCompose(_ -> cancelDrainsIfNoNodeIsActive())
                     .thenApply(_ -> needsAnotherPlan));
+  }
+
+  /**
+   * A job's progress counts writes that a lost shard may lack, and a recovered map may lack that
+   * progress or the job's end. The cancellation precedes the resumption of any shard.
+   */
+  private CompletableFuture<Void> cancelAffectedJobs(ClusterMap map) {
+    Set<IndexId> lostIndexIds =
+        RecoveryPlan.findLostGroups(map, plan.expelledNodes(), surveys).stream()
+            .flatMap(group -> Stream.ofNullable(group.shard()))
+            .map(ShardInfo::indexId)
+            .collect(Collectors.toSet());
+    Predicate<JobPlan> isAffected =
+        jobPlan ->
+            map.mayLackChangesOfShards()
+                || Stream.concat(
+                        jobPlan.sources().stream(), Stream.ofNullable(jobPlan.destination()))
+                    .anyMatch(index -> lostIndexIds.contains(index.id()));
+    return groups.awaitAll(
+        map.getJobs().stream()
+            .filter(job -> job.isActive() && isAffected.test(requireNonNull(job.plan())))
+            .map(job -> groups.retryWhileUnavailable(() -> cancelJob(job))));
+  }
+
+  /** The controller refuses to cancel a job that has ended or has recorded its swap. */
+  private CompletableFuture<Void> cancelJob(Job job) {
+    return admin
+        .changeJob(new JobChange.Cancel(job.id()))
+        .thenRun(
+            () ->
+                LOGGER.warn(
+                    "Cancelled task [{}], because the recovery may lose its progress: {}",
+                    job.getTaskId(),
+                    job.description()))
+        .exceptionallyCompose(
+            failure ->
+                switch (KavraException.from(failure).getType()) {
+                  case NOT_FOUND, ILLEGAL_ARGUMENT -> completedFuture(null);
+                  default -> failedFuture(failure);
+                });
   }
 
   /** Returns whether {@link IndexRecovery} needs another plan. */

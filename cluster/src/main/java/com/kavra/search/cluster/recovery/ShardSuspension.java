@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.IndexRepair;
+import com.kavra.search.cluster.membership.UpgradeMessages;
 import com.kavra.search.cluster.move.RepeatedExport;
 import com.kavra.search.cluster.recovery.GroupRecovery.Survivor;
 import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
@@ -18,6 +19,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import java.time.Duration;
 import java.util.List;
@@ -98,9 +100,42 @@ final class ShardSuspension {
 
   private CompletableFuture<List<IncomingMove>> listIncomingMoves(
       ShardInfo shard, Survivor survivor) {
-    if (!survivor.lacksFiles() || !getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+    if (!survivor.lacksFiles()) {
       return completedFuture(List.of());
     }
+    return groups
+        .retryWhileUnavailable(this::canRepeatExports)
+        .thenCompose(
+            canRepeat ->
+                canRepeat ? fetchIncomingMoves(shard, survivor) : completedFuture(List.of()));
+  }
+
+  /**
+   * Release 0.3.0 lacks the messages. They store nothing that it could not read after a rollback,
+   * so they need no finalized version once no remaining node runs it.
+   */
+  private CompletableFuture<Boolean> canRepeatExports() {
+    if (getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+      return completedFuture(true);
+    }
+    List<NodeInfo> nodes =
+        getMap().getMembers().stream()
+            .filter(node -> !groups.plan().expelledNodes().contains(node.id()))
+            .toList();
+    return UpgradeMessages.fetchReleases(groups.environment(), nodes)
+        .thenApply(
+            releases -> {
+              if (releases.size() < nodes.size()) {
+                throw ErrorType.UNAVAILABLE.createException(
+                    "a node did not report its release; request the plan again");
+              }
+              return releases.values().stream()
+                  .allMatch(release -> release.supportsVersion(FeatureVersion.V4));
+            });
+  }
+
+  private CompletableFuture<List<IncomingMove>> fetchIncomingMoves(
+      ShardInfo shard, Survivor survivor) {
     return groups
         .sendRequest(survivor.nodeId(), RecoveryMessages.LIST_MISSING_IMPORTS, shard.id())
         .thenApply(

@@ -10,7 +10,9 @@ import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.cluster.AliasState;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GenerationState;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.mapping.LongWidening;
 import java.time.Duration;
@@ -36,6 +38,7 @@ final class IndexBackup {
   private final JobRun run;
   private final SnapshotContext context;
   private final IndexMetadata index;
+  private final AliasState aliasState;
   private final Duration tombstoneRetention;
   private final ReplicaChoice replicaChoice = new ReplicaChoice();
   private final RetryBudget retryBudget = new RetryBudget();
@@ -46,7 +49,8 @@ final class IndexBackup {
   private int failureCount;
   private String lastFailureMessage = "";
 
-  IndexBackup(JobRun run, IndexMetadata index, Duration tombstoneRetention) {
+  IndexBackup(JobRun run, IndexMetadata index, AliasState aliasState, Duration tombstoneRetention) {
+    this.aliasState = aliasState;
     this.run = run;
     this.index = index;
     this.tombstoneRetention = tombstoneRetention;
@@ -60,19 +64,35 @@ final class IndexBackup {
 
   private CompletableFuture<StoredIndex> runAttempt() {
     JobRun.requireIndex(context.getMap(), index.id(), index.name());
+    checkLayoutRecovered(context.getMap());
     long startNanos = getNanos();
     return new IndexCapture(run, index, replicaChoice)
         .capturePartitions()
         .thenCompose(
             capturesByPartition -> {
+              context.getMap().checkNoUnfinishedRecovery("the snapshot");
               checkCaptureDuration(capturesByPartition, Duration.ofNanos(getNanos() - startNanos));
               return uploadCaptures(capturesByPartition);
             });
   }
 
   /**
+   * A recovery corrects the map's generations and owners. It leaves a generation that the map had
+   * lost opening, although that holds acknowledged writes.
+   */
+  private void checkLayoutRecovered(ClusterMap map) {
+    map.checkNoUnfinishedRecovery("the snapshot");
+    if (ClusterMap.getLineage(map.getVersion()) > 0
+        && map.getRouting(index.id()).getAllGenerations().stream()
+            .anyMatch(generation -> generation.state() == GenerationState.OPENING)) {
+      throw ErrorType.UNAVAILABLE.createException("a rollover is unfinished");
+    }
+  }
+
+  /**
    * An id changes its partition only after its tombstone has expired (I9). Checkpoints that are
-   * closer in time than that cannot both hold it.
+   * closer in time than that cannot both hold a document with it. A restore removes the tombstone
+   * of an id that a later generation holds.
    */
   private void checkCaptureDuration(
       Map<PartitionId, Capture> capturesByPartition, Duration duration) {
@@ -118,15 +138,17 @@ final class IndexBackup {
     }
   }
 
-  /** Returns the settings and the schema of one epoch, which is at least {@code capturedEpoch}. */
+  /**
+   * Returns the settings and the schema of one epoch, which is at least {@code capturedEpoch}, with
+   * the aliases and the write block of {@link #aliasState}.
+   */
   private IndexMetadata selectDefinition(long capturedEpoch) {
     ClusterMap map = context.getMap();
     return Stream.of(
             JobRun.requireIndex(map, index.id(), index.name()), map.getNewestDefinition(index.id()))
         .filter(definition -> definition.schema().epoch() >= capturedEpoch)
         .findFirst()
-        .map(
-            definition -> index.withSettings(definition.settings()).withSchema(definition.schema()))
+        .map(aliasState::applyTo)
         .orElseThrow(
             () ->
                 ErrorType.UNAVAILABLE.createException(

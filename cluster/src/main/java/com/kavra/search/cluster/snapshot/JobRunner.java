@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
-import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.JobReference;
 import com.kavra.search.cluster.snapshot.repository.PendingSnapshot;
 import com.kavra.search.cluster.snapshot.repository.SnapshotAttempt;
@@ -14,6 +13,7 @@ import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredIndex;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
 import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.cluster.AliasState;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.RepositoryInfo;
@@ -116,11 +116,15 @@ public record JobRunner(
   private CompletableFuture<Void> createSnapshot(
       JobRun run, SnapshotJob job, SnapshotJob.Create create, SnapshotAttempt attempt) {
     List<CompletableFuture<StoredIndex>> backups = new ArrayList<>();
+    ClusterMap map = context.getMap();
     for (int i = 0; i < create.indexIds().size(); i++) {
       IndexMetadata index =
-          JobRun.requireIndex(
-              context.getMap(), create.indexIds().get(i), create.indexNames().get(i));
-      backups.add(new IndexBackup(run, index, tombstoneRetention).storeIndex());
+          JobRun.requireIndex(map, create.indexIds().get(i), create.indexNames().get(i));
+      AliasState aliasState =
+          create.aliasStates().isEmpty()
+              ? AliasState.fromIndex(index)
+              : create.aliasStates().get(i);
+      backups.add(new IndexBackup(run, index, aliasState, tombstoneRetention).storeIndex());
     }
     return Futures.collectUntilFailure(backups)
         .thenCompose(
@@ -143,12 +147,18 @@ public record JobRunner(
 
   private CompletableFuture<Void> restoreIndices(
       JobRun run, SnapshotJob.Restore restore, SnapshotContent content) {
-    List<CompletableFuture<CommandResult.Done>> restores = new ArrayList<>();
+    List<ShardRestore> restores = new ArrayList<>();
     for (SnapshotJob.RestoredIndex index : restore.indices()) {
       for (StoredShard shard : content.findIndex(index.sourceName()).orElseThrow().shards()) {
-        restores.add(new ShardRestore(run, shardClient, index.definition(), shard).restoreShard());
+        restores.add(new ShardRestore(run, shardClient, index.definition(), shard));
       }
     }
-    return Futures.collectUntilFailure(restores).thenAccept(_ -> {});
+    return Futures.collectUntilFailure(restores.stream().map(ShardRestore::restoreShard).toList())
+        .thenComposeAsync(
+            _ ->
+                Futures.collectUntilFailure(
+                    restores.stream().map(ShardRestore::removeDuplicates).toList()),
+            context.getExecutor())
+        .thenAccept(_ -> {});
   }
 }

@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.planner.VoterPlanner;
+import com.kavra.search.cluster.recovery.RecoveryMessages;
+import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
+import com.kavra.search.cluster.recovery.RecoveryMessages.PartitionCopy;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ownership.AssignedPartition;
@@ -22,12 +25,16 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -51,6 +58,9 @@ final class ShardRestore {
    */
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(30);
 
+  /** Exceeds the time after which a node reports that a removal of duplicates is still running. */
+  private static final Duration REMOVAL_POLL_TIMEOUT = Duration.ofSeconds(35);
+
   private final JobRun run;
   private final ShardClient shardClient;
   private final IndexMetadata index;
@@ -71,6 +81,94 @@ final class ShardRestore {
     return run.pollUntilPresent(this::runAttempt);
   }
 
+  /**
+   * Removes the tombstones whose ids another checkpoint holds in a later generation. Call it once
+   * every shard of the index is restored.
+   */
+  CompletableFuture<Void> removeDuplicates() {
+    lastProgressNanos = getNanos();
+    Deque<PartitionId> remaining = new ArrayDeque<>(stored.partitions());
+    return run.pollUntilPresent(() -> checkPartitions(remaining)).thenAccept(_ -> {});
+  }
+
+  /** Returns nothing if a partition of {@code remaining} needs another attempt. */
+  private CompletableFuture<Optional<Boolean>> checkPartitions(Deque<PartitionId> remaining) {
+    ClusterMap map = run.context().getMap();
+    if (JobRun.requireIndex(map, index.id(), index.name()).open()) {
+      remaining.clear();
+    }
+    remaining.removeIf(partition -> listLaterCopies(map, partition).isEmpty());
+    if (remaining.isEmpty()) {
+      return completedFuture(Optional.of(true));
+    }
+    ShardInfo shard = getOwner(map, remaining.getFirst());
+    DuplicateCheck check =
+        new DuplicateCheck(
+            new PartitionCopy(remaining.getFirst(), ShardLocation.of(shard)),
+            listLaterCopies(map, remaining.getFirst()),
+            List.of());
+    return sendToLeader(shard, check)
+        .handleAsync(
+            (hasEnded, failure) -> {
+              if (failure != null) {
+                checkTimeouts(shard, KavraException.from(failure).getMessage());
+                return false;
+              }
+              lastProgressNanos = getNanos();
+              return hasEnded;
+            },
+            run.context().getExecutor())
+        .thenCompose(
+            hasEnded -> {
+              if (!hasEnded) {
+                return completedFuture(Optional.empty());
+              }
+              remaining.removeFirst();
+              return checkPartitions(remaining);
+            });
+  }
+
+  /** The partitions of one checkpoint are from one moment, and so have no id in common. */
+  private List<PartitionCopy> listLaterCopies(ClusterMap map, PartitionId partition) {
+    ShardId owner = getOwner(map, partition).id();
+    return map.getRouting(index.id()).getGenerations().stream()
+        .filter(generation -> generation.number() > partition.generation())
+        .filter(generation -> !generation.getShard(partition.slot()).equals(owner))
+        .map(
+            generation ->
+                new PartitionCopy(
+                    new PartitionId(generation.number(), partition.slot()),
+                    ShardLocation.of(map.getShard(generation.getShard(partition.slot())))))
+        .toList();
+  }
+
+  private CompletableFuture<Boolean> sendToLeader(ShardInfo shard, DuplicateCheck check) {
+    return shardClient
+        .getLeaderDirectory()
+        .probeLeader(check.copy().shard())
+        .thenComposeAsync(
+            leader ->
+                run.context()
+                    .environment()
+                    .askNode(
+                        run.context().getMap(),
+                        leader
+                            .orElseThrow(
+                                () ->
+                                    ErrorType.UNAVAILABLE.createException(
+                                        "shard %s has no leader", shard.id()))
+                            .route()
+                            .leader(),
+                        RecoveryMessages.REMOVE_DUPLICATES,
+                        check,
+                        REMOVAL_POLL_TIMEOUT),
+            run.context().getExecutor());
+  }
+
+  private ShardInfo getOwner(ClusterMap map, PartitionId partition) {
+    return map.getShard(requireNonNull(map.getRouting(index.id()).findShard(partition)));
+  }
+
   private CompletableFuture<Optional<CommandResult.Done>> runAttempt() {
     ClusterMap map = run.context().getMap();
     if (JobRun.requireIndex(map, index.id(), index.name()).open()) {
@@ -78,8 +176,7 @@ final class ShardRestore {
       return completedFuture(Optional.of(new CommandResult.Done()));
     }
     PartitionId firstPartition = stored.partitions().getFirst();
-    ShardInfo shard =
-        map.getShard(requireNonNull(map.getRouting(index.id()).findShard(firstPartition)));
+    ShardInfo shard = getOwner(map, firstPartition);
     ExportId export = new ExportId(new MoveId(firstPartition, RESTORE_EPOCH), 0, 0);
     if (shard.state() == ShardState.CREATING) {
       checkTimeouts(shard, "its replicas have elected no leader");

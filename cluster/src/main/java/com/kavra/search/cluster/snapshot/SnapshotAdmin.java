@@ -10,8 +10,10 @@ import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.AliasState;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.RepositoryInfo;
@@ -88,7 +90,10 @@ public final class SnapshotAdmin {
         new SnapshotJob.Create(
             indices.stream().map(IndexMetadata::id).toList(),
             indices.stream().map(IndexMetadata::name).toList(),
-            metadata);
+            metadata,
+            context.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)
+                ? indices.stream().map(AliasState::fromIndex).toList()
+                : List.of());
     return context
         .runOnRepository(repository, files -> files.checkNameUnused(name))
         .whenComplete((_, failure) -> recordRepositoryFailure(failure))

@@ -220,7 +220,7 @@ final class WriteValidator {
     }
     if (primaryTerm != index.getPrimaryTerm()) {
       throw ErrorType.VERSION_CONFLICT.createException(
-          "[%s]: version conflict, required seqNo [%d], primary term [%d]. index [%s] has primary term [%d] since a live reindex",
+          "[%s]: version conflict, required seqNo [%d], primary term [%d]. index [%s] has primary term [%d] since it took over a name from another index",
           id, seqNo, primaryTerm, index.name(), index.getPrimaryTerm());
     }
     return new WriteCondition.IfSeqNo(seqNo, WriteCondition.PRIMARY_TERM);

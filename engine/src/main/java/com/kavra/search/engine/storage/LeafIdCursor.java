@@ -7,15 +7,18 @@ import com.kavra.search.engine.storage.state.LeafView;
 import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Reads the ids of a partition from a snapshot, whose reference it owns. */
 final class LeafIdCursor implements IdCursor {
   private final LeafSnapshot snapshot;
   private final PartitionId partition;
+  private final Predicate<DocumentStatus> isListed;
   private int leafIndex;
   private int document;
 
-  LeafIdCursor(LeafSnapshot snapshot, PartitionId partition) {
+  LeafIdCursor(LeafSnapshot snapshot, PartitionId partition, Predicate<DocumentStatus> isListed) {
+    this.isListed = isListed;
     this.snapshot = snapshot;
     this.partition = partition;
   }
@@ -33,8 +36,8 @@ final class LeafIdCursor implements IdCursor {
         continue;
       }
       if (leaf.getPartitionOrdinal(document) == partitionOrdinal
-          && leaf.getOpenLeaf().getColumns().getStatus(document, snapshot.getVersion())
-              != DocumentStatus.DEAD) {
+          && isListed.test(
+              leaf.getOpenLeaf().getColumns().getStatus(document, snapshot.getVersion()))) {
         ids.add(leaf.getId(document));
       }
       document++;

@@ -11,6 +11,7 @@ import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.VersionedArray;
 import com.kavra.search.engine.leaf.DocumentKey;
@@ -447,7 +448,13 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public IdCursor openIdCursor(PartitionId partition) {
-    return new LeafIdCursor(createSnapshot(), partition);
+    return new LeafIdCursor(createSnapshot(), partition, status -> status != DocumentStatus.DEAD);
+  }
+
+  @Override
+  public IdCursor openTombstoneCursor(PartitionId partition) {
+    return new LeafIdCursor(
+        createSnapshot(), partition, status -> status == DocumentStatus.TOMBSTONE);
   }
 
   @Override

@@ -23,6 +23,9 @@ final class LeafIdCursorTest {
       harness.apply(EngineHarness.createDelete("b"));
       ShardEngine engine = harness.getEngine();
       List<String> listedIds = new ArrayList<>();
+      try (IdCursor cursor = engine.openTombstoneCursor(EngineHarness.PARTITION)) {
+        assertThat(cursor.readIds(10)).containsExactly("b");
+      }
 
       try (IdCursor cursor = engine.openIdCursor(EngineHarness.PARTITION)) {
         for (List<String> ids = cursor.readIds(1); !ids.isEmpty(); ids = cursor.readIds(1)) {

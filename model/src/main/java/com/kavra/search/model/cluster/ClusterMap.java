@@ -41,6 +41,7 @@ public final class ClusterMap {
   final List<ShardId> abandonedShards;
   final OptionalLong recoveryOperationId;
   final List<NodeId> departedDrainedNodes;
+  final List<String> releasedNames;
   final Map<NodeId, NodeInfo> nodes;
   final Map<IndexId, IndexMetadata> indices;
   final Map<IndexId, IndexRouting> routings;
@@ -67,6 +68,7 @@ public final class ClusterMap {
     metadataGroup = builder.metadataGroup;
     expelledNodes = builder.expelledNodes;
     departedDrainedNodes = builder.departedDrainedNodes;
+    releasedNames = builder.releasedNames;
     nodes = builder.nodes.freeze();
     indices = builder.indices.freeze();
     routings = builder.routings.freeze();
@@ -232,6 +234,15 @@ public final class ClusterMap {
     return nameResolver;
   }
 
+  /**
+   * Returns whether {@code name} is among the last {@value
+   * ClusterMapBuilder#MAX_RELEASED_NAME_COUNT} index names and aliases that have left an index
+   * since feature version 5.
+   */
+  public boolean wasNameReleased(String name) {
+    return releasedNames.contains(name);
+  }
+
   /** Returns the partition map of an index, which is empty if the index is unknown. */
   public IndexRouting getRouting(IndexId indexId) {
     return routings.getOrDefault(indexId, IndexRouting.EMPTY);
@@ -269,6 +280,23 @@ public final class ClusterMap {
    */
   public boolean isUnknownToRecovery(long operationId) {
     return operationId >= recoveryOperationId.orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns whether an unfinished recovery has started a new lineage, so that the shards may have
+   * applied changes which this map has lost.
+   */
+  public boolean mayLackChangesOfShards() {
+    return isUnknownToRecovery(nextOperationId - LINEAGE_OPERATION_ID_GAP);
+  }
+
+  /** Throws a 503 that names {@code operation} if {@link #hasUnfinishedRecovery}. */
+  public void checkNoUnfinishedRecovery(String operation) {
+    if (hasUnfinishedRecovery()) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "%s must wait for the end of a recovery; if that was interrupted, run [kavra recover] again",
+          operation);
+    }
   }
 
   /** See {@link MapChange.AbandonShard}. */
@@ -498,6 +526,9 @@ public final class ClusterMap {
     changes.add(new MapChange.PutMetadataGroup(metadataGroup));
     changes.add(new MapChange.ExpelNodes(expelledNodes));
     changes.add(new MapChange.PutDepartedDrainedNodes(departedDrainedNodes));
+    if (!releasedNames.isEmpty()) {
+      changes.add(new MapChange.PutReleasedNames(releasedNames));
+    }
     getNodes().forEach(node -> changes.add(new MapChange.PutNode(node)));
     for (IndexMetadata index : getIndices()) {
       changes.add(new MapChange.PutIndex(index));

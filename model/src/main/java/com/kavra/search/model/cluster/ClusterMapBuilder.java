@@ -7,14 +7,20 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.job.Job;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies changes to a copy of a map, sharing whatever they leave untouched. Used once. */
 final class ClusterMapBuilder {
+  static final int MAX_RELEASED_NAME_COUNT = 1000;
+
   long clusterId;
   int nextShardId;
   long nextOperationId = 1;
@@ -25,6 +31,7 @@ final class ClusterMapBuilder {
   List<ShardId> abandonedShards = List.of();
   OptionalLong recoveryOperationId = OptionalLong.empty();
   List<NodeId> departedDrainedNodes = List.of();
+  List<String> releasedNames = List.of();
   CopyOnWriteTable<NodeId, NodeInfo> nodes = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexMetadata> indices = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexRouting> routings = new CopyOnWriteTable<>(Map.of());
@@ -51,6 +58,7 @@ final class ClusterMapBuilder {
     abandonedShards = base.abandonedShards;
     recoveryOperationId = base.recoveryOperationId;
     departedDrainedNodes = base.departedDrainedNodes;
+    releasedNames = base.releasedNames;
     nodes = new CopyOnWriteTable<>(base.nodes);
     indices = new CopyOnWriteTable<>(base.indices);
     routings = new CopyOnWriteTable<>(base.routings);
@@ -82,7 +90,9 @@ final class ClusterMapBuilder {
       case MapChange.PutDepartedDrainedNodes(List<NodeId> nodeIds) ->
           departedDrainedNodes = List.copyOf(nodeIds);
       case MapChange.PutMetadataGroup(GroupMembership membership) -> metadataGroup = membership;
-      case MapChange.PutIndex(IndexMetadata index) -> indices.edit().put(index.id(), index);
+      case MapChange.PutIndex(IndexMetadata index) ->
+          releaseNames(indices.edit().put(index.id(), index), index.listNames());
+      case MapChange.PutReleasedNames(List<String> names) -> releasedNames = List.copyOf(names);
       case MapChange.RemoveIndex(IndexId indexId) -> removeIndex(indexId);
       case MapChange.PutPlacement put -> placements.edit().put(put.indexId(), put.placement());
       case MapChange.PutGeneration put ->
@@ -153,8 +163,23 @@ final class ClusterMapBuilder {
     nextOperationId = Math.max(nextOperationId, request.operationId() + 1);
   }
 
+  private void releaseNames(@Nullable IndexMetadata previous, List<String> retainedNames) {
+    if (previous == null || !previous.open() || !featureVersion.isAtLeast(FeatureVersion.V5)) {
+      return;
+    }
+    Set<String> removedNames = new LinkedHashSet<>(previous.listNames());
+    removedNames.removeAll(Set.copyOf(retainedNames));
+    if (!removedNames.isEmpty()) {
+      List<String> names = new ArrayList<>(releasedNames);
+      names.removeAll(removedNames);
+      names.addAll(removedNames);
+      releasedNames =
+          names.stream().skip(Math.max(0, names.size() - MAX_RELEASED_NAME_COUNT)).toList();
+    }
+  }
+
   private void removeIndex(IndexId indexId) {
-    indices.edit().remove(indexId);
+    releaseNames(indices.edit().remove(indexId), List.of());
     routings.edit().remove(indexId);
     placements.edit().remove(indexId);
     shards.edit().values().removeIf(shard -> shard.indexId().equals(indexId));

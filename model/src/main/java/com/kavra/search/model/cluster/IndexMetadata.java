@@ -19,6 +19,7 @@ import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The definition of one index at one schema epoch. The epoch starts at 1 and grows with each change
@@ -27,7 +28,8 @@ import java.util.Set;
  * @param open false while the index is being created, when requests cannot address it
  * @param slotCount the partitions in each generation, fixed for the life of the index
  * @param aliasOptions those of {@code aliases} that have any; empty below feature version 4
- * @param predecessorCount the length of the chain of live reindexes that led to this index
+ * @param predecessorCount 0, or the id of the last schema change that gave this index a name of
+ *     another one. It exceeds the value of every earlier holder of that name.
  */
 public record IndexMetadata(
     IndexId id,
@@ -65,7 +67,6 @@ public record IndexMetadata(
             mapping,
             settings.getAnalysis(),
             settings.getIntValue(IndexSetting.MAX_RESULT_WINDOW),
-            null,
             FeatureVersion.LATEST);
     return new IndexMetadata(
         id, name, creationEpochMillis, false, slotCount, settings, schema, List.of(), Map.of(), 0);
@@ -94,8 +95,12 @@ public record IndexMetadata(
     return WriteCondition.PRIMARY_TERM + predecessorCount;
   }
 
-  /** Returns this definition with a primary term above that of {@code source}. */
-  public IndexMetadata asReplacementOf(IndexMetadata source) {
+  /** Returns the name and the aliases. */
+  public List<String> listNames() {
+    return Stream.concat(Stream.of(name), aliases.stream()).toList();
+  }
+
+  public IndexMetadata withPredecessorCount(long newPredecessorCount) {
     return new IndexMetadata(
         id,
         name,
@@ -106,7 +111,7 @@ public record IndexMetadata(
         schema,
         aliases,
         aliasOptions,
-        source.predecessorCount + 1);
+        newPredecessorCount);
   }
 
   /** Returns this definition, open and with {@code initialAliases}, at the same epoch. */
@@ -193,7 +198,6 @@ public record IndexMetadata(
             newMapping,
             newAnalysis,
             newSettings.getIntValue(IndexSetting.MAX_RESULT_WINDOW),
-            null,
             schema.featureVersion());
     return new IndexMetadata(
         id,

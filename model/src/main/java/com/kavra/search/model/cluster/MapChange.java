@@ -44,6 +44,11 @@ public sealed interface MapChange {
   /** Removes an index together with its generations, shards and moves. */
   record RemoveIndex(IndexId indexId) implements MapChange {}
 
+  /**
+   * Sets the names of {@link ClusterMap#wasNameReleased}, oldest first. Needs feature version 5.
+   */
+  record PutReleasedNames(List<String> names) implements MapChange {}
+
   record PutPlacement(IndexId indexId, IndexPlacement placement) implements MapChange {}
 
   record PutGeneration(IndexId indexId, Generation generation) implements MapChange {}

@@ -16,8 +16,8 @@ public record SchemaChange(
   }
 
   /**
-   * Returns whether a new index still lacks a generation in {@code map}. No shard has received this
-   * change then, so it can be dropped, and its epochs used again.
+   * Returns whether a new index still lacks a generation in {@code map}. The controller sends this
+   * change to no shard then, so it can still drop that index.
    */
   public boolean canBeAbandoned(ClusterMap map) {
     return updatedIndices.stream()

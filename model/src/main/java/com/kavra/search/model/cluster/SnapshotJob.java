@@ -1,6 +1,9 @@
 package com.kavra.search.model.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import java.util.List;
@@ -27,8 +30,19 @@ public record SnapshotJob(
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface Task {}
 
-  /** {@code metadata} is the client's own JSON object, if it gave one. */
-  public record Create(List<IndexId> indexIds, List<String> indexNames, @Nullable String metadata)
+  /**
+   * Stores indices.
+   *
+   * @param metadata the client's own JSON object, if it gave one
+   * @param aliasStates that of each index in the map from which the indices were selected. Empty
+   *     before feature version 5, and after a failure.
+   */
+  public record Create(
+      List<IndexId> indexIds,
+      List<String> indexNames,
+      @Nullable String metadata,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<AliasState> aliasStates)
       implements Task {}
 
   /** Deletes snapshots, finished or not, and then every file that no snapshot uses. */
@@ -64,6 +78,10 @@ public record SnapshotJob(
   }
 
   public SnapshotJob withFailure(String reason) {
-    return new SnapshotJob(id, repository, snapshot, startEpochMillis, task, reason);
+    Task retainedTask =
+        task instanceof Create create
+            ? new Create(create.indexIds(), create.indexNames(), create.metadata(), List.of())
+            : task;
+    return new SnapshotJob(id, repository, snapshot, startEpochMillis, retainedTask, reason);
   }
 }

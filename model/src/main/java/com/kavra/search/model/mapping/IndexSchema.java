@@ -46,6 +46,16 @@ public record IndexSchema(
     }
   }
 
+  /** Creates a schema whose shards refuse the previous epoch. */
+  public IndexSchema(
+      long epoch,
+      Mapping mapping,
+      AnalysisSettings analysis,
+      int maxResultWindow,
+      FeatureVersion featureVersion) {
+    this(epoch, mapping, analysis, maxResultWindow, null, featureVersion);
+  }
+
   /** Creates a schema of the latest feature version. */
   public IndexSchema(long epoch, Mapping mapping, AnalysisSettings analysis) {
     this(epoch, mapping, analysis, 0, null, FeatureVersion.LATEST);

@@ -44,7 +44,8 @@ public final class Checkers {
             new I7PlacementIndependence(cluster),
             new GreenHealthChecker(cluster),
             new ReplicaComparisonChecker(cluster),
-            new I1MapIsAHint(cluster, workload));
+            new I1MapIsAHint(cluster, workload),
+            new SchemaEpochChecker(cluster));
   }
 
   /** Starts checking. Call before the first write. */

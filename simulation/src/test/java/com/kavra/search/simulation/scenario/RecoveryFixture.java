@@ -51,6 +51,7 @@ final class RecoveryFixture {
   private NodeClient client;
   private ShardId source;
   private ShardId target;
+  private boolean reportsRelease = true;
 
   RecoveryFixture(long seed) {
     this(seed, FeatureVersion.LATEST);
@@ -63,6 +64,11 @@ final class RecoveryFixture {
 
   NodeClient getClient() {
     return client;
+  }
+
+  /** Makes the nodes fail the request for their release, as 0.3.0 does. Call it first. */
+  void simulateReleaseOfVersion3() {
+    reportsRelease = false;
   }
 
   void loseMajorityDuringMove() {
@@ -108,6 +114,44 @@ final class RecoveryFixture {
           client.fillIndex(INDEX, 40);
         });
     startNodes(cluster.getNodes());
+  }
+
+  /** The shards have the field {@code stock}, which no stored map has. */
+  void loseMappingChangeFromMap() {
+    startWithTwoShards(/* nodeCount= */ 3, /* slotCount= */ 2);
+    crashAndLoseMapChanges(
+        () ->
+            simulator.waitFor(
+                client
+                    .getAdmin()
+                    .putMapping(INDEX, parseJson("{'properties':{'stock':{'type':'long'}}}"))));
+    startNodes(cluster.getNodes());
+  }
+
+  /** The source's survivor has missed a move, and the target has then applied {@code writes}. */
+  void loseSourceThatMissedAMove(Consumer<NodeClient> writes) {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 4);
+    SimulatedNode survivor = selectSourceFollower();
+    survivor.crash();
+    completeMove();
+    writes.accept(client);
+    listHosts(source).forEach(SimulatedNode::crash);
+    startNodes(List.of(survivor));
+  }
+
+  /**
+   * The source has dropped the partition. The target's survivor has {@code writes}, but no files.
+   */
+  void loseMovedFilesAfter(Consumer<NodeClient> writes) {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    SimulatedNode survivor = selectTargetSurvivor();
+    survivor.crash();
+    completeMove();
+    writes.accept(client);
+    Hold leases = startWithoutImportFiles(survivor);
+    listHosts(target).forEach(SimulatedNode::crash);
+    leases.stopHolding();
+    startNodes(List.of(survivor));
   }
 
   /** The only survivor receives the shards' logs, but no map in which the index has opened. */
@@ -573,6 +617,10 @@ final class RecoveryFixture {
   private void useCluster(SimulatedCluster startedCluster) {
     cluster = startedCluster;
     simulator = cluster.getSimulator();
+    cluster
+        .getNetwork()
+        .refuseRequests(
+            message -> !reportsRelease && message.typeName().equals("upgrade.get_release"));
     client = NodeClient.connectToController(cluster);
   }
 
@@ -595,7 +643,7 @@ final class RecoveryFixture {
     return hold;
   }
 
-  private Hold holdCommands(Class<? extends ShardCommand> commandType) {
+  Hold holdCommands(Class<? extends ShardCommand> commandType) {
     return cluster
         .getNetwork()
         .holdMessages(

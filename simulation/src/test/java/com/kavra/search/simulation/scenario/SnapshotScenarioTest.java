@@ -178,7 +178,7 @@ final class SnapshotScenarioTest {
     SnapshotJob.Task task =
         isDeletion
             ? new SnapshotJob.Delete(List.of(snapshotId))
-            : new SnapshotJob.Create(List.of(), List.of(), null);
+            : new SnapshotJob.Create(List.of(), List.of(), null, List.of());
     SnapshotJob job =
         new SnapshotJob("replaced", SnapshotScenario.REPOSITORY, "first", 0, task, null);
 

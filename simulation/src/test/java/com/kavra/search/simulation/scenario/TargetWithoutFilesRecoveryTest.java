@@ -9,9 +9,13 @@ import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.engine.Listing;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +28,7 @@ final class TargetWithoutFilesRecoveryTest {
   private static final String INDEX = SimulatedCluster.INDEX_NAME;
   private static final int DOCUMENT_COUNT = 20;
 
-  private final RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
+  private RecoveryFixture fixture = new RecoveryFixture(/* seed= */ 1);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -93,6 +97,7 @@ final class TargetWithoutFilesRecoveryTest {
   @ValueSource(booleans = {false, true})
   void unfinalizedClusterMergesTheCopiesWithTheMessagesOfVersion3(boolean isMoveListed) {
     RecoveryFixture unfinalized = new RecoveryFixture(/* seed= */ 1, FeatureVersion.V3);
+    unfinalized.simulateReleaseOfVersion3();
     unfinalized.abandonFencedSourceAfterWrites(isMoveListed);
     NodeClient client = unfinalized.getClient();
     Set<String> typeNames = new HashSet<>();
@@ -107,6 +112,68 @@ final class TargetWithoutFilesRecoveryTest {
             "group.applied_position",
             "recovery.list_missing_imports",
             "move.repeat_export");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void unfinalizedClusterOfUpgradedNodesRepeatsTheExport(int sourceHostCount) {
+    fixture = new RecoveryFixture(/* seed= */ 1, FeatureVersion.V3);
+    readableSourceSuppliesTheFiles(sourceHostCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void replayWithoutAnyCopyOfTheFilesAppliesNoRefusedWrite(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Set<Long> refusedValues = new HashSet<>();
+    Map<String, Long> unconditionalValues = new HashMap<>();
+    fixture.loseMovedFilesAfter(
+        client -> {
+          for (long value = 1; value <= 4 * DOCUMENT_COUNT; value++) {
+            WriteRequest request = createRandomWrite(random, value);
+            if (client.executeBulk(request).getFirst() != 200) {
+              refusedValues.add(value);
+            } else if (request.action() instanceof WriteAction.Index
+                && request.condition().equals(WriteCondition.NONE)) {
+              unconditionalValues.put(request.id(), value);
+            } else {
+              unconditionalValues.remove(request.id());
+            }
+          }
+        });
+
+    fixture.getClient().runRecovery();
+
+    assertThat(new ShopFixture(fixture.getClient()).readValues(INDEX))
+        .containsAllEntriesOf(unconditionalValues)
+        .allSatisfy((id, value) -> assertThat(value).as(id).isNotIn(refusedValues));
+  }
+
+  private static WriteRequest createRandomWrite(SplittableRandom random, long value) {
+    String id = "id-" + random.nextInt(DOCUMENT_COUNT);
+    byte[] source = Listing.createSource(value, null);
+    WriteAction replacement = new WriteAction.Index(source);
+    return switch (random.nextInt(8)) {
+      case 0 -> new WriteRequest(INDEX, id, replacement, WriteCondition.NONE);
+      case 1 -> NodeClient.createDeleteRequest(INDEX, id);
+      case 2 ->
+          new WriteRequest(
+              INDEX, id, new WriteAction.Update(source, null, false), WriteCondition.NONE);
+      case 3, 4 ->
+          new WriteRequest(
+              INDEX,
+              id,
+              replacement,
+              new WriteCondition.ExternalVersion(random.nextInt(1, 4), false));
+      case 5 ->
+          new WriteRequest(
+              INDEX,
+              id,
+              replacement,
+              new WriteCondition.IfSeqNo(
+                  random.nextInt(DOCUMENT_COUNT), WriteCondition.PRIMARY_TERM));
+      default -> new WriteRequest(INDEX, id, new WriteAction.Create(source), WriteCondition.NONE);
+    };
   }
 
   private static void createAndUpdateDocuments(NodeClient client) {

@@ -49,14 +49,17 @@ final class WriteApplier {
   private final ShardMetadata metadata;
   private final ShardEngine engine;
   private final Predicate<PartitionId> isOwned;
+  private final IncompleteReplayFilter replayFilter;
 
   WriteApplier(ShardMetadata metadata, ShardEngine engine) {
     this.metadata = metadata;
     this.engine = engine;
+    replayFilter = new IncompleteReplayFilter(metadata);
     this.isOwned = partition -> metadata.getPartitions().getState(partition).phase().isOwned();
   }
 
   EntryResult.Writes applyEntry(long logIndex, ShardEntry.Writes entry) {
+    replayFilter.clearIfComplete();
     List<PartitionId> firstPartitions = new ArrayList<>();
     List<WriteOperation> operations = new ArrayList<>();
     Map<Integer, JobTag> jobTagsByIndex = new HashMap<>();
@@ -198,6 +201,15 @@ final class WriteApplier {
     }
     if (!writes.sequence.tryAdmit(index, partition)) {
       return new ItemResult.Deferred();
+    }
+    if (!metadata.getMovesWithoutFiles().isEmpty()
+        && !replayFilter.admitWrite(
+            partition, operation, writes.sequence.findPartition(index, isOwned) != null)) {
+      return new ItemResult.Finished(
+          new OperationOutcome.Failure(
+              new KavraException(
+                  ErrorType.WRITE_OUTCOME_UNKNOWN,
+                  "a recovery has lost the document on which the write depended")));
     }
     if (state.phase() == PartitionPhase.ACTIVE) {
       if (partition.generation() > 0 && writes.version.isAtLeast(FeatureVersion.V3)) {

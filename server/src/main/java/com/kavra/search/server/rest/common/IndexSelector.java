@@ -9,6 +9,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.cluster.IndexScope;
+import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.server.http.RestRequest;
 import java.util.Comparator;
 import java.util.List;
@@ -123,20 +124,39 @@ public record IndexSelector(
    */
   public CompletableFuture<Void> applyChange(
       ClusterMapSource mapSource, Function<String, CompletableFuture<Void>> change) {
+    return applyChange(mapSource, this::narrowExpression, change);
+  }
+
+  /** Like {@link #applyChange}, but an index that is being created or restored counts as known. */
+  public CompletableFuture<Void> applyDeletion(
+      ClusterMapSource mapSource, Function<String, CompletableFuture<Void>> deletion) {
+    return applyChange(
+        mapSource,
+        map ->
+            narrowExpression(
+                map.applyChanges(
+                    map.getIndices().stream()
+                        .filter(index -> !index.open())
+                        .map(index -> new MapChange.PutIndex(index.asOpen(List.of())))
+                        .toList())),
+        deletion);
+  }
+
+  private CompletableFuture<Void> applyChange(
+      ClusterMapSource mapSource,
+      Function<ClusterMap, String> createExpression,
+      Function<String, CompletableFuture<Void>> change) {
     if (hasDefaultOptions()) {
       return change.apply(expression);
     }
     CompletableFuture<Void> result =
-        fetchMapWithNames(mapSource).thenApply(this::narrowExpression).thenCompose(change);
+        fetchMapWithNames(mapSource).thenApply(createExpression).thenCompose(change);
     for (int i = 0; ignoreUnavailable && i < MAX_RETRY_COUNT; i++) {
       result =
           result.exceptionallyCompose(
               failure ->
                   KavraException.from(failure).getType() == ErrorType.INDEX_NOT_FOUND
-                      ? mapSource
-                          .confirmLatestMap()
-                          .thenApply(this::narrowExpression)
-                          .thenCompose(change)
+                      ? mapSource.confirmLatestMap().thenApply(createExpression).thenCompose(change)
                       : CompletableFuture.failedFuture(failure));
     }
     return result;

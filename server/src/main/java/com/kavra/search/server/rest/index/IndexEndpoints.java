@@ -149,7 +149,7 @@ public final class IndexEndpoints {
   private CompletableFuture<RestResponse> deleteIndices(RestRequest request) {
     ClusterAdmin timedAdmin = createTimedAdmin(request);
     return IndexSelector.of(request)
-        .applyChange(
+        .applyDeletion(
             mapSource,
             expression ->
                 expression.equals(IndexSelector.NO_INDICES)

@@ -20,7 +20,13 @@ import org.junit.jupiter.api.Test;
 
 /** A change through a node whose map still has a deleted index. */
 final class IndexSelectorTest {
-  private static final ClusterMap LATEST_MAP = addIndex(ClusterMap.EMPTY, 1, "listings");
+  private static final ClusterMap LATEST_MAP =
+      addIndex(ClusterMap.EMPTY, 1, "listings")
+          .applyChanges(
+              List.of(
+                  new MapChange.PutIndex(
+                      IndexMetadata.create(
+                          new IndexId(3), "restoring", 0, IndexSettings.DEFAULTS, Mapping.EMPTY))));
   private static final ClusterMap STALE_MAP = addIndex(LATEST_MAP, 2, "deleted");
 
   private static final class StaleMapSource implements ClusterMapSource {
@@ -57,6 +63,19 @@ final class IndexSelectorTest {
   void changeFailsOnTheDeletedIndexByDefault() {
     assertThatThrownBy(() -> listChangedIndices(/* ignoreUnavailable= */ false))
         .hasMessageContaining("no such index [deleted]");
+  }
+
+  @Test
+  void deletionWithIgnoreUnavailableKeepsTheNameOfAnUnopenedIndex() {
+    List<String> expressions = new ArrayList<>();
+
+    new IndexSelector("restoring,missing,listings", /* ignoreUnavailable= */ true)
+        .applyDeletion(
+            new StaleMapSource(),
+            expression -> completedFuture(expression).thenAccept(expressions::add))
+        .join();
+
+    assertThat(expressions).containsExactly("restoring,listings");
   }
 
   private static List<String> listChangedIndices(boolean ignoreUnavailable) {

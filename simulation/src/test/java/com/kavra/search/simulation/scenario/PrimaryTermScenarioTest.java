@@ -1,0 +1,143 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.model.cluster.AliasOptions;
+import com.kavra.search.model.document.WriteOutcome;
+import com.kavra.search.model.job.JobState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** However a name gets another index, it never repeats a pair of {@code _seq_no} and term. */
+final class PrimaryTermScenarioTest {
+  private enum Replacement {
+    RESTORE,
+    RENAMED_RESTORE,
+    ALIAS_SWAP,
+    REMOVAL_THEN_ADDITION,
+    ADDITION_THEN_REMOVAL,
+    DELETION_THEN_ADDITION,
+    CREATION_WITH_ALIAS,
+    WRITE_INDEX_CHANGE,
+    LIVE_REINDEX
+  }
+
+  private final Set<Long> terms = new HashSet<>();
+  private ShopFixture shop;
+  private SnapshotInfo snapshot;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void eachIndexOfANameHasAnotherTerm(long seed) {
+    startCluster(seed);
+    List<Replacement> replacements = new ArrayList<>(List.of(Replacement.values()));
+    replacements.addAll(List.copyOf(replacements));
+    Collections.shuffle(replacements, new SplittableRandom(seed));
+
+    for (int i = 0; i < replacements.size(); i++) {
+      replaceIndex(replacements.get(i), "index-" + i);
+
+      assertThat(terms.add(writeDocument(ALIAS)))
+          .as("a new term after %s", replacements.subList(0, i + 1))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void restoreWithoutAliasesChangesTheTermOfANameThatHadAnIndex() {
+    startCluster(/* seed= */ 1);
+    shop.createIndex("plain", /* shardCount= */ 1, /* replicaCount= */ 0);
+    shop.simulator.waitFor(shop.startSnapshot("plain", "plain"));
+    snapshot = shop.awaitSnapshots().getLast();
+    shop.deleteIndex("plain");
+
+    for (String name : List.of("plain", "renamed")) {
+      Set<Long> nameTerms = new HashSet<>(name.equals("plain") ? Set.of(1L) : Set.of());
+      for (int i = 0; i < 2; i++) {
+        shop.restoreSnapshot(snapshot, name);
+        assertThat(nameTerms.add(writeDocument(name))).as("a new term of [%s]", name).isTrue();
+        shop.deleteIndex(name);
+      }
+    }
+  }
+
+  @Test
+  void newAliasKeepsTheTerm() {
+    startCluster(/* seed= */ 1);
+
+    shop.updateAliases(new AliasAction(AliasAction.Type.ADD, "first", "unused"));
+
+    assertThat(writeDocument("unused")).isEqualTo(1);
+  }
+
+  private void startCluster(long seed) {
+    shop = ShopFixture.start(seed, /* nodeCount= */ 3);
+    shop.createIndex("first", /* shardCount= */ 1, /* replicaCount= */ 0, ALIAS);
+    terms.add(writeDocument(ALIAS));
+    shop.simulator.waitFor(shop.startSnapshot("first", ALIAS));
+    snapshot = shop.awaitSnapshots().getFirst();
+  }
+
+  /** Leaves one index, which has the alias. */
+  private void replaceIndex(Replacement replacement, String next) {
+    String current = shop.client.getIndex(ALIAS).name();
+    AliasAction addition = new AliasAction(AliasAction.Type.ADD, next, ALIAS);
+    AliasAction removal = new AliasAction(AliasAction.Type.REMOVE, current, ALIAS);
+    if (replacement == Replacement.RESTORE || replacement == Replacement.RENAMED_RESTORE) {
+      shop.deleteIndex(current);
+      shop.restoreSnapshot(snapshot, replacement == Replacement.RESTORE ? "first" : next);
+      return;
+    }
+    String[] aliases =
+        replacement == Replacement.CREATION_WITH_ALIAS ? new String[] {ALIAS} : new String[0];
+    shop.createIndex(next, /* shardCount= */ 1, /* replicaCount= */ 0, aliases);
+    switch (replacement) {
+      case ALIAS_SWAP -> shop.updateAliases(removal, addition);
+      case REMOVAL_THEN_ADDITION -> {
+        shop.updateAliases(removal);
+        shop.updateAliases(addition);
+      }
+      case ADDITION_THEN_REMOVAL -> shop.updateAliases(addition);
+      case DELETION_THEN_ADDITION -> {
+        shop.deleteIndex(current);
+        shop.updateAliases(addition);
+        return;
+      }
+      case WRITE_INDEX_CHANGE -> {
+        shop.updateAliases(createWriteFlag(current, true), createWriteFlag(next, false));
+        shop.updateAliases(createWriteFlag(current, false), createWriteFlag(next, true));
+      }
+      case LIVE_REINDEX -> {
+        shop.simulator.waitFor(
+            shop.startLiveReindex(next, /* deletesSource= */ false, JobState.UNTHROTTLED));
+        shop.waitUntilTasksEnd();
+      }
+      default -> {}
+    }
+    shop.deleteIndex(current);
+  }
+
+  private static AliasAction createWriteFlag(String index, boolean isWriteIndex) {
+    return new AliasAction(
+        AliasAction.Type.ADD, index, ALIAS, new AliasOptions(null, isWriteIndex), null);
+  }
+
+  /** Returns the primary term of the write. */
+  private long writeDocument(String name) {
+    WriteOutcome outcome =
+        shop.simulator
+            .waitFor(shop.client.startBulk(ShopFixture.createWrite(name, 0, 1)))
+            .getFirst();
+    return ((WriteOutcome.Success) outcome).primaryTerm();
+  }
+}

@@ -1,0 +1,132 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
+import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.check.SchemaEpochChecker;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tasks, snapshots and mapping changes that overlap a recovery from a lost majority. */
+final class RecoveryOverlapScenarioTest {
+  private static final String INDEX = SimulatedCluster.INDEX_NAME;
+
+  private final RecoveryFixture recovery = new RecoveryFixture(/* seed= */ 1);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void liveReindexDoesNotSwapInARecoveredDestination(long seed) {
+    ShopFixture shop = ShopFixture.start(seed, /* nodeCount= */ 5);
+    shop.createIndex("source", /* shardCount= */ 1, /* replicaCount= */ 4, ALIAS);
+    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
+    shop.cluster.waitUntilSettled();
+    ShopFixture.writeAll(shop.client, ALIAS, 1);
+    ShardInfo shard =
+        shop.cluster.getNewestMap().getShards(shop.client.getIndex("destination").id()).getFirst();
+    Map<Boolean, List<SimulatedNode>> nodesByIsHost =
+        shop.cluster.getNodes().stream()
+            .collect(
+                Collectors.partitioningBy(node -> shard.membership().isHostedBy(node.getId())));
+    shop.client = new NodeClient(shop.cluster, nodesByIsHost.get(false).getFirst());
+    SimulatedNode survivor = nodesByIsHost.get(true).getFirst();
+    Hold fences =
+        shop.cluster
+            .getNetwork()
+            .holdMessages(message -> message.body().toString().contains("FenceSource"));
+    shop.simulator.waitFor(
+        shop.startLiveReindex(
+            "destination", /* deletesSource= */ true, /* requestsPerSecond= */ 1));
+    shop.simulator.runFor(Duration.ofSeconds(8));
+    survivor.crash();
+    ShopFixture.writeAll(shop.client, ALIAS, 2);
+    shop.simulator.runFor(Duration.ofSeconds(8));
+    assertThat(shop.readValues("destination").values()).containsOnly(2L);
+    nodesByIsHost.get(true).forEach(SimulatedNode::crash);
+    survivor.ensureRunning();
+    shop.simulator.runFor(Duration.ofSeconds(15));
+    fences.stopHolding();
+
+    shop.client.runRecovery();
+
+    shop.waitUntilTasksEnd();
+    assertThat(shop.readValues(ALIAS).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(2L);
+    assertThat(shop.cluster.getNewestMap().getJobs())
+        .singleElement()
+        .matches(job -> job.state().isCancelled());
+  }
+
+  @Test
+  void snapshotTakesNoPartitionFromASuspendedSurvivor() {
+    recovery.loseSourceThatMissedAMove(client -> ShopFixture.writeAll(client, INDEX, 7));
+
+    assertSnapshotDuringRecoveryEqualsIndex();
+  }
+
+  @Test
+  void snapshotHasTheGenerationThatTheMapHasLost() {
+    recovery.loseRolloverFromMap();
+
+    assertSnapshotDuringRecoveryEqualsIndex();
+  }
+
+  @Test
+  void mappingChangeDoesNotReuseAnEpochThatTheMapHasLost() {
+    recovery.loseMappingChangeFromMap();
+    NodeClient client = recovery.getClient();
+    Simulator simulator = client.cluster().getSimulator();
+    SchemaEpochChecker.attach(client.cluster());
+    Hold surveys = recovery.holdCommands(ShardCommand.DescribeShard.class);
+    CompletableFuture<?> completion = client.startRecovery();
+
+    for (int i = 0; i < 300; i++) {
+      var _ = addField(client, "weight");
+      simulator.runFor(Duration.ofMillis(10));
+    }
+    assertThat(surveys.getHeldCount()).isPositive();
+    assertThat(client.awaitStatus(addField(client, "weight"))).isEqualTo(503);
+    surveys.release();
+    simulator.waitFor(completion);
+    simulator.waitFor(addField(client, "weight"));
+
+    assertThat(client.getIndex(INDEX).schema().mapping().getVisibleFields())
+        .map(field -> field.name())
+        .contains("stock", "weight");
+  }
+
+  private static CompletableFuture<Void> addField(NodeClient client, String name) {
+    return client
+        .getAdmin()
+        .putMapping(INDEX, parseJson("{'properties':{'%s':{'type':'long'}}}".formatted(name)));
+  }
+
+  private void assertSnapshotDuringRecoveryEqualsIndex() {
+    NodeClient client = recovery.getClient();
+    Hold surveys = recovery.holdCommands(ShardCommand.DescribeShard.class);
+    CompletableFuture<?> completion = client.startRecovery();
+    client.cluster().getSimulator().waitUntil(() -> surveys.getHeldCount() > 0);
+    ShopFixture shop = new ShopFixture(client);
+
+    shop.simulator.waitFor(shop.startSnapshot("overlapping", INDEX));
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    surveys.release();
+    shop.simulator.waitFor(completion);
+
+    shop.restoreSnapshot(shop.awaitSnapshots().getFirst(), "restored");
+    assertThat(shop.readValues("restored")).isEqualTo(shop.readValues(INDEX));
+  }
+}
