@@ -1,12 +1,20 @@
 package com.kavra.search.acceptance.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.kavra.search.acceptance.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -14,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A scroll in the order of ids returns each document once, in full pages. */
@@ -69,6 +78,93 @@ final class ScrollPagesIT {
     }
 
     assertThat(paths).hasSize(DOCUMENT_COUNT).doesNotHaveDuplicates();
+  }
+
+  /** Elasticdump stops at the total. */
+  @ParameterizedTest
+  @CsvSource({"1, 7, []", "2, 5, [\"_id\"]", "3, 1, []", "4, 20, [\"_doc\"]"})
+  void continuousMatchesComeWithinTheTotalWhileOthersStartAndStopMatching(
+      int seed, int size, String sort) {
+    Random random = new Random(seed);
+    String prefix = "changing-" + seed;
+    Map<String, Integer> stocks = new HashMap<>();
+    writeRandomStocks(prefix, random, 80, stocks);
+    Set<String> expectedKeys = new HashSet<>(Maps.filterValues(stocks, it -> it > 0).keySet());
+    JsonNode page =
+        post(
+            "/%s-*/_search?scroll=1m".formatted(prefix),
+            "{\"size\": %d, \"sort\": %s, \"query\": {\"range\": {\"stock\": {\"gt\": 0}}}}"
+                .formatted(size, sort));
+    int totalCount = page.at("/hits/total/value").asInt();
+    assertThat(totalCount).isEqualTo(expectedKeys.size());
+
+    List<String> keys = new ArrayList<>();
+    while (!page.at("/hits/hits").isEmpty()) {
+      assertThat(keys.size() % size).as("hits of the earlier pages, modulo size").isZero();
+      for (JsonNode hit : page.at("/hits/hits")) {
+        keys.add(hit.get("_index").asString() + " " + hit.get("_id").asString());
+        assertThat(hit.at("/_source/stock").asInt()).isEqualTo(stocks.get(keys.getLast()));
+      }
+      writeRandomStocks(prefix, random, 3 * size, stocks);
+      expectedKeys.removeIf(key -> stocks.get(key) == 0);
+      page = post("/_search/scroll/" + page.get("_scroll_id").asString(), "");
+    }
+
+    assertThat(keys).doesNotHaveDuplicates();
+    assertThat(keys.stream().limit(totalCount)).containsAll(expectedKeys);
+  }
+
+  /** Writes to two indices that share ids, and records each stock by index and id. */
+  private static void writeRandomStocks(
+      String prefix, Random random, int writeCount, Map<String, Integer> stocks) {
+    StringBuilder body = new StringBuilder();
+    for (int i = 0; i < writeCount; i++) {
+      String index = prefix + "-" + random.nextInt(2);
+      int id = random.nextInt(100);
+      int stock = random.nextInt(4);
+      stocks.put(index + " " + id, stock);
+      body.append("{\"index\": {\"_index\": \"%s\", \"_id\": \"%d\"}}\n".formatted(index, id))
+          .append("{\"stock\": %d}\n".formatted(stock));
+    }
+    assertThat(post("/_bulk", body.toString()).get("errors").asBoolean()).isFalse();
+  }
+
+  @Test
+  void clearedScrollFreesItsPointInTimeAndContinues() {
+    int initialCount = countPointsInTime();
+    JsonNode page = post("/shop-1/_search?scroll=1h", "{\"size\": 7}");
+    String path = "/_search/scroll/" + page.get("_scroll_id").asString();
+    assertThat(countPointsInTime()).isEqualTo(initialCount + 1);
+    JsonNode expectedHits = post(path, "").get("hits");
+
+    cluster.getClient(0).delete(path).requireSuccess();
+
+    await().until(() -> countPointsInTime() == initialCount);
+    assertThat(post(path, "").get("hits")).isEqualTo(expectedHits);
+  }
+
+  /** Counts those with a keep-alive of one hour, which no other test uses. */
+  private static int countPointsInTime() {
+    return Iterables.size(
+        Iterables.filter(
+            cluster.getClient(0).get("/_search/point_in_time/_all").requireSuccess().get("pits"),
+            entry -> entry.get("keep_alive").asLong() == 3_600_000));
+  }
+
+  @Test
+  @ExpectedToFail("without its point in time, a scroll cannot tell new matches from updated ones")
+  void newDocumentsDisplaceNoneAfterThePointInTimeHasEnded() {
+    post("/displaced/_doc/b", "{}");
+    post("/displaced/_doc/d", "{}");
+    JsonNode page = post("/displaced/_search?scroll=1m", "{\"size\": 1, \"sort\": \"_id\"}");
+    cluster.getClient(0).delete("/_search/point_in_time/_all").requireSuccess();
+    post("/displaced/_doc/c", "{}");
+
+    assertThat(
+            post("/_search/scroll/" + page.get("_scroll_id").asString(), "")
+                .at("/hits/hits/0/_id")
+                .asString())
+        .isEqualTo("d");
   }
 
   @Test

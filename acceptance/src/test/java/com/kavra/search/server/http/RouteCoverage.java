@@ -64,7 +64,8 @@ public final class RouteCoverage {
         null,
         new WriteEndpoints(null, null, null, null),
         new JobEndpoints(null, searches, List.of()),
-        searches);
+        searches,
+        null);
     new PointInTimeEndpoints(null).register(router);
     new RepositoryEndpoints(null, null).register(router);
     new SnapshotEndpoints(null, null).register(router);

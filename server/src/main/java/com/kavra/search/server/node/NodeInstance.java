@@ -274,7 +274,8 @@ final class NodeInstance implements Closeable {
             node.getMapSource()::getMap,
             writeMetrics::countInvalidItems),
         jobEndpoints,
-        node.getSearchService());
+        node.getSearchService(),
+        node.getSearchService().getPointsInTime());
     ClusterEndpoints.register(
         router, node.getMapSource(), node.getAdmin(), new DocumentCounter(node.getSearchService()));
     new PointInTimeEndpoints(node.getSearchService().getPointsInTime()).register(router);

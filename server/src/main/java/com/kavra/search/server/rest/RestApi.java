@@ -3,6 +3,7 @@ package com.kavra.search.server.rest;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.SearchCoordinator;
+import com.kavra.search.cluster.search.pointintime.PointInTimeService;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.cluster.CatEndpoints;
 import com.kavra.search.server.rest.cluster.DocumentCounter;
@@ -32,7 +33,8 @@ public final class RestApi {
       ClusterAdmin admin,
       WriteEndpoints writeEndpoints,
       JobEndpoints jobEndpoints,
-      SearchCoordinator searchCoordinator) {
+      SearchCoordinator searchCoordinator,
+ PointInTimeService pointsInTime) {
     new InfoEndpoint(nodeName, mapSource).register(router);
     new NodesEndpoint(mapSource).register(router);
     new HealthEndpoint(mapSource, admin).register(router);
@@ -47,6 +49,6 @@ public final class RestApi {
     new GetEndpoints(searchCoordinator).register(router);
     jobEndpoints.register(router);
     new TaskEndpoints(mapSource, admin).register(router);
-    new SearchEndpoints(mapSource, searchCoordinator).register(router);
+    new SearchEndpoints(mapSource, searchCoordinator, pointsInTime).register(router);
   }
 }

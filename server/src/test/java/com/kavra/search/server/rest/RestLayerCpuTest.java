@@ -65,7 +65,7 @@ class RestLayerCpuTest {
   @Test
   void printsCpuForEachRequestKind() throws IOException {
     Router router = new Router();
-    new SearchEndpoints(null, new FixedSearchCoordinator()).register(router);
+    new SearchEndpoints(null, new FixedSearchCoordinator(), null).register(router);
     new WriteEndpoints(
             (writes, _, _) -> acknowledge(writes), _ -> {}, () -> ClusterMap.EMPTY, _ -> {})
         .register(router);

@@ -59,12 +59,7 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
   /** Returns a response that has every hit, and the aggregations. */
   private CompletableFuture<SearchResponse> listHits(long size) {
     ObjectNode body =
-        cursor
-            .body()
-            .deepCopy()
-            .put("size", size)
-            .put("_source", false)
-            .without(List.of("highlight", "explain", "docvalue_fields"));
+        ScrollCursor.createListingBody(cursor.body()).put("size", size);
     return searches
         .runSearch(body)
         .thenCompose(

@@ -55,13 +55,16 @@ record IdOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence se
 
   private CompletableFuture<List<SearchResponse.Hit>> fetchTiedHits() {
     List<HitKey> keys = cursor.remainingHits();
-    return keys.isEmpty()
-        ? completedFuture(List.of())
-        : searches
-            .selectIndices(
-                keys.stream().map(key -> searches.getIndices().get(key.indexOrdinal())).toList())
-            .runSearch(cursor.createBodyForKeys(keys.subList(0, 1), keys.size()))
-            .thenApply(SearchResponse::hits);
+    if (keys.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    return searches
+        .runSearch(cursor.createBodyForKeys(keys.subList(0, 1), searches.getIndices().size()))
+        .thenApply(
+            response ->
+                response.hits().stream()
+                    .filter(hit -> keys.contains(HitKey.fromHit(hit, response.indices())))
+                    .toList());
   }
 
   private ScrollCursor.Page createPage(SearchResponse response, List<SearchResponse.Hit> tiedHits) {

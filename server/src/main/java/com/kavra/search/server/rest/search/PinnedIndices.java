@@ -1,5 +1,7 @@
 package com.kavra.search.server.rest.search;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.UsedStatistics;
 import com.kavra.search.model.IndexId;
@@ -21,6 +23,11 @@ record PinnedIndices(
     Map<IndexId, String> aliasFilters,
     IndexScope indexScope)
     implements IndexTarget {
+  private static final int MAX_NAME_LENGTH = 255;
+
+  /** Above the longest union of alias filters. A client can put any text into a scroll id. */
+  private static final int MAX_FILTER_LENGTH = 320 << 10;
+
   record Index(String name, IndexId id) {}
 
   PinnedIndices(List<Index> indices) {
@@ -49,7 +56,7 @@ record PinnedIndices(
     Map<IndexId, String> filters = new HashMap<>();
     // The time of a scroll can follow, and is shorter than a filter.
     for (int i = 0; i < indices.size() && reader.getRemainingBytes() > Long.BYTES; i++) {
-      filters.put(new IndexId(reader.readLong()), reader.readString());
+      filters.put(new IndexId(reader.readLong()), readString(reader, MAX_FILTER_LENGTH));
     }
     return withAliasFilters(filters);
   }
@@ -60,9 +67,15 @@ record PinnedIndices(
         (indexId, filter) -> writer.writeLong(indexId.value()).writeString(filter));
   }
 
-  static PinnedIndices readFrom(BinaryReader reader) {
-    return new PinnedIndices(
-        reader.readList(_ -> new Index(reader.readString(), new IndexId(reader.readLong()))));
+  /** Reads one element of the list that {@link #writeTo} wrote. */
+  static Index readIndex(BinaryReader reader) {
+    return new Index(readString(reader, MAX_NAME_LENGTH), new IndexId(reader.readLong()));
+  }
+
+  private static String readString(BinaryReader reader, int maxLength) {
+    String text = reader.readString();
+    checkArgument(text.length() <= maxLength, "a string has %s characters", text.length());
+    return text;
   }
 
   void writeTo(BinaryWriter writer) {

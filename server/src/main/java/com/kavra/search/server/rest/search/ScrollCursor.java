@@ -9,6 +9,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.PointInTimeId;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
 import java.util.List;
@@ -21,8 +22,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * A position in the hits of a search. It is the whole state of a scroll, so any node can continue
- * one and none keeps anything. See journal/shop-features.md.
+ * A position in the hits of a search. It is all that a scroll needs, so any node can continue
+ * one at any time. See journal/shop-features.md.
  *
  * @param indices those that the first page has read
  * @param body the search for the next page
@@ -31,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param remainingHits for a {@link FixedOrderScroll}, the hits of the later pages; for an {@link
  *     IdOrderScroll}, the documents with the last id that have not been returned
  * @param nowMillis the time of the first page; null after it below feature version 4
+ * @param pointInTimeId for a {@link PointInTimeScroll}, holds the matches of the first page
  */
 record ScrollCursor(
     PinnedIndices indices,
@@ -38,7 +40,8 @@ record ScrollCursor(
     List<Integer> shownKeyIndexes,
     long totalHitCount,
     List<HitKey> remainingHits,
-    @Nullable Long nowMillis) {
+    @Nullable Long nowMillis,
+    @Nullable PointInTimeId pointInTimeId) {
   ScrollCursor {
     remainingHits = List.copyOf(remainingHits);
   }
@@ -75,7 +78,8 @@ record ScrollCursor(
         shownKeyIndexes,
         -1,
         List.of(),
-        System.currentTimeMillis());
+        System.currentTimeMillis(),
+ null);
   }
 
   /**
@@ -111,11 +115,50 @@ record ScrollCursor(
         .toList();
   }
 
-  CompletableFuture<Page> fetchPage(SearchSequence searches) {
+  ScrollCursor withBody(ObjectNode newBody) {
+    return new ScrollCursor(
+        indices, newBody, shownKeyIndexes, totalHitCount, remainingHits, nowMillis, pointInTimeId);
+  }
+
+  ScrollCursor withPointInTime(@Nullable PointInTimeId id) {
+    return new ScrollCursor(
+        indices, body, shownKeyIndexes, totalHitCount, remainingHits, nowMillis, id);
+  }
+
+  /** Returns this cursor of an {@link IdOrderScroll} after the same hit as {@code other}. */
+  ScrollCursor withPositionOf(ScrollCursor other) {
+    ObjectNode newBody = body.deepCopy();
+    other.body.optional("search_after").ifPresent(after -> newBody.set("search_after", after));
+    return withBody(newBody).withRemainingHits(other.remainingHits);
+  }
+
+  private ScrollCursor withRemainingHits(List<HitKey> keys) {
+    return new ScrollCursor(
+        indices, body, shownKeyIndexes, totalHitCount, keys, nowMillis, pointInTimeId);
+  }
+
+  /** Returns a copy of {@code body} that fetches only the ids and the sort values of its hits. */
+  static ObjectNode createListingBody(ObjectNode body) {
+    return body.deepCopy()
+        .put("_source", false)
+        .without(List.of("highlight", "explain", "docvalue_fields"));
+  }
+
+  /** Returns the current versions of those of {@code keys} that match, in their order. */
+  CompletableFuture<Page> fetchListedHits(List<HitKey> keys, SearchSequence searches) {
+    return new FixedOrderScroll(withRemainingHits(keys), prepareSearch(searches), searches)
+        .fetchPage();
+  }
+
+  private ParsedSearch prepareSearch(SearchSequence searches) {
     if (nowMillis != null) {
       searches.setNowMillis(nowMillis);
     }
-    ParsedSearch search = ParsedSearch.parseDerived(body);
+    return ParsedSearch.parseDerived(body);
+  }
+
+  CompletableFuture<Page> fetchPage(SearchSequence searches) {
+    ParsedSearch search = prepareSearch(searches);
     return FixedOrderScroll.isNeeded(search.request().sort())
         ? new FixedOrderScroll(this, search, searches).fetchPage()
         : new IdOrderScroll(this, search, searches).fetchPage();
@@ -165,7 +208,8 @@ record ScrollCursor(
                     response.indices(),
                     index -> index.schema().featureVersion().isAtLeast(FeatureVersion.V4))
                 ? nowMillis
-                : null));
+ : null,
+ pointInTimeId));
   }
 
   private SearchResponse.Hit hideAddedKeys(SearchResponse.Hit hit) {

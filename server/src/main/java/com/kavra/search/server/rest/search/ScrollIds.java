@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -11,6 +12,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.PointInTimeId;
 import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.io.ByteArrayInputStream;
@@ -20,9 +22,12 @@ import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Converts between a {@link ScrollCursor} and the scroll id that a client holds. */
@@ -36,7 +41,14 @@ final class ScrollIds {
   /** Huffman coding needs a bit for each byte, which bounds the work that a short id can cause. */
   private static final long MAX_COMPRESSION_RATIO = Byte.SIZE;
 
-  private static final long HIT_KEY_BYTES = 72;
+  /** The objects of one index, hit or sort key of a cursor, without the text. */
+  private static final long ELEMENT_BYTES = 72;
+
+  /** An index is also copied into the lists and the expression of its search. */
+  private static final long INDEX_BYTES = 1024;
+
+  /** Only a cluster of feature version 5 has such ids, and no client's scroll has this key. */
+  private static final String POINT_IN_TIME_KEY = "pit";
 
   private ScrollIds() {}
 
@@ -44,8 +56,13 @@ final class ScrollIds {
   static String encodeCursor(ScrollCursor cursor, boolean isFirstId) {
     BinaryWriter writer = new BinaryWriter();
     cursor.indices().writeTo(writer);
+    ObjectNode body = cursor.body();
+    if (cursor.pointInTimeId() != null) {
+      body = body.objectNode().setAll(body);
+      body.put(POINT_IN_TIME_KEY, cursor.pointInTimeId().toString());
+    }
     writer
-        .writeByteArray(Json.MAPPER.writeValueAsBytes(cursor.body()))
+        .writeByteArray(Json.MAPPER.writeValueAsBytes(body))
         .writeList(cursor.shownKeyIndexes(), BinaryWriter::writeVarInt)
         .writeLong(cursor.totalHitCount())
         .writeList(
@@ -81,30 +98,45 @@ final class ScrollIds {
   }
 
   private static ScrollCursor readCursor(BinaryReader reader, MemoryAccount account) {
-    PinnedIndices indices = PinnedIndices.readFrom(reader);
+    PinnedIndices indices =
+        new PinnedIndices(readList(reader, account, INDEX_BYTES, PinnedIndices::readIndex));
     byte[] json = reader.readByteArray();
     account.reserve(Json.estimateParsedBytes(json));
     ObjectNode body = JsonCursor.parseDerived(json, RequestTrees::readObject);
+    JsonNode pointInTimeId = body.remove(POINT_IN_TIME_KEY);
     int keyCount = ParsedSearch.parseDerived(body).request().sort().size();
     List<Integer> shownKeyIndexes =
-        reader.readList(_ -> Objects.checkIndex(reader.readVarInt(), keyCount));
+        readList(reader, account, ELEMENT_BYTES, _ -> Objects.checkIndex(reader.readVarInt(), keyCount));
     checkArgument(keyCount >= Math.max(1, shownKeyIndexes.size()), "the cursor lacks sort keys");
     long totalHitCount = reader.readLong();
     List<ScrollCursor.HitKey> remainingHits =
-        reader.readList(
-            _ -> {
-              account.reserve(HIT_KEY_BYTES);
-              return new ScrollCursor.HitKey(
-                  Objects.checkIndex(reader.readVarInt(), indices.indices().size()),
-                  reader.readString());
-            });
+        readList(reader, account, ELEMENT_BYTES, _ -> readHitKey(reader, indices.indices().size()));
     return new ScrollCursor(
         indices.readAliasFilters(reader),
         body,
         shownKeyIndexes,
         totalHitCount,
         remainingHits,
-        reader.getRemainingBytes() == 0 ? null : reader.readLong());
+        reader.getRemainingBytes() == 0 ? null : reader.readLong(),
+        pointInTimeId == null ? null : PointInTimeId.parse(pointInTimeId.asString("")));
+  }
+
+  private static ScrollCursor.HitKey readHitKey(BinaryReader reader, int indexCount) {
+    int indexOrdinal = Objects.checkIndex(reader.readVarInt(), indexCount);
+    String id = reader.readString();
+    DocumentIds.validate(id);
+    return new ScrollCursor.HitKey(indexOrdinal, id);
+  }
+
+  /** Like {@link BinaryReader#readList}, but reserves the elements before it allocates any. */
+  private static <T> List<T> readList(
+      BinaryReader reader,
+      MemoryAccount account,
+      long bytesPerElement,
+      Function<BinaryReader, T> decoder) {
+    int count = Objects.checkIndex(reader.readVarInt(), reader.getRemainingBytes() + 1);
+    account.reserve(count * bytesPerElement);
+    return Stream.generate(() -> decoder.apply(reader)).limit(count).toList();
   }
 
   private static byte[] compressBytes(byte[] bytes) {

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.pointintime.PointInTimeService;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RestRequest;
@@ -39,10 +40,10 @@ public final class SearchEndpoints {
   private final SearchCoordinator coordinator;
   private final ScrollEndpoints scrolls;
 
-  public SearchEndpoints(ClusterMapSource mapSource, SearchCoordinator coordinator) {
+  public SearchEndpoints(ClusterMapSource mapSource, SearchCoordinator coordinator, PointInTimeService pointsInTime) {
     this.mapSource = mapSource;
     this.coordinator = coordinator;
-    this.scrolls = new ScrollEndpoints(mapSource, coordinator);
+    this.scrolls = new ScrollEndpoints(mapSource, coordinator, pointsInTime);
   }
 
   public void register(Router router) {

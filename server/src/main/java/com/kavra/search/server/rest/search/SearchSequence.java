@@ -5,13 +5,11 @@ import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.ReadTimeoutException;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RestRequest;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,7 +33,6 @@ final class SearchSequence {
   private final Searcher searcher;
   private IndexTarget target;
   private List<IndexMetadata> indices = List.of();
-  private Map<IndexId, String> aliasFilters = Map.of();
   private long nowMillis = System.currentTimeMillis();
 
   SearchSequence(Searcher searcher, IndexTarget target) {
@@ -79,14 +76,13 @@ final class SearchSequence {
         .thenApply(
             response -> {
               indices = response.indices();
-              aliasFilters = response.aliasFilters();
               if (target.findPointInTime() != null) {
                 return response;
               }
               target =
                   PinnedIndices.fromMetadata(indices)
                       .withStatistics(response.statistics())
-                      .withAliasFilters(aliasFilters)
+                      .withAliasFilters(response.aliasFilters())
                       .withIndexScope(target.indexScope());
               return response;
             });
@@ -94,19 +90,6 @@ final class SearchSequence {
 
   CompletableFuture<SearchResponse> runSearch(ObjectNode body) {
     return runSearch(() -> ParsedSearch.parseDerived(body));
-  }
-
-  /** Returns a sequence over {@code selectedIndices}. */
-  SearchSequence selectIndices(List<IndexMetadata> selectedIndices) {
-    SearchSequence selection =
-        new SearchSequence(
-            searcher,
-            PinnedIndices.fromMetadata(selectedIndices)
-                .withStatistics(target.pinnedStatistics())
-                .withAliasFilters(aliasFilters)
-                .withIndexScope(target.indexScope()));
-    selection.nowMillis = nowMillis;
-    return selection;
   }
 
   void setNowMillis(long epochMillis) {

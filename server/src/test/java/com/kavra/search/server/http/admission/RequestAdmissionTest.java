@@ -110,7 +110,7 @@ class RequestAdmissionTest {
   private static RequestHead createHead(String uri) {
     Router router = new Router();
     SearchCoordinator coordinator = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
-    new SearchEndpoints(null, coordinator).register(router);
+    new SearchEndpoints(null, coordinator, null).register(router);
     new GetEndpoints(coordinator).register(router);
     HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri);
     request.headers().add("Host", "localhost");

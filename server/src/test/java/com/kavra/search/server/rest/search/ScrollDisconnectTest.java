@@ -32,7 +32,7 @@ final class ScrollDisconnectTest implements SearchCoordinator {
   @Test
   void disconnectCancelsTheSearchOfAScroll() throws IOException {
     Router router = new Router();
-    new SearchEndpoints(null, this).register(router);
+    new SearchEndpoints(null, this, null).register(router);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (HttpServer server =
         HttpServer.start(
