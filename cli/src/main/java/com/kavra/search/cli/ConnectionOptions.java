@@ -2,6 +2,7 @@ package com.kavra.search.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.client.RestClient;
 import java.io.IOException;
@@ -30,6 +31,8 @@ final class ConnectionOptions {
 
   RestClient createClient() throws IOException {
     checkArgument(url.matches("https?://.+"), "--url must start with http:// or https://");
+    checkArgument(
+        !url.contains("@"), "--url must have no user or password; pass a key with --api-key-file");
     HttpClient.Builder httpClient = RestClient.createHttpClientBuilder();
     if (caCertificateFile != null) {
       httpClient.sslContext(createSslContext(caCertificateFile));
@@ -37,8 +40,18 @@ final class ConnectionOptions {
     return new RestClient(
         httpClient.build(),
         url.replaceFirst("/+$", ""),
-        apiKeyFile == null ? null : Files.readString(apiKeyFile).strip(),
+        apiKeyFile == null ? null : readApiKey(apiKeyFile),
         RestClient.DEFAULT_TIMEOUT);
+  }
+
+  /** The JDK would quote a key that is no valid header value. */
+  private static String readApiKey(Path file) throws IOException {
+    String key = Files.readString(file).strip();
+    checkArgument(
+        !key.isEmpty() && CharMatcher.inRange(' ', '~').matchesAllOf(key),
+        "%s must hold exactly one API key, as one line of printable ASCII",
+        file);
+    return key;
   }
 
   private static SSLContext createSslContext(Path certificateFile) throws IOException {

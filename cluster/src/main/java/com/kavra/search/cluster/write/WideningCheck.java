@@ -3,6 +3,8 @@ package com.kavra.search.cluster.write;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -62,10 +64,20 @@ final class WideningCheck {
     }
     return storedData
         .findUnsafeInteger(index, field)
+        .exceptionallyCompose(WideningCheck::translateMissingIndex)
         .thenApply(
             id ->
                 id.map(
                     "while document [%s] has an integer beyond 2^53, which would be rounded"
                         ::formatted));
+  }
+
+  /** The name in the write may denote another index by now, so the write is validated again. */
+  private static CompletableFuture<Optional<String>> translateMissingIndex(Throwable failure) {
+    KavraException error = KavraException.from(failure);
+    return CompletableFuture.failedFuture(
+        error.getType() == ErrorType.INDEX_NOT_FOUND
+            ? new KavraException(ErrorType.UNAVAILABLE, error.getMessage())
+            : failure);
   }
 }

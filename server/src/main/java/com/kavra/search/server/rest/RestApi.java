@@ -34,7 +34,7 @@ public final class RestApi {
       WriteEndpoints writeEndpoints,
       JobEndpoints jobEndpoints,
       SearchCoordinator searchCoordinator,
- PointInTimeService pointsInTime) {
+      PointInTimeService pointsInTime) {
     new InfoEndpoint(nodeName, mapSource).register(router);
     new NodesEndpoint(mapSource).register(router);
     new HealthEndpoint(mapSource, admin).register(router);

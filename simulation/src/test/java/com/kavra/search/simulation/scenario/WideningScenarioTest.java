@@ -4,6 +4,7 @@ import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.document.InferenceContext;
@@ -46,6 +47,31 @@ final class WideningScenarioTest {
 
     assertThat(restrictedEpoch).isGreaterThan(original.schema().epoch());
     assertThat(client.getIndex(INDEX).schema().mapping()).isEqualTo(original.schema().mapping());
+  }
+
+  @Test
+  void wideningWriteFollowsItsAliasIfTheSearchedIndexIsRemoved() {
+    cluster.waitUntilSettled();
+    NodeClient controller = NodeClient.connectToController(cluster);
+    NodeClient client = NodeClient.connectOutsideMetadataGroup(cluster);
+    client.createIndex(INDEX, "{}", Listing.MAPPING, "live");
+    client.createIndex("next", "{}", Listing.MAPPING);
+    client.executeBulk(createIndexRequest("live", "a", "{'code':1,'value':1}"));
+    client.holdPolls();
+    simulator.runFor(Duration.ofMillis(100));
+    var _ =
+        controller
+            .getAdmin()
+            .updateAliases(
+                List.of(
+                    new AliasAction(AliasAction.Type.ADD, "next", "live"),
+                    new AliasAction(AliasAction.Type.REMOVE_INDEX, INDEX, "")));
+    simulator.waitUntil(() -> controller.getIndex(INDEX) == null);
+    assertThat(client.node().getMap().getNameResolver().findIndices(INDEX)).isNotEmpty();
+
+    assertThat(client.executeBulk(createIndexRequest("live", "b", "{'code':1.5,'value':2}")))
+        .containsExactly(200);
+    assertThat(controller.countDocuments("next")).isEqualTo(1);
   }
 
   @Test

@@ -153,11 +153,12 @@ public final class GetService {
 
   private CompletableFuture<Map<GetRequest, GetResult>> readSlots(
       ReadScope scope, ClusterMap map, String name, List<String> ids, IndexScope indexScope) {
+    // First, because the error for an alias of several indices names them.
+    indexScope.checkIndices(name, map.getNameResolver().findIndices(name));
     IndexMetadata index = map.getNameResolver().findSingleIndex(name);
     if (index == null) {
       throw IndexNameResolver.createNotFoundException(name);
     }
-    indexScope.checkIndex(name, index);
     List<Integer> slots = ids.stream().map(index::computeSlot).distinct().toList();
     return scope
         .readPartitions(

@@ -39,7 +39,9 @@ final class AuditLog {
   /** Other engines take S3 credentials in a request, as settings or in the endpoint's URL. */
   private static final Pattern CREDENTIALS =
       Pattern.compile(
-          "(?i)((?:access_?key|secret_?key|session_?token|endpoint)\\w*\"\\s*:\\s*\")[^\"]*");
+          "(?i)((?:access_?key|secret_?key|session_?token|endpoint)\\w*[\"']?\\s*:\\s*+)"
+              // A string, or the usual mistakes: single quotes, an array, or no quotes.
+              + "(?:\"(?:[^\"\\\\]++|\\\\.)*+\"?|'[^']*'?|\\[[^\\]]*\\]?|[^{,}]+)");
 
   private AuditLog() {}
 
@@ -88,7 +90,7 @@ final class AuditLog {
     LOGGER.info(
         "Received {} body={}",
         describeRequest(head, channel),
-        quoteText(CREDENTIALS.matcher(text).replaceAll("$1[omitted]")));
+        quoteText(CREDENTIALS.matcher(text).replaceAll("$1\"[omitted]\"")));
   }
 
   static void logResponse(RequestHead head, Channel channel, int status) {

@@ -58,8 +58,7 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
 
   /** Returns a response that has every hit, and the aggregations. */
   private CompletableFuture<SearchResponse> listHits(long size) {
-    ObjectNode body =
-        ScrollCursor.createListingBody(cursor.body()).put("size", size);
+    ObjectNode body = ScrollCursor.createListingBody(cursor.body()).put("size", size);
     return searches
         .runSearch(body)
         .thenCompose(

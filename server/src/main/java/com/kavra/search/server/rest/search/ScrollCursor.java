@@ -22,8 +22,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * A position in the hits of a search. It is all that a scroll needs, so any node can continue
- * one at any time. See journal/shop-features.md.
+ * A position in the hits of a search. It is all that a scroll needs, so any node can continue one
+ * at any time. See journal/shop-features.md.
  *
  * @param indices those that the first page has read
  * @param body the search for the next page
@@ -79,7 +79,7 @@ record ScrollCursor(
         -1,
         List.of(),
         System.currentTimeMillis(),
- null);
+        null);
   }
 
   /**
@@ -208,8 +208,8 @@ record ScrollCursor(
                     response.indices(),
                     index -> index.schema().featureVersion().isAtLeast(FeatureVersion.V4))
                 ? nowMillis
- : null,
- pointInTimeId));
+                : null,
+            pointInTimeId));
   }
 
   private SearchResponse.Hit hideAddedKeys(SearchResponse.Hit hit) {

@@ -106,7 +106,8 @@ final class ScrollIds {
     JsonNode pointInTimeId = body.remove(POINT_IN_TIME_KEY);
     int keyCount = ParsedSearch.parseDerived(body).request().sort().size();
     List<Integer> shownKeyIndexes =
-        readList(reader, account, ELEMENT_BYTES, _ -> Objects.checkIndex(reader.readVarInt(), keyCount));
+        readList(
+            reader, account, ELEMENT_BYTES, _ -> Objects.checkIndex(reader.readVarInt(), keyCount));
     checkArgument(keyCount >= Math.max(1, shownKeyIndexes.size()), "the cursor lacks sort keys");
     long totalHitCount = reader.readLong();
     List<ScrollCursor.HitKey> remainingHits =

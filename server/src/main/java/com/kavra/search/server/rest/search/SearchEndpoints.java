@@ -40,7 +40,8 @@ public final class SearchEndpoints {
   private final SearchCoordinator coordinator;
   private final ScrollEndpoints scrolls;
 
-  public SearchEndpoints(ClusterMapSource mapSource, SearchCoordinator coordinator, PointInTimeService pointsInTime) {
+  public SearchEndpoints(
+      ClusterMapSource mapSource, SearchCoordinator coordinator, PointInTimeService pointsInTime) {
     this.mapSource = mapSource;
     this.coordinator = coordinator;
     this.scrolls = new ScrollEndpoints(mapSource, coordinator, pointsInTime);

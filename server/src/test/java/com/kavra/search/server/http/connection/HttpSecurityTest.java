@@ -103,6 +103,17 @@ class HttpSecurityTest {
         .contains("POST \"/admin\" caller=\"" + callerName, "status=" + status);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"a\\\"hidden\"", "hidden", "'hidden'", "[\"a\", \"hidden\"]"})
+  void credentialInAnAdminBodyIsNotAudited(String value) throws IOException {
+    startServer(HttpServerConfig.of(ADDRESS, AccessPolicy.LOCAL));
+    String body = "{\"secret_key\": %s, \"bucket\": \"shown\"}".formatted(value);
+
+    assertThat(recordAuditLines(RawConnection.formatJsonRequest("POST /admin", body), 200, 1))
+        .anyMatch(line -> line.contains("shown"))
+        .noneMatch(line -> line.contains("hidden"));
+  }
+
   @Test
   void floodOfRefusalsLogsFewAndShortLines() throws IOException {
     startServer(HttpServerConfig.of(ADDRESS, WITH_KEYS));
@@ -311,7 +322,7 @@ class HttpSecurityTest {
     router.register(Route.of(Role.PUBLIC, "GET", "/public"), handler);
     router.register(Route.of(Role.SEARCH, "GET", "/search"), handler);
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), handler);
-    router.register(Route.of(Role.ADMIN, "POST", "/admin", "/admin/{name}"), handler);
+    router.register(Route.of(Role.ADMIN, "POST", "/admin", "/admin/{name}").withBody(), handler);
     server =
         HttpServer.start(
             config,

@@ -119,7 +119,8 @@ final class SearchSequenceTest {
                     List.of(0),
                     hits.size(),
                     hits,
-                    cursor.nowMillis(), null),
+                    cursor.nowMillis(),
+                    null),
                 /* isFirstId= */ true);
 
     String id = encoder.apply(keys.subList(0, 250_000));
