@@ -4,6 +4,7 @@ import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,19 @@ final class RecoverCommand implements Callable<Integer> {
         .withTimeout(RECOVERY_TIMEOUT)
         .post(PATH + "?confirm=" + expectedCode, "")
         .requireSuccess();
+    List<String> closedGroups =
+        client
+            .get(PATH)
+            .requireSuccess()
+            .path("groups")
+            .valueStream()
+            .map(group -> group.get("group").asString())
+            .toList();
     System.out.println(
-        "Recovered. Each of these groups has one copy until the cluster has made more.");
+        closedGroups.isEmpty()
+            ? "Recovered. Each of these groups has one copy until the cluster has made more."
+            : "The recovery has ended, but these groups stay closed: %s. Run the command again to see their state."
+                .formatted(closedGroups));
     return ExitCode.OK;
   }
 

@@ -145,11 +145,21 @@ final class SnapshotCoordinator {
         .anyMatch(indexId -> QuorumLossDetector.isAwaitingRecovery(context.getMap(), indexId));
   }
 
-  /** A 503 leaves the job in the map, to be run again. */
+  /**
+   * A 503 leaves the job in the map, to be run again. So does any failure while its opening is
+   * pending.
+   */
   private CompletableFuture<ClusterMap> recordOutcome(
       SnapshotJob job, @Nullable KavraException error) {
     if (error != null && (error.getType() == ErrorType.UNAVAILABLE || isStopped.getAsBoolean())) {
       return failedFuture(error);
+    }
+    if (error != null && SnapshotPlanner.hasRecordedOpening(context.getMap(), job)) {
+      return job.getRestoredIndexIds().stream()
+              .map(context.getMap()::findIndex)
+              .anyMatch(index -> index != null && index.open())
+          ? recordOutcome(job, null)
+          : failedFuture(error);
     }
     LOGGER
         .atLevel(error == null ? Level.INFO : Level.ERROR)
@@ -163,7 +173,8 @@ final class SnapshotCoordinator {
         .committer()
         .commitChanges(
             map -> {
-              if (!map.isSnapshotJobActive(job.id())) {
+              if (!map.isSnapshotJobActive(job.id())
+                  || (error != null && SnapshotPlanner.hasRecordedOpening(map, job))) {
                 return List.of();
               }
               return error == null

@@ -102,9 +102,7 @@ final class SnapshotPlanner {
    * run, but an unopened index has acknowledged no write, so dropping it loses none.
    */
   static Optional<String> findRestoreFailure(ClusterMap map, SnapshotJob job) {
-    if (!(job.task() instanceof SnapshotJob.Restore restore)
-        || job.getRestoredIndexIds().stream()
-            .anyMatch(id -> map.findIndex(id) != null && map.getNewestDefinition(id).open())) {
+    if (!(job.task() instanceof SnapshotJob.Restore restore) || hasRecordedOpening(map, job)) {
       return Optional.empty();
     }
     for (SnapshotJob.RestoredIndex restored : restore.indices()) {
@@ -118,6 +116,14 @@ final class SnapshotPlanner {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether the indices of a restore are open, or will open whatever happens to the job.
+   */
+  static boolean hasRecordedOpening(ClusterMap map, SnapshotJob job) {
+    return job.getRestoredIndexIds().stream()
+        .anyMatch(id -> map.findIndex(id) != null && map.getNewestDefinition(id).open());
   }
 
   /** Records the failure, forgets the oldest ones, and removes the indices of a restore. */

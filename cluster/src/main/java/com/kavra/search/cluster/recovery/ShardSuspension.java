@@ -17,6 +17,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -36,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * Makes the survivor of each lost shard of one index apply its whole log, and suspends it.
  *
  * <p>A survivor first gets each {@link MissingImport} from the move's source. While that source is
- * unreadable, the survivor is left as it is, and its shard counts as having no copy. Used once, on
- * the control executor.
+ * unreadable, the survivor is left as it is, and its shard counts as having no copy. The same holds
+ * while a later generation of one of its slots is unreadable. Used once, on the control executor.
  */
 final class ShardSuspension {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardSuspension.class);
@@ -73,8 +74,41 @@ final class ShardSuspension {
             lostGroups.values().stream()
                 .filter(group -> !group.candidates().isEmpty())
                 .map(this::addPendingShard))
+        .thenRun(this::closeShardsBeforeUnreadableGenerations)
         .thenCompose(_ -> suspendPendingShards())
+        .thenRun(this::closeShardsBeforeUnreadableGenerations)
         .thenApply(_ -> survivors);
+  }
+
+  /**
+   * A survivor may revive ids that a later generation holds. {@link DuplicateRemoval} needs that
+   * generation, and must run before a client writes to the revived documents.
+   */
+  private void closeShardsBeforeUnreadableGenerations() {
+    List<ShardId> shardIds =
+        survivors.keySet().stream().filter(this::hasUnreadableSuccessor).toList();
+    for (ShardId shardId : shardIds) {
+      LOGGER.warn(
+          "Shard {} stays closed until the shards with the later generations of its slots are readable or expelled",
+          shardId);
+      survivors.remove(shardId);
+      pendingShards.remove(shardId);
+    }
+    if (!shardIds.isEmpty()) {
+      closeShardsBeforeUnreadableGenerations();
+    }
+  }
+
+  private boolean hasUnreadableSuccessor(ShardId shardId) {
+    IndexRouting routing =
+        getMap()
+            .getRouting(requireNonNull(requireNonNull(lostGroups.get(shardId)).shard()).indexId());
+    return routing.getPartitionsByShard().getOrDefault(shardId, List.of()).stream()
+        .anyMatch(
+            partition ->
+                routing.getGenerations().stream()
+                    .filter(generation -> generation.number() > partition.generation())
+                    .anyMatch(generation -> isUnreadable(generation.getShard(partition.slot()))));
   }
 
   private CompletableFuture<?> addPendingShard(LostGroup group) {

@@ -65,7 +65,8 @@ final class InterruptedRecoveryTest {
 
   @Test
   void peersElectNoSecondLeaderDuringASlowRecovery() {
-    NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 1);
+    NodeClient client =
+        connectBesideController(RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 1));
     ShardId shard = client.planRecovery().groups().getFirst().shard().id();
     startRecoveryAndHoldItsRecord(client);
 
@@ -194,7 +195,8 @@ final class InterruptedRecoveryTest {
 
   @Test
   void recoveryThatOverlapsAnotherFailsAndCanBeRepeated() {
-    NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
+    NodeClient client =
+        connectBesideController(RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2));
     NodeClient second = runOverlappingRecoveries(client);
 
     second.runRecovery();
@@ -203,7 +205,8 @@ final class InterruptedRecoveryTest {
 
   @Test
   void healthIsNotGreenWhileOverlappingRecoveriesLeaveAShardSuspended() {
-    NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
+    NodeClient client =
+        connectBesideController(RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2));
     runOverlappingRecoveries(client);
     client.cluster().getSimulator().runFor(Duration.ofMinutes(1));
 
@@ -365,7 +368,8 @@ final class InterruptedRecoveryTest {
   /** If the restarted peers formed their old majority, they would pass the survivor's term. */
   @Test
   void repeatedRecoveryKeepsTheSurvivorOfTheFirst() {
-    NodeClient client = RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2);
+    NodeClient client =
+        connectBesideController(RecoveryCase.DAMAGED_IMPORTS.startCluster(/* seed= */ 2));
     SimulatedCluster cluster = client.cluster();
     Hold records = startRecoveryAndHoldItsRecord(client);
     cluster.getNodes().forEach(SimulatedNode::restart);
@@ -553,6 +557,18 @@ final class InterruptedRecoveryTest {
 
     assertThat(second.awaitStatus(recovery)).isEqualTo(409);
     return second;
+  }
+
+  /** The network cannot hold a request from the controller's node to itself. */
+  private static NodeClient connectBesideController(NodeClient client) {
+    SimulatedCluster cluster = client.cluster();
+    SimulatedNode controller = cluster.findController().orElseThrow();
+    return new NodeClient(
+        cluster,
+        Stream.concat(Stream.of(client.node()), cluster.getNodes().stream())
+            .filter(node -> !node.equals(controller))
+            .findFirst()
+            .orElseThrow());
   }
 
   private static Hold startRecoveryAndHoldItsRecord(NodeClient client) {

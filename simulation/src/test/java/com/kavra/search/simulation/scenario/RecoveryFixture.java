@@ -154,6 +154,33 @@ final class RecoveryFixture {
     startNodes(List.of(survivor));
   }
 
+  /**
+   * The source's survivor has missed the deletion of every id, which the next generation on the
+   * target then received again. Returns the intact images of the target's only copy, which is
+   * damaged.
+   */
+  List<DiskImage> reviveIdsOfAnUnreadableGeneration() {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    simulator.waitFor(client.getAdmin().rollOverIndex(INDEX));
+    cluster.waitUntilSettled();
+    simulator.waitFor(client.getAdmin().startMove(INDEX, PARTITION.getSuccessor(), target));
+    cluster.waitUntilSettled();
+    List<SimulatedNode> survivors = List.of(selectSourceFollower(), selectTargetSurvivor());
+    survivors.getFirst().crash();
+    deleteDocuments(20);
+    appendCommand(
+        source,
+        new ShardCommand.ExpireTombstonesBelow(
+            List.of(new ShardCommand.SequenceNumberLimit(PARTITION, Long.MAX_VALUE))));
+    client.fillIndex(INDEX, 20);
+    simulator.runFor(Duration.ofMillis(100));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    List<DiskImage> intactVotes =
+        damageLogs(List.of(survivors.getLast()), ShardService.toGroupId(target));
+    startNodes(survivors);
+    return intactVotes;
+  }
+
   /** The only survivor receives the shards' logs, but no map in which the index has opened. */
   void loseOpeningFromMap(boolean isRestored) {
     SnapshotScenario scenario = new SnapshotScenario(seed);

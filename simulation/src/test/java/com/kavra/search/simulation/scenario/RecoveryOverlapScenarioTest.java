@@ -11,6 +11,7 @@ import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.check.SchemaEpochChecker;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.fault.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +107,22 @@ final class RecoveryOverlapScenarioTest {
     assertThat(client.getIndex(INDEX).schema().mapping().getVisibleFields())
         .map(field -> field.name())
         .contains("stock", "weight");
+  }
+
+  @Test
+  void generationThatASecondRecoveryReopensDuplicatesNoId() {
+    List<DiskImage> intactVotes = recovery.reviveIdsOfAnUnreadableGeneration();
+    NodeClient client = recovery.getClient();
+    // The restarted node finds the damage only after the expulsion, so this run may get 409.
+    client.awaitStatus(client.startRecovery());
+    client.runRecovery();
+    assertThat(client.planRecovery().groups()).isNotEmpty();
+    intactVotes.forEach(DiskImage::restore);
+
+    client.runRecovery();
+
+    assertThat(client.countDocuments(INDEX)).isEqualTo(20);
+    client.fillIndex(INDEX, 20);
   }
 
   private static CompletableFuture<Void> addField(NodeClient client, String name) {

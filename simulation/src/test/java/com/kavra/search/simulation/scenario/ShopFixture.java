@@ -135,6 +135,11 @@ final class ShopFixture {
 
   /** Restores the one index of {@code snapshot} as {@code indexName}, with its aliases. */
   void restoreSnapshot(SnapshotInfo snapshot, String indexName) {
+    simulator.waitFor(startRestore(snapshot, indexName));
+  }
+
+  /** Like {@link #restoreSnapshot}, but returns the end of the restore. */
+  CompletableFuture<Void> startRestore(SnapshotInfo snapshot, String indexName) {
     SnapshotAdmin admin = getSnapshotAdmin();
     RestoreOptions options =
         new RestoreOptions(
@@ -143,7 +148,7 @@ final class ShopFixture {
             /* includeAliases= */ true,
             UnaryOperator.identity(),
             IndexSettings.DEFAULTS);
-    simulator.waitFor(admin.startRestore(snapshot, options).thenCompose(admin::awaitJob));
+    return admin.startRestore(snapshot, options).thenCompose(admin::awaitJob);
   }
 
   private SnapshotAdmin getSnapshotAdmin() {

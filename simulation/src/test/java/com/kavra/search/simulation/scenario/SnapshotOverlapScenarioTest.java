@@ -4,6 +4,7 @@ import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -17,6 +18,9 @@ import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +128,35 @@ final class SnapshotOverlapScenarioTest {
     assertThat(applyWrite(ShopFixture.createWrite(ALIAS, numbers.getLast(), 3)).version())
         .as("the version after a tombstone that had not expired")
         .isEqualTo(3);
+  }
+
+  @Test
+  void restoreWhoseOpeningIsRecordedDoesNotFail() {
+    shop.simulator.waitFor(shop.startSnapshot("first", ALIAS));
+    SnapshotInfo snapshot = shop.awaitSnapshots().getFirst();
+    Set<ShardId> aliasShards =
+        shop.cluster.getNewestMap().getShards().stream()
+            .map(ShardInfo::id)
+            .collect(Collectors.toSet());
+    Hold changes =
+        shop.cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body()
+                            instanceof
+                            ShardMessages.CommandRequest(
+                                ShardId shardId,
+                                ShardCommand.ChangeSchema _)
+                        && aliasShards.contains(shardId));
+
+    CompletableFuture<Void> restore = shop.startRestore(snapshot, "restored");
+    shop.simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(restore).isNotDone();
+    changes.release();
+    shop.simulator.waitFor(restore);
+    assertThat(shop.readValues("restored")).hasSize(ShopFixture.DOCUMENT_COUNT);
   }
 
   private WriteOutcome.Success applyWrite(WriteRequest request) {
