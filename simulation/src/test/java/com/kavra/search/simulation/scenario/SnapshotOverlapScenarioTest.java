@@ -159,6 +159,19 @@ final class SnapshotOverlapScenarioTest {
     assertThat(shop.readValues("restored")).hasSize(ShopFixture.DOCUMENT_COUNT);
   }
 
+  @Test
+  void indexOfOneShardIsRestored() {
+    shop.createIndex("single", /* shardCount= */ 1, /* replicaCount= */ 5);
+    ShopFixture.writeAll(shop.client, "single", 1);
+    assertThat(shop.cluster.getNewestMap().getShards(shop.client.getIndex("single").id()))
+        .hasSize(1);
+    shop.simulator.waitFor(shop.startSnapshot("first", "single"));
+
+    shop.restoreSnapshot(shop.awaitSnapshots().getFirst(), "restored");
+
+    assertThat(shop.readValues("restored")).isEqualTo(shop.readValues("single"));
+  }
+
   private WriteOutcome.Success applyWrite(WriteRequest request) {
     return (WriteOutcome.Success) shop.simulator.waitFor(shop.client.startBulk(request)).getFirst();
   }

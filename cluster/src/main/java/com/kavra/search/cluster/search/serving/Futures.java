@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.serving;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -15,7 +16,7 @@ public final class Futures {
     if (futures.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     } else if (futures.size() == 1) {
-      return futures.getFirst().thenApply(List::of);
+      return futures.getFirst().thenApply(Collections::singletonList);
     }
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
