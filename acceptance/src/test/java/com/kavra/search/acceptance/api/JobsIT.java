@@ -136,6 +136,28 @@ final class JobsIT {
   }
 
   @Test
+  void documentOfTheLargestSizeIsCopied() {
+    String definition = "{'mappings': {'dynamic': false}}";
+    List.of("largest", "largest-copy", "largest-live")
+        .forEach(name -> createIndex(name, definition));
+    String source = "{'n':'" + "x".repeat((15 << 20) - 8) + "'}";
+    assertThat(post("/largest/_doc/0", source.replace(":", ": ")).status()).isEqualTo(413);
+    post("/largest/_doc/0", source).requireSuccess();
+
+    post(
+            "/_reindex",
+            "{'source': {'index': 'largest'}, 'dest': {'index': 'largest-copy'}, 'script': 'ctx.op = ctx.op'}")
+        .requireSuccess();
+
+    assertThat(
+            runLiveReindex("/_kavra/largest-copy/reindex/largest-live?delete_source")
+                .get("created")
+                .asInt())
+        .isEqualTo(1);
+    cluster.getClient(0).delete("/largest,largest-live").requireSuccess();
+  }
+
+  @Test
   void repeatedReindexCommandJoinsOnlyATaskWithItsOptions() {
     String source = "s".repeat(250);
     String destination = "d".repeat(250);

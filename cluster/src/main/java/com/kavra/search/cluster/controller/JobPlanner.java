@@ -49,8 +49,12 @@ final class JobPlanner {
   static void planLiveRegistration(SchemaChangePlanner planner, Job job) {
     ClusterMap map = planner.getMap();
     planner.getPreparations().addAll(planRegistration(map, job));
-    planner.advanceEpoch(
-        resolveIndex(map, requireNonNull(requireNonNull(job.plan()).destination())));
+    IndexMetadata destination =
+        resolveIndex(map, requireNonNull(requireNonNull(job.plan()).destination()));
+    if (map.findJob(job.id()) == null) {
+      JobAction.Replace.checkDestination(destination.name(), destination.aliases());
+    }
+    planner.advanceEpoch(destination);
   }
 
   static List<MapChange> planTakeOver(ClusterMap map, JobChange.TakeOver takeOver) {

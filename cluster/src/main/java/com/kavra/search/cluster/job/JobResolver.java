@@ -101,12 +101,8 @@ record JobResolver(JobContext context, JobRequest request, long startEpochMillis
               replace.checkSource(
                   source.name(), map.resolveIndex(source.id(), source.name()).aliases());
               JobIndex destination = resolveDestination(map, replace.destination(), sources);
-              List<String> aliases = map.getIndex(destination.id()).aliases();
-              if (!aliases.isEmpty()) {
-                throw ErrorType.ILLEGAL_ARGUMENT.createException(
-                    "the destination [%s] must have no alias until the swap, but has %s",
-                    destination.name(), aliases);
-              }
+              JobAction.Replace.checkDestination(
+                  destination.name(), map.getIndex(destination.id()).aliases());
               return context
                   .callWithAccount(account -> scanner.countMatches(destination, account))
                   .thenApply(

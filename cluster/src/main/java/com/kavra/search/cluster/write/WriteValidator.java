@@ -168,10 +168,18 @@ final class WriteValidator {
     }
     buffer.clear();
     WriteOperation.CODEC.write(buffer, operation);
-    if (buffer.getSize() > WriteBudget.MAX_DOCUMENT_BYTES) {
+    // Any stored document can be written again, with a condition or the tag of a job.
+    int documentBytes =
+        switch (operation.action()) {
+          case WriteAction.Index replacement -> replacement.source().length;
+          case WriteAction.Create create -> create.source().length;
+          case WriteAction.Update _, WriteAction.ScriptedUpdate _, WriteAction.Delete _ ->
+              buffer.getSize();
+        };
+    if (documentBytes > WriteBudget.MAX_DOCUMENT_BYTES) {
       throw ErrorType.TOO_LARGE.createException(
           "a document must be at most %d bytes, got %d",
-          WriteBudget.MAX_DOCUMENT_BYTES, buffer.getSize());
+          WriteBudget.MAX_DOCUMENT_BYTES, documentBytes);
     }
     write.validated =
         new PendingWrite.Validated(

@@ -35,6 +35,14 @@ public sealed interface JobAction {
             name);
       }
     }
+
+    /** Throws a 400 if searches of an alias would find the incomplete copy. */
+    public static void checkDestination(String name, List<String> aliases) {
+      if (!aliases.isEmpty()) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "the destination [%s] must have no alias until the swap, but has %s", name, aliases);
+      }
+    }
   }
 
   /** When a copy replaces a document of the destination. */

@@ -136,6 +136,33 @@ final class LiveReindexScenarioTest {
   }
 
   @Test
+  void aliasThatTheDestinationGetsBeforeTheRegistrationRefusesIt() {
+    JobFixture fixture = createFixture(1, SimulationSettings.DEFAULT);
+    Hold registration =
+        fixture
+            .cluster
+            .getNetwork()
+            .holdMessages(message -> Scenario.getKind(message).equals("controller.request"));
+    CompletableFuture<Job> start =
+        fixture.submitJob(
+            JobFixture.createRequest(
+                new JobAction.Replace(DESTINATION, /* deletesSource= */ false), Long.MAX_VALUE),
+            ALIAS,
+            new JobService.Options(JobState.UNTHROTTLED, /* waitsForCompletion= */ false));
+    fixture.simulator.waitUntil(() -> registration.getHeldCount() > 0);
+    registration.stopHolding();
+    fixture.simulator.waitFor(
+        fixture
+            .client
+            .getAdmin()
+            .updateAliases(List.of(new AliasAction(AliasAction.Type.ADD, DESTINATION, "early"))));
+
+    registration.release();
+
+    assertThat(fixture.client.awaitStatus(start)).isEqualTo(400);
+  }
+
+  @Test
   void deleteWhoseTombstoneHasExpiredIsNotLost() {
     SimulationSettings settings = SimulationSettings.DEFAULT;
     JobFixture fixture =
