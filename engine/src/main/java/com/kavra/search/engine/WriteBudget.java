@@ -1,6 +1,7 @@
 package com.kavra.search.engine;
 
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.document.DocumentParser;
 
 /**
  * What the writes of one log entry may expand to. The leader stores it in the entry, so every
@@ -42,7 +43,7 @@ public record WriteBudget(
       new WriteBudget(Long.MAX_VALUE, Long.MAX_VALUE, FeatureVersion.V1);
 
   /** The size of the largest document. A log entry has room for one, with its headers. */
-  public static final int MAX_DOCUMENT_BYTES = 15 << 20;
+  public static final int MAX_DOCUMENT_BYTES = DocumentParser.MAX_DOCUMENT_BYTES;
 
   /** About 8,000 documents of 1 KB. */
   private static final long MAX_INDEXING_BYTES = 16 << 20;

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexDefinition;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -16,6 +17,7 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.DynamicMode;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
@@ -142,7 +144,8 @@ record MappingExtension(
    * Returns the first of {@code writes} that a field of a later write may refuse, for a value that
    * no template maps or an integer that a widened field cannot hold.
    */
-  @Nullable PendingWrite findInvalidatedWrite(Mapping base, List<PendingWrite> writes) {
+  @Nullable PendingWrite findInvalidatedWrite(IndexSchema schema, List<PendingWrite> writes) {
+    Mapping base = schema.mapping();
     if (extendingWrites.isEmpty()
         || (!requiresTemplates(mapping)
             && LongWidening.listWidenedOrdinals(mapping)
@@ -159,7 +162,7 @@ record MappingExtension(
                 write.outcome == null
                     && write.refusal == null
                     && !(write.isPostponed && leadingWrites.contains(write))
-                    && refusesWrite(write))
+                    && refusesWrite(write, schema.featureVersion()))
         .findFirst()
         .orElse(null);
   }
@@ -193,7 +196,8 @@ record MappingExtension(
       write.awaitsEarlierField =
           isExtended
               && write.validated != null
-              && (write.isUnfinishedUpdate() || dependsOnFields(write, base, extended));
+              && (write.isUnfinishedUpdate()
+                  || dependsOnFields(write, base, extended, index.schema().featureVersion()));
       if (isExtended && hasOutdatedRefusal(write, extended, inference)) {
         write.refusal = null;
       }
@@ -262,11 +266,12 @@ record MappingExtension(
     }
   }
 
-  private static boolean dependsOnFields(PendingWrite write, Mapping base, Mapping extended) {
+  private static boolean dependsOnFields(
+      PendingWrite write, Mapping base, Mapping extended, FeatureVersion version) {
     try {
       for (byte[] json : listDocuments(write.request)) {
-        int valueCount = DocumentParser.parse(base, json).values().size();
-        ParsedDocument parsed = DocumentParser.parse(extended, json);
+        int valueCount = DocumentParser.parseLogged(base, json, version).values().size();
+        ParsedDocument parsed = DocumentParser.parseLogged(extended, json, version);
         if (parsed.dynamicUpdate() != null || parsed.values().size() != valueCount) {
           return true;
         }
@@ -277,11 +282,11 @@ record MappingExtension(
     }
   }
 
-  private boolean refusesWrite(PendingWrite write) {
+  private boolean refusesWrite(PendingWrite write, FeatureVersion version) {
     try {
       // A widening may be refused.
       return listDocuments(write.request).stream()
-          .map(json -> DocumentParser.parse(mapping, json).dynamicUpdate())
+          .map(json -> DocumentParser.parseLogged(mapping, json, version).dynamicUpdate())
           .anyMatch(
               update -> update != null && !LongWidening.listWidenedOrdinals(update).isEmpty());
     } catch (KavraException _) {
@@ -293,9 +298,11 @@ record MappingExtension(
    * Records the refusal of {@code write} if an index with {@code definition} and its parsed {@code
    * mapping} would refuse it.
    */
-  static void validateForNewIndex(PendingWrite write, IndexDefinition definition, Mapping mapping) {
+  static void validateForNewIndex(
+      PendingWrite write, IndexDefinition definition, Mapping mapping, FeatureVersion version) {
     InferenceContext inference =
-        new InferenceContext(definition.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT));
+        new InferenceContext(
+            definition.settings().getIntValue(IndexSetting.TOTAL_FIELDS_LIMIT), version);
     scanWrite(mapping, write, inference);
     try {
       extendMapping(mapping, write, inference);

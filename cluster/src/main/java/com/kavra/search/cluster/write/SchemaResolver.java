@@ -226,7 +226,7 @@ final class SchemaResolver {
           map.getTemplates().applyTemplates(indexName, IndexDefinition.EMPTY);
       Mapping mapping = MappingParser.parse(definition.mappings());
       for (PendingWrite write : waiting) {
-        MappingExtension.validateForNewIndex(write, definition, mapping);
+        MappingExtension.validateForNewIndex(write, definition, mapping, map.getFeatureVersion());
         if (write.request.action() instanceof WriteAction.Delete
             && !(write.request.condition() instanceof WriteCondition.ExternalVersion)) {
           write.setRefusal(IndexNameResolver.createNotFoundException(indexName));
@@ -278,8 +278,7 @@ final class SchemaResolver {
         return awaitUntilDeadline(storedData.readStoredPaths(index, indexWrites))
             .thenAccept(_ -> {});
       }
-      PendingWrite invalidated =
-          extension.findInvalidatedWrite(index.schema().mapping(), indexWrites);
+      PendingWrite invalidated = extension.findInvalidatedWrite(index.schema(), indexWrites);
       if (invalidated != null) {
         // The fields of later writes wait until that one has ended.
         int earlierCount =

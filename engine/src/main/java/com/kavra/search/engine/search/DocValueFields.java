@@ -9,6 +9,7 @@ import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FieldPatterns;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
@@ -49,6 +50,7 @@ final class DocValueFields {
   private static final long SOURCE_COPY_COUNT = 4;
 
   private final Mapping mapping;
+  private final FeatureVersion version;
   private final IndexAnalyzers analyzers;
   private final Set<String> metadataFields = new TreeSet<>();
 
@@ -65,6 +67,7 @@ final class DocValueFields {
   /** Resolves {@code requested} for hits in {@code level}, or throws a 400. */
   DocValueFields(List<HitFields.DocValueField> requested, IndexSchema schema, String level) {
     mapping = schema.mapping();
+    version = schema.featureVersion();
     analyzers = IndexAnalyzers.forSettings(schema.analysis());
 
     for (HitFields.DocValueField entry : requested) {
@@ -138,7 +141,7 @@ final class DocValueFields {
   /** Returns the values of the requested fields, each of which is reserved before it is created. */
   private List<FieldValue> parseTargetValues(byte[] source) {
     try {
-      return DocumentParser.parseStoredFields(mapping, source, this::admitValue).stream()
+      return DocumentParser.parseStoredFields(mapping, source, this::admitValue, version).stream()
           .filter(value -> targetOrdinals.get(value.field().ordinal()))
           .toList();
     } catch (CompletionException e) {

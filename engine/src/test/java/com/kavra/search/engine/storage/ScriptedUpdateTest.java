@@ -6,13 +6,16 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.script.ScriptRequest;
 import com.kavra.search.model.script.UpdateScript;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +26,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** JSON arguments use single quotes. In a script, {@code $} stands for {@code ctx._source}. */
 final class ScriptedUpdateTest {
@@ -130,6 +136,67 @@ final class ScriptedUpdateTest {
             harness.applyEntry(
                 Collections.nCopies(3, expensive), new WriteBudget(1 << 20, 1 << 26)))
         .containsExactly(true, true, false);
+  }
+
+  /** The allocation of version 4 was 30 times the document, on every replica at every replay. */
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void oversizedResultIsCountedButNotKept(FeatureVersion version) {
+    indexDocument("a", "{'body':'€%s'}".formatted("\\n".repeat(2_000_000)));
+    WriteOperation copies = createScriptedUpdate("a", "def b = $.body; $.copies = [b,b,b,b,b,b,b]");
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    OperationOutcome outcome = harness.apply(copies, version);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(140 << 20);
+    assertThat(((OperationOutcome.Failure) outcome).error())
+        .hasMessage(
+            "[a]: a document must be at most 15728640 bytes, but the update would make it 32000067");
+  }
+
+  @Test
+  void longStringsAreLimitedByTheHeapFromVersion5On() {
+    indexDocument("a", "{'body':'%s'}".formatted("a".repeat(12_000_000)));
+    WriteOperation concatenation =
+        createScriptedUpdate("a", "def b = $.body; $.body = (b + b).length() + (b + b).length()");
+
+    assertThat(describeOutcome(harness.apply(concatenation, FeatureVersion.V5)))
+        .isEqualTo("TOO_LARGE");
+    assertThat(describeOutcome(harness.apply(concatenation, FeatureVersion.V4)))
+        .isEqualTo("UPDATED 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '"',
+      textBlock =
+          """
+          $.active ^= true; $.out = $.active => ILLEGAL_ARGUMENT => false
+          $.out = [$.active & false, $.active | false, true ^ true] => ILLEGAL_ARGUMENT => [false,true,false]
+          boolean flag = true; flag &= $.active; $.out = flag => ILLEGAL_ARGUMENT => true
+          $.out = [$.map.empty, $.map['empty'], params.empty, $?.empty] => [null,null,null,null] => [true,null,true,false]
+          $.out = [[].empty, 'a'.empty] => ILLEGAL_ARGUMENT => [true,false]
+          $.out = [$.stock instanceof int, $.stock instanceof long, $.stock instanceof def, $.no instanceof def] => [true,false,true,false] => [true,false,true,false]
+          $.out = [$.hash != null, $.hash instanceof Number, '' + $.hash] => ILLEGAL_ARGUMENT => [true,true,'99999999999999999999']
+          $.out = $.remove('hash') => ILLEGAL_ARGUMENT => 99999999999999999999
+          $.out = $.hash + 1 => ILLEGAL_ARGUMENT => ILLEGAL_ARGUMENT
+          $.out = $.hash == 1e20 => ILLEGAL_ARGUMENT => ILLEGAL_ARGUMENT
+          $.out = $.active ^ 1 => ILLEGAL_ARGUMENT => ILLEGAL_ARGUMENT
+          """)
+  void entryKeepsTheRulesOfItsVersion(String script, String version4Result, String version5Result) {
+    assertThat(executeScript(script, FeatureVersion.V4)).isEqualTo(version4Result);
+    assertThat(executeScript(script, FeatureVersion.V5)).isEqualTo(version5Result);
+  }
+
+  /** Returns the JSON that {@code script} stores in {@code out}, or the type of its error. */
+  private String executeScript(String script, FeatureVersion version) {
+    indexDocument("a", "{'active':true,'stock':5,'map':{},'hash':99999999999999999999}");
+    OperationOutcome outcome = harness.apply(createScriptedUpdate("a", script), version);
+    return outcome instanceof OperationOutcome.Failure
+        ? describeOutcome(outcome)
+        : readSource("a").replaceAll(".*'out':|}$", "");
   }
 
   private void indexDocument(String id, String source) {

@@ -1,5 +1,7 @@
 package com.kavra.search.model.document;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
@@ -19,11 +21,16 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
 
 /** Validates a JSON document against a mapping, and extracts the values of its mapped fields. */
 public final class DocumentParser {
   /** The most nested elements in one document, over all levels. */
   public static final int MAX_ELEMENT_COUNT = 100_000;
+
+  /** The size of the largest document. */
+  public static final int MAX_DOCUMENT_BYTES = 15 << 20;
 
   private final Mapping mapping;
   private final JsonParser parser;
@@ -106,12 +113,42 @@ public final class DocumentParser {
   }
 
   /**
-   * Returns the values of {@link #parseStored}. Each is kept only if {@code selector} accepts its
+   * Like {@link #parseStored(Mapping, byte[], FeatureVersion)}, but never throws, because the
+   * target of a move cannot refuse a document. Only callers for which an exception has never been
+   * the outcome of a logged write may use it.
+   */
+  public static ParsedDocument parseAccepted(Mapping mapping, byte[] json, FeatureVersion version) {
+    try {
+      return parseStored(mapping, json, version);
+    } catch (RuntimeException _) {
+      // The document is past the limit of tokens, or needs fields that contradict each other.
+    }
+    try {
+      return parseMappedMembers(mapping, json, _ -> true, version);
+    } catch (RuntimeException _) {
+      return new ParsedDocument(
+          json,
+          List.of(),
+          /* hasOnlyMappedScalars= */ false,
+          null,
+          mapping.getFields().stream().map(FieldMapping::ordinal).collect(toUnmodifiableSet()),
+          0,
+          /* hasCopyOfIgnoredValue= */ false);
+    }
+  }
+
+  /**
+   * Returns the values of {@link #parseAccepted}. Each is kept only if {@code selector} accepts its
    * field.
    */
   public static List<FieldValue> parseStoredFields(
-      Mapping mapping, byte[] json, Predicate<FieldMapping> selector) {
-    return readJson(
+      Mapping mapping, byte[] json, Predicate<FieldMapping> selector, FeatureVersion version) {
+    return parseMappedMembers(mapping, json, selector, version).values();
+  }
+
+  private static ParsedDocument parseMappedMembers(
+      Mapping mapping, byte[] json, Predicate<FieldMapping> selector, FeatureVersion version) {
+    return readStoredJson(
         json,
         parser -> {
           DocumentParser document =
@@ -119,10 +156,11 @@ public final class DocumentParser {
                   mapping,
                   parser,
                   /* isLenient= */ true,
-                  FeatureVersion.LATEST,
-                  new DynamicUpdateBuilder(mapping, null));
+                  version,
+                  new UnmappedMemberSkipper(mapping));
           document.values.selectFields(selector);
-          return document.parseRoot(json).values();
+          document.values.recordOtherMember();
+          return document.parseRoot(json);
         });
   }
 
@@ -138,7 +176,27 @@ public final class DocumentParser {
   }
 
   static <T> T readJson(byte[] json, Function<JsonParser, T> reader) {
+    return readJson(Json.REQUEST_FACTORY, json, reader);
+  }
+
+  /** Has no limit on tokens, which an update in place before version 5 can have exceeded. */
+  static <T> T readStoredJson(byte[] json, Function<JsonParser, T> reader) {
+    return readJson(Json.MAPPER.tokenStreamFactory(), json, reader);
+  }
+
+  /** Returns whether the valid {@code json} has more tokens than a new document may have. */
+  public static boolean exceedsTokenLimit(byte[] json) {
     try (JsonParser parser = Json.REQUEST_FACTORY.createParser(ObjectReadContext.empty(), json)) {
+      parser.nextToken();
+      parser.skipChildren();
+      return false;
+    } catch (StreamConstraintsException _) {
+      return true;
+    }
+  }
+
+  private static <T> T readJson(JsonFactory factory, byte[] json, Function<JsonParser, T> reader) {
+    try (JsonParser parser = factory.createParser(ObjectReadContext.empty(), json)) {
       return reader.apply(parser);
     } catch (JacksonException e) {
       throw new KavraException(

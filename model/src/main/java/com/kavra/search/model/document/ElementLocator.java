@@ -30,7 +30,7 @@ public final class ElementLocator {
 
   /** Returns the elements of {@code level} by their index. */
   public static List<Location> locateElements(NestedLevels levels, String level, byte[] source) {
-    return DocumentParser.readJson(
+    return DocumentParser.readStoredJson(
         source,
         parser -> {
           ElementLocator locator = new ElementLocator(levels, level, parser);

@@ -1,6 +1,7 @@
 package com.kavra.search.model.script;
 
 import java.time.Instant;
+import java.time.temporal.Temporal;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -34,7 +35,7 @@ final class DocumentValues extends AbstractList<Object> {
       case DocumentValues list when name.equals("value") -> list.getFirstValue();
       case DocumentValues list when name.equals("length") -> list.size();
       case DocumentValues list when name.equals("empty") -> list.isEmpty();
-      case Instant date when name.equals("millis") -> date.toEpochMilli();
+      case Temporal date when name.equals("millis") -> Instant.from(date).toEpochMilli();
       default ->
           throw new ScriptException(
               "cannot access field [" + name + "] of [" + ScriptType.fromValue(receiver) + "]");
@@ -80,8 +81,8 @@ final class DocumentValues extends AbstractList<Object> {
   }
 
   private static Instant asDate(Object value) {
-    if (value instanceof Instant date) {
-      return date;
+    if (value instanceof Temporal date) {
+      return Instant.from(date);
     }
     throw ScriptType.DATE.rejectValue(value);
   }

@@ -1,11 +1,9 @@
 package com.kavra.search.model.script;
 
-import static com.kavra.search.model.script.NumberLiteral.unwrapValue;
 import static com.kavra.search.model.script.ScriptValues.asNumber;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.ErrorType;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,8 +113,16 @@ final class Interpreter {
         return null;
       }
     }
-    Builtins.Builtin function = requireNonNull(Builtins.findFunction(node.getStringOperand()));
+    return callFunction(node.getStringOperand(), arguments);
+  }
+
+  private @Nullable Object callFunction(String signature, List<@Nullable Object> arguments) {
+    Builtins.Builtin function = requireNonNull(Builtins.findFunction(signature));
     return unwrapValue(function.implementation().invoke(new Invocation(arguments, meter)));
+  }
+
+  private @Nullable Object unwrapValue(@Nullable Object element) {
+    return NumberLiteral.unwrapValue(element, meter);
   }
 
   private @Nullable Object evaluateKey(ScriptNode access) {
@@ -145,15 +151,22 @@ final class Interpreter {
     if (access.opcode() == Opcode.VARIABLE) {
       return slots[access.getIntOperand()];
     }
+    // Painless prefers a getter to the key of a map.
+    if (access.opcode() != Opcode.ELEMENT
+        && "empty".equals(key)
+        && meter.hasVersion5Rules()
+        && (container instanceof Map || container instanceof List || container instanceof String)) {
+      return callFunction("isEmpty/0", List.of(container));
+    }
     if (container instanceof Map<?, ?> map) {
       return key instanceof String ? unwrapValue(map.get(ScriptValues.toKey(key, meter))) : null;
     }
     if (container instanceof List<?> list && access.opcode() == Opcode.ELEMENT) {
       return unwrapValue(list.get(resolveIndex(list, key)));
     }
-    if ((container instanceof DocumentValues || container instanceof Instant)
+    if ((container instanceof DocumentValues || ScriptType.DATE.isInstance(container))
         && key instanceof String name) {
-      return DocumentValues.getProperty(container, name);
+      return DocumentValues.getProperty(requireNonNull(container), name);
     }
     if (container instanceof List<?> list && "length".equals(key)) {
       return list.size();
@@ -195,6 +208,12 @@ final class Interpreter {
         || (opcode == Opcode.ADD && (left instanceof String || right instanceof String))) {
       return ScriptValues.formatValue(left, meter) + ScriptValues.formatValue(right, meter);
     }
+    if (left instanceof Boolean first && opcode.isBitwiseLogical() && meter.hasVersion5Rules()) {
+      boolean second = ScriptValues.asBoolean(right);
+      return opcode == Opcode.BITWISE_XOR
+          ? first != second
+          : opcode == Opcode.BITWISE_AND ? first && second : first || second;
+    }
     return switch (opcode) {
       case EQUAL -> areEqual(left, right);
       case NOT_EQUAL -> !areEqual(left, right);
@@ -207,8 +226,10 @@ final class Interpreter {
   }
 
   private boolean areEqual(@Nullable Object left, @Nullable Object right) {
-    return left instanceof Number first && right instanceof Number second
-        ? Arithmetic.compareNumbers(Opcode.EQUAL, first, second)
+    return ScriptType.NUMBER.isInstance(left)
+            && ScriptType.NUMBER.isInstance(right)
+            && (left instanceof Number || right instanceof Number)
+        ? Arithmetic.compareNumbers(Opcode.EQUAL, asNumber(left), asNumber(right))
         : ScriptValues.areEqual(left, right, meter);
   }
 }

@@ -15,16 +15,28 @@ record NumberLiteral(String text) {
     return number != null && number.toString().equals(text) ? number : new NumberLiteral(text);
   }
 
-  /** Returns an element of a list or map as a script sees it. */
-  static @Nullable Object unwrapValue(@Nullable Object element) {
+  /**
+   * Returns an element of a list or map as a script sees it. From version 5 on, an integer outside
+   * the range of {@code long} stays a literal, which a script can copy but not compute with.
+   */
+  static @Nullable Object unwrapValue(@Nullable Object element, WorkMeter meter) {
     if (!(element instanceof NumberLiteral(String text))) {
       return element;
     }
     Number number = tryParseValue(text);
-    if (number == null) {
-      throw new ScriptException("an integer is outside the range of [long]");
+    if (number == null && !meter.hasVersion5Rules()) {
+      throw createRangeError();
     }
-    return number;
+    return number == null ? element : number;
+  }
+
+  static ScriptException createRangeError() {
+    return new ScriptException("an integer is outside the range of [long]");
+  }
+
+  @Override
+  public String toString() {
+    return text;
   }
 
   private static @Nullable Number tryParseValue(String text) {

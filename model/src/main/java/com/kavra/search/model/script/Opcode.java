@@ -69,4 +69,9 @@ enum Opcode {
   boolean isComparison() {
     return compareTo(EQUAL) >= 0 && compareTo(GREATER_OR_EQUAL) <= 0;
   }
+
+  /** Returns whether this operator takes two integers or two booleans. */
+  boolean isBitwiseLogical() {
+    return this == BITWISE_AND || this == BITWISE_OR || this == BITWISE_XOR;
+  }
 }

@@ -1,13 +1,11 @@
 package com.kavra.search.model.script;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestStrings;
-import java.util.HexFormat;
+import com.kavra.search.model.document.DocumentParser;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +29,16 @@ public final class ScriptJson {
     };
   }
 
-  /** Writes without a library, because the bytes are part of what a log entry does. */
+  /** Returns the JSON of a document, or throws a 400 or 413. */
   public static byte[] encodeObject(Map<String, @Nullable Object> object, WorkMeter meter) {
-    StringBuilder json = new StringBuilder();
-    appendValue(json, object, meter, 0);
-    return json.toString().getBytes(UTF_8);
+    ScriptJsonWriter writer = new ScriptJsonWriter(meter, DocumentParser.MAX_DOCUMENT_BYTES);
+    writer.writeObject(object);
+    if (writer.getByteCount() > DocumentParser.MAX_DOCUMENT_BYTES) {
+      throw ErrorType.TOO_LARGE.createException(
+          "a document must be at most %d bytes, but the script would make it %d",
+          DocumentParser.MAX_DOCUMENT_BYTES, writer.getByteCount());
+    }
+    return writer.toByteArray();
   }
 
   static Map<String, @Nullable Object> readObject(JsonCursor cursor, boolean checksSurrogates) {
@@ -59,61 +62,5 @@ public final class ScriptJson {
       case VALUE_STRING -> checksSurrogates ? cursor.readString() : cursor.readUncheckedString();
       default -> NumberLiteral.parseNumber(cursor.readUncheckedString());
     };
-  }
-
-  private static void appendValue(
-      StringBuilder json, @Nullable Object value, WorkMeter meter, int depth) {
-    meter.chargeVisit(depth);
-    String separator = "";
-    switch (value) {
-      case Map<?, ?> map -> {
-        json.append('{');
-        for (Map.Entry<?, ?> entry : map.entrySet()) {
-          appendString(json.append(separator), ScriptValues.asString(entry.getKey()), meter);
-          appendValue(json.append(':'), entry.getValue(), meter, depth + 1);
-          separator = ",";
-        }
-        json.append('}');
-      }
-      case List<?> list -> {
-        json.append('[');
-        for (Object element : list) {
-          appendValue(json.append(separator), element, meter, depth + 1);
-          separator = ",";
-        }
-        json.append(']');
-      }
-      case String text -> appendString(json, text, meter);
-      case Number number when !Double.isFinite(number.doubleValue()) ->
-          throw new ScriptException(
-              "the script stores [" + number + "], which is not a JSON number");
-      case null, default -> {
-        String literal = value instanceof NumberLiteral(String text) ? text : String.valueOf(value);
-        meter.chargeUnits(literal.length());
-        json.append(literal);
-      }
-    }
-  }
-
-  private static void appendString(StringBuilder json, String text, WorkMeter meter) {
-    meter.chargeUnits(text.length());
-    json.append('"');
-    for (int index = 0; index < text.length(); ) {
-      int codePoint = text.codePointAt(index);
-      index += Character.charCount(codePoint);
-      if (codePoint == '"' || codePoint == '\\') {
-        json.append('\\').appendCodePoint(codePoint);
-      } else if (codePoint == '\n') {
-        json.append("\\n");
-      } else if (codePoint < ' '
-          || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
-        String digits = HexFormat.of().toHexDigits((char) codePoint);
-        meter.chargeUnits(digits.length());
-        json.append("\\u").append(digits);
-      } else {
-        json.appendCodePoint(codePoint);
-      }
-    }
-    json.append('"');
   }
 }

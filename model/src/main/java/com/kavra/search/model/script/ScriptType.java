@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.time.Instant;
+import java.time.ZonedDateTime;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ enum ScriptType {
 
   static final ImmutableMap<String, ScriptType> INSTANCE_OF_TYPES =
       ImmutableMap.<String, ScriptType>builder()
-          .putAll(Maps.uniqueIndex(EnumSet.range(STRING, NUMBER), ScriptType::toString))
+          .putAll(Maps.uniqueIndex(EnumSet.range(DEF, NUMBER), ScriptType::toString))
           .put("Boolean", BOOLEAN)
           .put("Integer", INT)
           .put("Long", LONG)
@@ -70,7 +71,7 @@ enum ScriptType {
       case Boolean _ -> BOOLEAN;
       case List<?> _ -> LIST;
       case Map<?, ?> _ -> MAP;
-      case Instant _ -> DATE;
+      case Instant _, ZonedDateTime _ -> DATE;
       default -> NUMBER;
     };
   }
@@ -85,7 +86,9 @@ enum ScriptType {
   }
 
   boolean isInstance(@Nullable Object value) {
-    return this == NUMBER ? value instanceof Number : this == fromValue(value);
+    return this == NUMBER
+        ? value instanceof Number || value instanceof NumberLiteral
+        : this == fromValue(value);
   }
 
   boolean isConvertibleFrom(ScriptType other, boolean mayNarrow) {

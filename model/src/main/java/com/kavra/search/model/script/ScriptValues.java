@@ -19,6 +19,9 @@ final class ScriptValues {
   }
 
   static Number asNumber(@Nullable Object value) {
+    if (value instanceof NumberLiteral) {
+      throw NumberLiteral.createRangeError();
+    }
     return (Number) checkType(value, ScriptType.NUMBER);
   }
 
@@ -97,22 +100,22 @@ final class ScriptValues {
 
   private static String formatValue(@Nullable Object value, WorkMeter meter, int depth) {
     meter.chargeVisit(depth);
-    String text;
+    StringJoiner joiner;
     if (value instanceof List<?> list) {
-      StringJoiner joiner = new StringJoiner(", ", "[", "]");
+      joiner = new StringJoiner(", ", "[", "]");
       list.forEach(element -> joiner.add(formatValue(element, meter, depth + 1)));
-      text = joiner.toString();
     } else if (value instanceof Map<?, ?> map) {
-      StringJoiner joiner = new StringJoiner(", ", "{", "}");
+      joiner = new StringJoiner(", ", "{", "}");
       map.forEach(
           (key, element) ->
               joiner.add(toKey(key, meter) + "=" + formatValue(element, meter, depth + 1)));
-      text = joiner.toString();
     } else {
-      text = String.valueOf(unwrapElement(value, meter));
+      String text = String.valueOf(unwrapElement(value, meter));
+      meter.chargeUnits(text.length());
+      return text;
     }
-    meter.chargeUnits(text.length());
-    return text;
+    meter.chargeUnits(joiner.length());
+    return joiner.toString();
   }
 
   private static Object checkType(@Nullable Object value, ScriptType type) {
@@ -126,6 +129,6 @@ final class ScriptValues {
     if (element instanceof NumberLiteral(String text)) {
       meter.chargeUnits(text.length());
     }
-    return NumberLiteral.unwrapValue(element);
+    return NumberLiteral.unwrapValue(element, meter);
   }
 }

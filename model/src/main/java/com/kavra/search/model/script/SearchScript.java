@@ -1,12 +1,17 @@
 package com.kavra.search.model.script;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,6 +39,7 @@ public final class SearchScript {
   private static final ScriptCache<ScriptProgram> PROGRAMS_BY_SOURCE =
       new ScriptCache<>(source -> ScriptProgram.compileSource(source, VARIABLES));
 
+  private final FeatureVersion version;
   private final byte[] encodedParams;
 
   /** The slots from this one on hold the values of {@link #fields}. */
@@ -44,11 +50,14 @@ public final class SearchScript {
   private final boolean mayChangeParams;
   private final boolean readsScore;
   private final ScriptNode root;
+  private final ScriptNode numberRoot;
   private final VectorProgram vectorProgram;
   private final long memoryBytes;
 
   /** Compiles {@code request}, or throws a 400. It calls {@code preemptionPoll} between steps. */
-  public SearchScript(ScriptRequest request, Mapping mapping, Runnable preemptionPoll) {
+  public SearchScript(
+      ScriptRequest request, Mapping mapping, FeatureVersion version, Runnable preemptionPoll) {
+    this.version = version;
     ScriptProgram program = PROGRAMS_BY_SOURCE.getValue(request.source());
     encodedParams = request.encodedParams();
     firstFieldSlot = program.slotCount();
@@ -57,9 +66,13 @@ public final class SearchScript {
     readsScore = program.root().containsNode(node -> node.isVariable(SCORE_SLOT));
     WorkMeter meter = createMeter();
     root = resolveFields(program.root(), mapping, meter);
+    numberRoot =
+        meter.hasVersion5Rules()
+            ? resolveFields(addDefaultResult(program.root()), mapping, createMeter())
+            : root;
     vectorProgram =
         new VectorCompiler(params, firstFieldSlot, fields, meter, preemptionPoll)
-            .compileScript(root);
+            .compileScript(numberRoot);
     memoryBytes =
         BYTES_PER_INPUT_BYTE * (request.source().length() + encodedParams.length)
             + meter.getUsedUnits();
@@ -81,7 +94,7 @@ public final class SearchScript {
 
   /** Returns the numeric result for one document, or throws a 400. */
   public double interpretNumber(List<ScriptField> values, int document, float score) {
-    Object result = interpretTree(root, values, document, score);
+    Object result = interpretTree(numberRoot, values, document, score);
     if (result instanceof Number number) {
       return number.doubleValue();
     }
@@ -111,17 +124,41 @@ public final class SearchScript {
       ScriptField field = values.get(i);
       slots[firstFieldSlot + i] =
           new DocumentValues(
-              fields.get(i).name(), Suppliers.memoize(() -> field.listValues(document)));
+              fields.get(i).name(), Suppliers.memoize(() -> listValues(field, document)));
     }
     return new Interpreter(slots, createMeter()).executeTree(tree);
   }
 
+  /** A date has the text of a {@link ZonedDateTime}, as in Painless. */
+  private List<Object> listValues(ScriptField field, int document) {
+    List<Object> values = field.listValues(document);
+    return version.isAtLeast(FeatureVersion.V5)
+        ? Lists.transform(
+            values, value -> value instanceof Instant date ? date.atZone(ZoneOffset.UTC) : value)
+        : values;
+  }
+
+  /** As in Painless, a script that ends without a value gives 0. */
+  private static ScriptNode addDefaultResult(ScriptNode statement) {
+    List<ScriptNode> children = new ArrayList<>(statement.children());
+    if (statement.opcode() == Opcode.CONDITIONAL) {
+      children.subList(1, children.size()).replaceAll(SearchScript::addDefaultResult);
+    } else if (statement.opcode() == Opcode.BLOCK) {
+      children.add(
+          children.isEmpty() || TreeBuilder.isDeclaration(children.getLast())
+              ? ScriptNode.createConstant(0)
+              : addDefaultResult(children.removeLast()));
+    }
+    return statement.withChildren(children);
+  }
+
   private WorkMeter createMeter() {
-    return new WorkMeter(encodedParams.length);
+    return new WorkMeter(encodedParams.length, version);
   }
 
   private @Nullable Object decodeParams() {
-    return ValueCodec.readValue(new BinaryReader(encodedParams));
+    return new SearchParams(
+        ScriptValues.asMap(ValueCodec.readValue(new BinaryReader(encodedParams))));
   }
 
   /** Replaces each use of {@code doc}, since a leaf loads its fields before the script runs. */

@@ -122,6 +122,9 @@ final class TreeBuilder {
 
   /** Creates a cast, an implicit conversion or an {@code instanceof}. */
   Subtree createTypeOperation(Opcode opcode, Token token, ScriptType type, Subtree value) {
+    if (opcode == Opcode.INSTANCE_OF && type == ScriptType.DEF) {
+      return createBinary(Opcode.NOT_EQUAL, token, value, createConstant(token, null));
+    }
     return opcode == Opcode.INSTANCE_OF
         ? createNode(opcode, token, ScriptType.BOOLEAN, type.ordinal(), List.of(value))
         : createNode(opcode, token, type, type.ordinal(), List.of(removePromotion(value)));
@@ -136,7 +139,10 @@ final class TreeBuilder {
           case CONCATENATE -> ScriptType.STRING;
           case SHIFT_LEFT, SHIFT_RIGHT, UNSIGNED_SHIFT_RIGHT ->
               right.type.isNumeric() ? left.type : ScriptType.DEF;
-          default -> ScriptType.promoteTypes(left.type, right.type);
+          default ->
+              isLogicalOperation(opcode, List.of(left, right))
+                  ? ScriptType.BOOLEAN
+                  : ScriptType.promoteTypes(left.type, right.type);
         };
     return createNode(opcode, token, type, null, List.of(left, right));
   }
@@ -221,13 +227,9 @@ final class TreeBuilder {
               DIVIDE,
               REMAINDER ->
               ScriptType.DOUBLE;
-          case BITWISE_AND,
-              BITWISE_OR,
-              BITWISE_XOR,
-              SHIFT_LEFT,
-              SHIFT_RIGHT,
-              UNSIGNED_SHIFT_RIGHT ->
-              ScriptType.LONG;
+          case BITWISE_AND, BITWISE_OR, BITWISE_XOR ->
+              isLogicalOperation(opcode, operands) ? ScriptType.BOOLEAN : ScriptType.LONG;
+          case SHIFT_LEFT, SHIFT_RIGHT, UNSIGNED_SHIFT_RIGHT -> ScriptType.LONG;
           default -> ScriptType.DEF;
         };
     boolean isCheckedAtRunTime =
@@ -239,6 +241,16 @@ final class TreeBuilder {
             operand.node.offset(), "expected [" + expected + "], got [" + operand.type + "]");
       }
     }
+  }
+
+  private static boolean isLogicalOperation(Opcode opcode, List<Subtree> operands) {
+    return opcode.isBitwiseLogical()
+        && operands.stream().allMatch(operand -> operand.type == ScriptType.BOOLEAN);
+  }
+
+  /** Returns whether {@code node} is from {@link #createDeclaration}, and not from an operator. */
+  static boolean isDeclaration(ScriptNode node) {
+    return node.opcode() == Opcode.ASSIGN && node.offset() == node.getChild(0).offset();
   }
 
   private static Opcode resolveOperator(Opcode operator, Subtree left, Subtree right) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Floats;
 import com.google.common.primitives.Ints;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.Mapping;
@@ -155,6 +156,44 @@ final class SearchScriptTest {
         .containsExactly(4.0, 4.0);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          if (_score > 1) { return 5 } => 0
+          if (_score > 1) { 5 } else if (_score < 1) { 6 } => 6
+          int count = 5; => 0
+          int count; count = 5 => 5
+          params.boosts.empty ^ true ? 2 : 3 => 2
+          """)
+  void scriptWithoutAFinalValueGivesZero(String source, double expected) {
+    assertThat(compileScript(source).interpretNumber(List.of(), 0, 0)).isEqualTo(expected);
+    assertThat(countComputedDocuments(source)).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
+  void dateHasTheTextOfAZonedDateTime() {
+    SearchScript script = compileScript("doc.created.value + '/' + doc.created.value.toInstant()");
+    List<ScriptField> fields =
+        List.of(new CyclicField(List.of(Instant.parse("2026-03-01T10:30:00Z"))));
+    assertThat(script.interpretString(fields, 0, 0))
+        .isEqualTo("2026-03-01T10:30Z/2026-03-01T10:30:00Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "params._source?.stock ?: 0",
+        "params.containsKey('_source') ? 1 : 0",
+        "def all = params; all.getOrDefault('_source', 0)"
+      })
+  void sourceInParamsIsRefused(String source) {
+    assertThat(countComputedDocuments(source)).isZero();
+    assertThatThrownBy(() -> compileScript(source).interpretNumber(List.of(), 0, 0))
+        .hasMessageContaining("[params._source] is not supported");
+  }
+
   /** Asserts that each result of the vector program is the interpreter's. */
   private static int countComputedDocuments(String source) {
     SearchScript script = compileScript(source);
@@ -175,7 +214,8 @@ final class SearchScriptTest {
   }
 
   private static SearchScript compileScript(String source) {
-    return new SearchScript(ScriptRequest.create(source, PARAMS), MAPPING, () -> {});
+    return new SearchScript(
+        ScriptRequest.create(source, PARAMS), MAPPING, FeatureVersion.LATEST, () -> {});
   }
 
   private static List<ScriptField> openFields(SearchScript script) {

@@ -32,7 +32,7 @@ public final class LeafScript {
   public static SearchScript compileScript(
       ScriptRequest request, Mapping mapping, FeatureVersion version) {
     version.checkSupports(FeatureVersion.V4, "a script in a search");
-    SearchScript script = new SearchScript(request, mapping, CurrentTask::pollPreemption);
+    SearchScript script = new SearchScript(request, mapping, version, CurrentTask::pollPreemption);
     CurrentTask.reserveMemory(script.estimateMemoryBytes());
     return script;
   }

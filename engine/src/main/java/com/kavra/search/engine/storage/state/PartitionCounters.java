@@ -114,7 +114,8 @@ public final class PartitionCounters {
    */
   public PartitionCounters copyForExport(Mapping mapping) {
     PartitionCounters copy = copy();
-    copy.updateLateFields(mapping, FeatureVersion.LATEST);
+    // Every release that can be a target has the rules of version 3, and no later one changes them.
+    copy.updateLateFields(mapping, FeatureVersion.V3);
     return copy;
   }
 

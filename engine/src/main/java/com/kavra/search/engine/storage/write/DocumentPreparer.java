@@ -139,12 +139,19 @@ public final class DocumentPreparer {
    */
   boolean tryCountTokens(ParsedDocument parsed, TokenCounter counter, FeatureVersion version) {
     long kuromojiCharCount = countKuromojiChars(parsed.values());
-    if (kuromojiCharCount > MAX_KUROMOJI_CHAR_COUNT) {
+    if (kuromojiCharCount > MAX_KUROMOJI_CHAR_COUNT && !counter.isUnlimited()) {
       throw ErrorType.TOO_LARGE.createException(
           "the fields of a document that Kuromoji analyzes may have at most %d characters in all, got %d",
           MAX_KUROMOJI_CHAR_COUNT, kuromojiCharCount);
     }
+    long remainingKuromojiCharCount = MAX_KUROMOJI_CHAR_COUNT;
     for (List<FieldValue> values : groupByField(parsed)) {
+      long fieldCharCount = countKuromojiChars(values);
+      if (fieldCharCount > remainingKuromojiCharCount) {
+        counter.omitField(values.getFirst().field().ordinal());
+        continue;
+      }
+      remainingKuromojiCharCount -= fieldCharCount;
       try {
         if (!tryAnalyzeFields(List.of(values), counter, new ArrayList<>(), version)) {
           return false;

@@ -191,14 +191,24 @@ public final class DocumentStore {
    * is yet to be. A copy of an ignored value counts, since no field shows whether it was made.
    */
   boolean hasUnindexedField(CurrentDocument current, FeatureVersion entryVersion) {
+    // Before version 5, a refusal by the parser is the outcome of the update.
+    return hasUnindexedField(
+        current, entryVersion, /* mayRefuse= */ !entryVersion.isAtLeast(FeatureVersion.V5));
+  }
+
+  private boolean hasUnindexedField(
+      CurrentDocument current, FeatureVersion entryVersion, boolean mayRefuse) {
     if (!mayHaveUnindexedField(current)) {
       return false;
     }
     if (leaves.isGrowing(current.leaf())) {
       tokenPipeline.finishTasks();
     }
+    byte[] source = current.readSource(getMapping());
     ParsedDocument parsed =
-        DocumentParser.parseStored(getMapping(), current.readSource(getMapping()), entryVersion);
+        mayRefuse
+            ? DocumentParser.parseStored(getMapping(), source, entryVersion)
+            : DocumentParser.parseAccepted(getMapping(), source, entryVersion);
     return ((parsed.dynamicUpdate() != null || parsed.hasCopyOfIgnoredValue())
             && entryVersion.isAtLeast(FeatureVersion.V3))
         || !DocumentPreparer.groupByField(parsed).stream()
@@ -223,7 +233,8 @@ public final class DocumentStore {
   }
 
   /**
-   * Stores {@code state}. If only columns differ from the current document, no text is analysed.
+   * Stores {@code state}. If only columns differ from the current document, no text is analysed. It
+   * refuses no document, since an exception would stop every replica at every replay.
    */
   public void putState(int partitionOrdinal, DocumentState state, FeatureVersion entryVersion) {
     DocumentKey key = DocumentKey.of(state.id());
@@ -262,7 +273,7 @@ public final class DocumentStore {
         && current != null
         && current.isLive()
         && !mayHaveLaterMapping(current, state, entryVersion)
-        && (ignoresLateFields || !hasUnindexedField(current, entryVersion))
+        && (ignoresLateFields || !hasUnindexedField(current, entryVersion, /* mayRefuse= */ false))
         && tryUpdateColumns(current, source, state, entryVersion)) {
       return;
     }
@@ -273,7 +284,7 @@ public final class DocumentStore {
     } else {
       indexer.indexDocument(
           state.id(),
-          DocumentParser.parseStored(getMapping(), source, entryVersion),
+          DocumentParser.parseAccepted(getMapping(), source, entryVersion),
           WriteBudget.UNLIMITED,
           prepared ->
               addDocument(
@@ -316,7 +327,7 @@ public final class DocumentStore {
         patch == null
             ? List.of()
             : WriteOperation.extractColumnValues(
-                DocumentParser.parseStored(getMapping(), patch, entryVersion));
+                DocumentParser.parseAccepted(getMapping(), patch, entryVersion));
     if (compareColumns(current, values) == ColumnComparison.NOT_UPDATABLE) {
       return false;
     }

@@ -10,6 +10,7 @@ import com.kavra.search.engine.storage.write.DocumentStore.ColumnComparison;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.ParsedDocument;
@@ -17,6 +18,7 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +35,9 @@ final class OperationApplier {
 
   /** Every shard of a request can return one such document before the coordinator counts any. */
   private static final int MAX_RETURNED_DOCUMENT_BYTES = 2 << 20;
+
+  /** A source record has fewer than 3 tokens for each byte, even if every value is a point. */
+  private static final int MAX_UNCOUNTED_RECORD_BYTES = 100_000;
 
   private final DocumentStore store;
   private final BudgetMeter meter;
@@ -99,7 +104,10 @@ final class OperationApplier {
    * Returns how much JSON applying {@code operation} to {@code current} reads, without reading it.
    */
   static long computeSourceBytes(
-      DocumentStore store, WriteOperation operation, @Nullable CurrentDocument current) {
+      DocumentStore store,
+      WriteOperation operation,
+      @Nullable CurrentDocument current,
+      FeatureVersion version) {
     boolean isLive = current != null && current.isLive();
     long returnedBytes =
         current != null && isLive && operation.action().returnsSource()
@@ -121,7 +129,12 @@ final class OperationApplier {
               yield update.upsert() == null ? 0 : update.upsert().length;
             }
             ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
-            yield computeSourceBytes(store, current, update, comparison);
+            yield computeSourceBytes(
+                store,
+                current,
+                update,
+                comparison,
+                mayExceedTokenLimit(store, operation, current, version));
           }
         };
   }
@@ -130,11 +143,26 @@ final class OperationApplier {
       DocumentStore store,
       CurrentDocument current,
       WriteAction.Update update,
-      ColumnComparison comparison) {
+      ColumnComparison comparison,
+      boolean mayExceedTokenLimit) {
     boolean needsNoSource =
         (comparison == ColumnComparison.DIFFERENT || comparison == ColumnComparison.EQUAL_LITERALS)
-            && !store.mayHaveUnindexedField(current);
+            && !store.mayHaveUnindexedField(current)
+            && !mayExceedTokenLimit;
     return needsNoSource ? 0 : (long) current.getSourceRecordLength() + update.patch().length;
+  }
+
+  /** An update in place can replace the one token of a point by several. */
+  private static boolean mayExceedTokenLimit(
+      DocumentStore store,
+      WriteOperation operation,
+      CurrentDocument current,
+      FeatureVersion version) {
+    return version.isAtLeast(FeatureVersion.V5)
+        && current.getSourceRecordLength() > MAX_UNCOUNTED_RECORD_BYTES
+        && operation.columnValues().stream()
+            .map(value -> store.getMapping().getFields().get(value.fieldOrdinal()))
+            .anyMatch(field -> field.type() == FieldType.GEO_POINT);
   }
 
   private OperationOutcome applyIndex(byte[] source, @Nullable PreparedDocument prepared) {
@@ -174,13 +202,21 @@ final class OperationApplier {
   private OperationOutcome applyScript(WriteAction.ScriptedUpdate update, long timestampMillis) {
     ScriptResolver resolver = new ScriptResolver(store, meter, operation, update);
     WriteOperation result;
-    if (current == null || !isLive) {
-      result = resolver.resolveUpsert(requireUpsert(update.upsert()));
-    } else {
-      // A conflict takes precedence over the script's no-op or error.
+    try {
+      if (current == null || !isLive) {
+        result = resolver.resolveUpsert(requireUpsert(update.upsert()));
+      } else {
+        // A conflict takes precedence over the script's no-op or error.
+        var _ = computeNextVersion();
+        checkReturnedSize(current.getSourceRecordLength());
+        result = resolver.resolveUpdate(current);
+      }
+    } catch (ScriptResolver.OversizedResultException e) {
+      // The checks that precede the one of the size when a result is indexed.
+      checkReturnedSize(e.getResultBytes());
       var _ = computeNextVersion();
-      checkReturnedSize(current.getSourceRecordLength());
-      result = resolver.resolveUpdate(current);
+      checkBufferHasRoom();
+      throw createSizeError(e.getResultBytes());
     }
     if (result == null) {
       return current != null && isLive ? createNoop(current) : NOOP_WITHOUT_DOCUMENT;
@@ -234,7 +270,13 @@ final class OperationApplier {
       checkReturnedSize((long) current.getSourceRecordLength() + update.patch().length);
     }
     ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
-    long sourceBytes = computeSourceBytes(store, current, update, comparison);
+    long sourceBytes =
+        computeSourceBytes(
+            store,
+            current,
+            update,
+            comparison,
+            mayExceedTokenLimit(store, operation, current, meter.getBudget().entryVersion()));
     return sourceBytes == 0
         ? updateLiveDocument(current, update, comparison, version)
         : store
@@ -258,6 +300,9 @@ final class OperationApplier {
             || !mergePatch(current, update).isChanged())) {
       return createNoop(current);
     }
+    if (mayExceedTokenLimit(store, operation, current, meter.getBudget().entryVersion())) {
+      checkTokenCount(current, update);
+    }
     // An entry without a budget has the effect that it had on the replicas of release 0.1.0.
     if (!meter.getBudget().isUnlimited()
         && partition.getLateFields().mayAffect(current.getSequenceNumber())) {
@@ -276,6 +321,17 @@ final class OperationApplier {
     long seqNo = partition.takeSequenceNumber();
     store.updateColumns(current, operation.columnValues(), version, seqNo);
     return new OperationOutcome.Success(WriteResult.UPDATED, version, seqNo);
+  }
+
+  /** A document that an earlier version took past the limit can still be updated. */
+  private void checkTokenCount(CurrentDocument document, WriteAction.Update update) {
+    byte[] merged = mergePatch(document, update).json();
+    if (!DocumentParser.exceedsTokenLimit(document.readSource(store.getMapping()))
+        && DocumentParser.exceedsTokenLimit(merged)) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "[%s]: a document may have at most %d JSON tokens, but the update would give it more",
+          operation.id(), Json.REQUEST_FACTORY.streamReadConstraints().getMaxTokenCount());
+    }
   }
 
   private OperationOutcome rewriteDocument(
@@ -387,9 +443,7 @@ final class OperationApplier {
     WriteBudget budget = meter.getBudget();
     checkBufferHasRoom();
     if (json.length > WriteBudget.MAX_DOCUMENT_BYTES && !budget.isUnlimited()) {
-      throw ErrorType.TOO_LARGE.createException(
-          "[%s]: a document must be at most %d bytes, but the update would make it %d",
-          operation.id(), WriteBudget.MAX_DOCUMENT_BYTES, json.length);
+      throw createSizeError(json.length);
     }
 
     long seqNo = partition.getNextSequenceNumber();
@@ -414,6 +468,12 @@ final class OperationApplier {
       throw e;
     }
     return createSuccess(version, seqNo);
+  }
+
+  private KavraException createSizeError(long documentBytes) {
+    return ErrorType.TOO_LARGE.createException(
+        "[%s]: a document must be at most %d bytes, but the update would make it %d",
+        operation.id(), WriteBudget.MAX_DOCUMENT_BYTES, documentBytes);
   }
 
   private OperationOutcome requireAppendedFields() {

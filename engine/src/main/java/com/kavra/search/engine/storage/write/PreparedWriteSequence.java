@@ -93,7 +93,9 @@ public final class PreparedWriteSequence implements WriteSequence {
     PreparedWrite write = getWrite(index);
     CurrentDocument current = findCurrent(write, ordinal -> ordinal == partition.toOrdinal());
     return meter.tryAdmit(
-        write.operation.id(), OperationApplier.computeSourceBytes(store, write.operation, current));
+        write.operation.id(),
+        OperationApplier.computeSourceBytes(
+            store, write.operation, current, meter.getBudget().entryVersion()));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.write;
 
 import com.kavra.search.engine.ColumnValue;
+import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.source.SourceDifference;
 import com.kavra.search.engine.source.SourceLiterals;
@@ -12,6 +13,7 @@ import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.script.ScriptJson;
+import com.kavra.search.model.script.ScriptJsonWriter;
 import com.kavra.search.model.script.UpdateScript;
 import com.kavra.search.model.script.WorkMeter;
 import java.util.ArrayList;
@@ -26,6 +28,21 @@ import org.jspecify.annotations.Nullable;
  * again. See journal/update-scripts.md. Confined to the writer thread.
  */
 final class ScriptResolver {
+  /** The result of the script is larger than a document may be, and was discarded. */
+  static final class OversizedResultException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final long resultBytes;
+
+    OversizedResultException(long resultBytes) {
+      this.resultBytes = resultBytes;
+    }
+
+    long getResultBytes() {
+      return resultBytes;
+    }
+  }
+
   private final DocumentStore store;
   private final BudgetMeter meter;
   private final WriteOperation operation;
@@ -154,18 +171,41 @@ final class ScriptResolver {
 
   private @Nullable WriteAction executeScript(
       Map<String, @Nullable Object> source, @Nullable Long version, long sourceBytes) {
-    WorkMeter work = new WorkMeter(sourceBytes + update.params().length);
+    WriteBudget budget = meter.getBudget();
+    WorkMeter work =
+        new WorkMeter(
+            sourceBytes + update.params().length,
+            budget.entryVersion(),
+            budget.documentMemoryBytes());
     try {
       UpdateScript.Result result =
           script.execute(source, operation.id(), version, update.params(), work);
       return switch (result.effect()) {
-        case WRITE -> new WriteAction.Index(ScriptJson.encodeObject(result.source(), work));
+        case WRITE -> new WriteAction.Index(encodeResult(result.source(), work, sourceBytes));
         case DELETE -> new WriteAction.Delete();
         case NOOP -> null;
       };
     } finally {
       meter.addUsedBytes(work.getUsedUnits());
     }
+  }
+
+  /**
+   * Keeps no result that can be neither indexed nor applied in place. It still counts all of it,
+   * because the work decides which later writes of the entry are deferred.
+   */
+  private static byte[] encodeResult(
+      Map<String, @Nullable Object> source, WorkMeter work, long sourceBytes) {
+    int maxBytes =
+        Math.toIntExact(
+            Math.max(
+                WriteBudget.MAX_DOCUMENT_BYTES, sourceBytes + BudgetMeter.MAX_SMALL_SOURCE_BYTES));
+    ScriptJsonWriter writer = new ScriptJsonWriter(work, maxBytes);
+    writer.writeObject(source);
+    if (writer.getByteCount() > maxBytes) {
+      throw new OversizedResultException(writer.getByteCount());
+    }
+    return writer.toByteArray();
   }
 
   private @Nullable WriteOperation findColumnUpdate(byte[] patch) {

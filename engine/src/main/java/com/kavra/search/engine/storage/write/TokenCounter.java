@@ -63,6 +63,10 @@ final class TokenCounter implements FieldTokenSink {
     remainingBytes = maxBytes - sourceMemoryBytes;
   }
 
+  boolean isUnlimited() {
+    return isUnlimited;
+  }
+
   boolean isOverLimit() {
     return fieldMemoryBytes > remainingBytes;
   }
@@ -127,6 +131,11 @@ final class TokenCounter implements FieldTokenSink {
     if (!isUnlimited) {
       throw refusal;
     }
+    omitField(fieldOrdinal);
+  }
+
+  /** Ends a field that the document is indexed without. */
+  void omitField(int fieldOrdinal) {
     refusedOrdinals.add(fieldOrdinal);
     finishField(fieldOrdinal, /* hasPositions= */ false);
   }

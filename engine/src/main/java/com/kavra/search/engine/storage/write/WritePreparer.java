@@ -215,7 +215,11 @@ public record WritePreparer(
       return null;
     }
     SourceMerger.Result merged =
-        SourceMerger.merge(write.located.readSource(documentPreparer.getMapping(), version), patch);
+        SourceMerger.merge(
+            write.located.readSource(documentPreparer.getMapping(), version),
+            patch,
+            _ -> true,
+            entryVersion);
     return merged.isChanged() ? merged.json() : null;
   }
 }

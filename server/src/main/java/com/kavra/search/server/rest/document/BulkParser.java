@@ -88,6 +88,10 @@ final class BulkParser {
       WriteRequest request = write.build(body, lines.getOffset(), lines.getLength());
       return new BulkItem.Valid(write.kind, request, write.sourceFilter);
     } catch (KavraException e) {
+      if (e.getType() == ErrorType.BUSY) {
+        // The retry of this item alone would overtake the later ones for its id.
+        throw e;
+      }
       return new BulkItem.Invalid(write.kind, write.index, write.id, e.toCompactForm());
     }
   }

@@ -3,6 +3,7 @@ package com.kavra.search.server.rest.document;
 import static com.kavra.search.model.ErrorType.ILLEGAL_ARGUMENT;
 import static com.kavra.search.model.ErrorType.VALIDATION;
 
+import com.kavra.search.cluster.write.DecodedText;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestStrings;
 import com.kavra.search.model.document.WriteAction;
@@ -70,10 +71,11 @@ final class WriteBuilder {
     ScriptRequest script = new CompactLineScanner(bytes, offset, length).scanScript();
     return script != null
         ? createScriptedUpdate(script, null, /* isScriptedUpsert= */ false)
-        : JsonCursor.parse(bytes, offset, length, this::readUpdate);
+        : JsonCursor.parse(
+            bytes, offset, length, cursor -> readUpdate(cursor, bytes, offset, length));
   }
 
-  private WriteAction readUpdate(JsonCursor cursor) {
+  private WriteAction readUpdate(JsonCursor cursor, byte[] bytes, int offset, int length) {
     byte[] patch = null;
     byte[] upsert = null;
     ScriptRequest script = null;
@@ -88,7 +90,7 @@ final class WriteBuilder {
         case "detect_noop" -> detectNoop = cursor.readBoolean();
         case "if_seq_no" -> ifSeqNo = cursor.readLong();
         case "if_primary_term" -> ifPrimaryTerm = cursor.readLong();
-        case "script" -> script = ScriptRequest.read(cursor);
+        case "script" -> script = DecodedText.readScript(cursor, bytes, offset, length);
         case "scripted_upsert" -> isScriptedUpsert = cursor.readBoolean();
         case "_source" -> sourceFilter = SourceFilter.read(cursor);
         default -> throw JsonCursor.rejectField("update", key);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.Doubles;
+import com.kavra.search.cluster.write.DecodedText;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
@@ -203,7 +204,8 @@ final class JobRequestParser {
     if (cursor.isNull()) {
       return;
     }
-    script = ScriptRequest.read(cursor);
+    byte[] body = request.getRequiredBody();
+    script = DecodedText.readScript(cursor, body, 0, body.length);
     var _ = UpdateScript.compileSource(script.source());
   }
 
