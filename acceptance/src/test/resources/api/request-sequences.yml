@@ -29,6 +29,20 @@ filtered aliases:
   - {request: PUT /f1/_alias/cheap}
   - {request: GET /cheap/_count, /count: 2}
   - {request: PUT /f1/_alias/invalid, body: {filter: {unknown: {}}}, status: 400}
+index lists:
+  - {request: PUT /list1, body: {aliases: {both-lists: {}, one-size: {filter: {term: {size: 1}}}, trial: {}}}}
+  - {request: PUT /list2, body: {aliases: {both-lists: {}}}}
+  - {request: PUT /list1/_doc/1, body: {size: 1}}
+  - {request: 'PUT /list1/_doc/2?refresh', body: {size: 2}}
+  - {request: 'GET /one-size,-tri*/_count', /count: 1}
+  - {request: 'GET /one-size,-tri*/_count?expand_wildcards=none', /count: 1}
+  - {request: 'GET /both-lists,list*,-list1/_count', /count: 2}
+  - {request: 'GET /list1,-list2/_count?ignore_unavailable=true', /count: 2}
+  - {request: 'GET /list1,/_count', /count: 2}
+  - {request: POST /both-lists/_explain/1, body: {query: {match_all: {}}}, status: 400}
+  - {request: 'GET /list1,missing/_stats?ignore_unavailable=true', /_all/primaries/docs/count: 2}
+  - {request: 'GET /_cluster/health/list1?ignore_unavailable=true'}
+  - {request: 'GET /_cluster/state/metadata/list1,missing', /metadata/indices/list1/state: open}
 write index:
   - {request: PUT /w1, body: {aliases: {writes: {is_write_index: false}}}}
   - {request: PUT /writes/_doc/1, body: {}, status: 400}

@@ -1,11 +1,15 @@
 package com.kavra.search.model.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NamePatterns;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +32,20 @@ public final class IndexNameResolver {
   private final Map<String, List<IndexMetadata>> indicesByNameOrAlias = new LinkedHashMap<>();
 
   private final Map<String, List<IndexMetadata>> writeIndicesByAlias = new HashMap<>();
+
+  /**
+   * One name or pattern of an expression.
+   *
+   * @param isExclusion whether it had a {@code -} and follows a pattern. Excluding an index keeps
+   *     its aliases that are listed by name. Excluding an alias removes its indices, except that the
+   *     name of a filtered alias removes only itself from a set of filtered aliases.
+   */
+  public record Term(String pattern, boolean isExclusion) {
+    @Override
+    public String toString() {
+      return isExclusion ? "-" + pattern : pattern;
+    }
+  }
 
   IndexNameResolver(Collection<IndexMetadata> indices) {
     for (IndexMetadata index : indices) {
@@ -81,34 +99,19 @@ public final class IndexNameResolver {
       return exactMatches;
     }
     Map<IndexId, IndexMetadata> resolved = new LinkedHashMap<>();
-    Set<IndexId> partlyExcluded = new HashSet<>();
-    boolean patternSeen = false;
-    for (String term : Splitter.on(',').split(expression)) {
-      if (patternSeen && term.startsWith("-")) {
-        String excluded = term.substring(1);
-        for (IndexMetadata index : findMatches(excluded, scope)) {
-          if (isFilteredAlias(excluded, index)) {
-            partlyExcluded.add(index.id());
-          } else {
-            resolved.remove(index.id());
-          }
+    List<Term> terms = parseTerms(expression);
+    for (Term term : terms) {
+      if (!term.isExclusion()) {
+        List<IndexMetadata> matches = findMatches(term.pattern(), scope);
+        if (matches.isEmpty() && !isPattern(term.pattern())) {
+          throw createNotFoundException(term.pattern());
         }
-        continue;
+        matches.forEach(index -> resolved.put(index.id(), index));
       }
-      List<IndexMetadata> matches = findMatches(term, scope);
-      if (isPattern(term)) {
-        patternSeen = true;
-      } else if (matches.isEmpty()) {
-        throw createNotFoundException(term);
-      }
-      matches.forEach(index -> resolved.put(index.id(), index));
     }
-    resolved
-        .values()
-        .removeIf(
-            index ->
-                partlyExcluded.contains(index.id())
-                    && selectNames(expression, index, scope).isEmpty());
+    if (terms.stream().anyMatch(Term::isExclusion)) {
+      resolved.values().removeIf(index -> selectNames(terms, index, scope).isEmpty());
+    }
     return List.copyOf(resolved.values());
   }
 
@@ -147,7 +150,7 @@ public final class IndexNameResolver {
     }
     Set<String> filters = new LinkedHashSet<>();
     long totalLength = 0;
-    for (String name : selectNames(expression, index, scope)) {
+    for (String name : selectNames(parseTerms(expression), index, scope)) {
       String filter = index.getAliasOptions(name).filter();
       if (filter == null) {
         return null;
@@ -155,9 +158,9 @@ public final class IndexNameResolver {
         totalLength += filter.length();
       }
     }
-    if (filters.isEmpty()) {
-      return null;
-    } else if (totalLength > MAX_TOTAL_FILTER_LENGTH) {
+    checkArgument(
+        !filters.isEmpty(), "[%s] does not select index [%s]", expression, index.name());
+    if (totalLength > MAX_TOTAL_FILTER_LENGTH) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "the filters of the selected aliases of index [%s] may have at most %d characters in total, got %d",
           index.name(), MAX_TOTAL_FILTER_LENGTH, totalLength);
@@ -166,29 +169,46 @@ public final class IndexNameResolver {
     return filters.size() == 1 ? queries : "{\"bool\":{\"should\":[" + queries + "]}}";
   }
 
-  /**
-   * Returns the names of {@code index} that {@code expression} selects. An exclusion removes them
-   * all, except that the name of a filtered alias removes only itself from a set of filtered
-   * aliases.
-   */
-  private static Set<String> selectNames(String expression, IndexMetadata index, IndexScope scope) {
+  /** Splits {@code expression}, without its trailing commas. Throws a 400 for date math. */
+  public static List<Term> parseTerms(String expression) {
+    List<Term> terms = new ArrayList<>();
+    boolean patternSeen = false;
+    for (String text : Splitter.on(',').split(CharMatcher.is(',').trimTrailingFrom(expression))) {
+      boolean isExclusion = patternSeen && text.startsWith("-");
+      String pattern = isExclusion ? text.substring(1) : text;
+      if (pattern.startsWith("<")) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "date math in an index name is not supported, got [%.200s]", pattern);
+      }
+      patternSeen |= isPattern(pattern);
+      terms.add(new Term(pattern, isExclusion));
+    }
+    return terms;
+  }
+
+  /** Returns the names of {@code index} that {@code terms} select, and none if it is excluded. */
+  private static Set<String> selectNames(List<Term> terms, IndexMetadata index, IndexScope scope) {
     Set<String> names = new LinkedHashSet<>();
-    boolean isUnfiltered = false;
-    for (String term : Splitter.on(',').split(expression)) {
-      boolean isExclusion = term.startsWith("-");
-      String pattern = isExclusion ? term.substring(1) : term;
+    Set<String> listedAliases = new HashSet<>();
+    for (Term term : terms) {
       for (String name : Iterables.concat(List.of(index.name()), index.aliases())) {
-        if (!matchesTerm(pattern, name) || !scope.allowsName(name)) {
+        if (!matchesTerm(term.pattern(), name) || !scope.allowsName(name)) {
           continue;
         }
-        if (!isExclusion) {
+        if (!term.isExclusion()) {
           names.add(name);
-          isUnfiltered |= !isFilteredAlias(name, index);
-        } else if (!isUnfiltered && isFilteredAlias(pattern, index)) {
+          if (name.equals(term.pattern()) && !name.equals(index.name())) {
+            listedAliases.add(name);
+          }
+        } else if (name.equals(index.name())) {
+          names.retainAll(listedAliases);
+        } else if (isFilteredAlias(term.pattern(), index)
+            && names.stream().allMatch(selected -> isFilteredAlias(selected, index))) {
           names.remove(name);
+          listedAliases.remove(name);
         } else {
           names.clear();
-          isUnfiltered = false;
+          listedAliases.clear();
         }
       }
     }

@@ -26,6 +26,10 @@ record SortParser(JsonCursor cursor, QueryParser queryParser) {
   private static final int MAX_KEY_COUNT = 16;
   private static final int MAX_ORIGIN_COUNT = 64;
   private static final Scalar MISSING_FIRST = new Scalar.Text("_first");
+  /** Every document has these, so {@code unmapped_type} must not give them null values. */
+  private static final List<String> UNSORTABLE_METADATA_FIELDS =
+      List.of("_index", "_seq_no", "_primary_term", "_version");
+
   private static final Scalar MISSING_LAST = new Scalar.Text("_last");
 
   List<SortKey> readSort() {
@@ -170,6 +174,9 @@ record SortParser(JsonCursor cursor, QueryParser queryParser) {
         throw createError("[sort] on [%s] may have only one of [nested] and [nested_path]", field);
       }
       nested = new SortKey.NestedSort(nestedPath, nestedFilter, Integer.MAX_VALUE, null);
+    }
+    if (unmappedType != null && UNSORTABLE_METADATA_FIELDS.contains(field)) {
+      throw rejectField("sort", field);
     }
     SortKey key = createKey(field, descending);
     if (!(key instanceof SortKey.Field defaults)) {

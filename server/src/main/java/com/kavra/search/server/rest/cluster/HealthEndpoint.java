@@ -74,8 +74,8 @@ public final class HealthEndpoint {
         Route.of(Role.SEARCH, "GET", "/_cluster/health", "/_cluster/health/{index}")
             .asMonitoring()
             .withParameters(Parameters.CONTROLLER_TIMEOUTS)
+            .withParameters(IndexSelector.PARAMETERS)
             .withParameters(
-                "expand_wildcards",
                 "local",
                 "level",
                 "wait_for_status",

@@ -49,8 +49,8 @@ public final class IndexStatsEndpoint {
                 "/_stats/{metric}",
                 "/{index}/_stats",
                 "/{index}/_stats/{metric}")
-            .withParameters(
-                "expand_wildcards", "forbid_closed_indices", "include_unloaded_segments"),
+            .withParameters(IndexSelector.PARAMETERS)
+            .withParameters("forbid_closed_indices", "include_unloaded_segments"),
         this::fetchStats);
   }
 

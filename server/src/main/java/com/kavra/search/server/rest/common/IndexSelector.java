@@ -8,12 +8,14 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.cluster.IndexNameResolver.Term;
 import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.server.http.RestRequest;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -67,6 +69,12 @@ public record IndexSelector(
         request.getIndexScope());
   }
 
+  /** Returns a selector that leaves unknown names out. */
+  public IndexSelector withIgnoreUnavailable() {
+    return new IndexSelector(
+        expression, /* ignoreUnavailable= */ true, allowNoIndices, expandWildcards, indexScope);
+  }
+
   /**
    * Parses the value of {@code expand_wildcards}. No index is closed or hidden, and {@code none}
    * cancels the states before it.
@@ -100,9 +108,7 @@ public record IndexSelector(
     return IndexNameResolver.findAliasFilter(
         expandWildcards
             ? expression
-            : splitTerms()
-                .filter(term -> !IndexNameResolver.isPattern(term))
-                .collect(Collectors.joining(",")),
+            : splitTerms().map(this::applyWildcardOption).collect(Collectors.joining(",")),
         index,
         indexScope);
   }
@@ -171,17 +177,33 @@ public record IndexSelector(
   }
 
   private boolean hasUnknownName(ClusterMap map) {
-    return splitTerms().anyMatch(term -> !isKnown(term, map));
+    return selectKnownTerms(map).count() < splitTerms().count();
   }
 
-  private static boolean isKnown(String term, ClusterMap map) {
-    return term.startsWith("-")
-        || IndexNameResolver.isPattern(term)
-        || !map.getNameResolver().findIndices(term).isEmpty();
+  /**
+   * Without a pattern before it, {@code -name} is an unknown name. It is not ignored if {@code name}
+   * is listed too, because the request would then change an index that it was meant to spare.
+   */
+  private Stream<String> selectKnownTerms(ClusterMap map) {
+    List<Term> terms = IndexNameResolver.parseTerms(expression);
+    Set<String> patterns = terms.stream().map(Term::pattern).collect(Collectors.toSet());
+    return terms.stream()
+        .filter(
+            term ->
+                term.isExclusion()
+                    || IndexNameResolver.isPattern(term.pattern())
+                    || (term.pattern().startsWith("-")
+                        && patterns.contains(term.pattern().substring(1)))
+                    || !map.getNameResolver().findIndices(term.pattern()).isEmpty())
+        .map(Term::toString);
+  }
+
+  private String applyWildcardOption(String term) {
+    return expandWildcards || !IndexNameResolver.isPattern(term) ? term : NO_INDICES;
   }
 
   private Stream<String> splitTerms() {
-    return Splitter.on(',').splitToStream(expression);
+    return IndexNameResolver.parseTerms(expression).stream().map(Term::toString);
   }
 
   private boolean hasDefaultOptions() {
@@ -196,9 +218,8 @@ public record IndexSelector(
       return expression;
     }
     List<String> terms =
-        splitTerms()
-            .filter(term -> !ignoreUnavailable || isKnown(term, map))
-            .map(term -> expandWildcards || !IndexNameResolver.isPattern(term) ? term : NO_INDICES)
+        (ignoreUnavailable ? selectKnownTerms(map) : splitTerms())
+            .map(this::applyWildcardOption)
             .toList();
     String narrowed = terms.isEmpty() ? NO_INDICES : String.join(",", terms);
     if (!allowNoIndices) {

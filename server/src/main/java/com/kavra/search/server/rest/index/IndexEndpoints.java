@@ -272,6 +272,7 @@ public final class IndexEndpoints {
   private CompletableFuture<RestResponse> getClusterMetadata(RestRequest request) {
     BiConsumer<IndexMetadata, ObjectNode> settingsDescriber = createSettingsDescriber(request);
     return IndexSelector.of(request)
+        .withIgnoreUnavailable()
         .fetchIndices(request, mapSource)
         .thenApply(
             indices ->

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.Explanation;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
@@ -47,6 +48,11 @@ record ExplainEndpoint(SearchCoordinator coordinator) {
     return runSearch(request, IndexSelector.of(request), search)
         .thenCompose(
             response -> {
+              if (response.indices().size() > 1) {
+                throw ErrorType.ILLEGAL_ARGUMENT.createException(
+                    "[%.200s] has more than one index associated with it, can't execute a single index op",
+                    request.getPathVariable("index"));
+              }
               if (!response.hits().isEmpty() || response.aliasFilters().isEmpty()) {
                 return renderResult(request, response.hits(), /* passesFilter= */ true).toFuture();
               }
