@@ -62,7 +62,7 @@ abstract class RepositoryContract {
   @BeforeEach
   void createRepositoryAndCheckpoint() throws IOException {
     repository = openRepository();
-    repository.writeProbe("token");
+    repository.createRepository();
     try (ShardEngine engine =
         engineFactory.open(
             directory.resolve("shard-0"), null, index.schema(), Runnable::run, () -> {})) {

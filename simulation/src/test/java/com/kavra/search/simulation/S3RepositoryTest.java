@@ -304,7 +304,7 @@ final class S3RepositoryTest extends RepositoryContract {
   void refusesAServiceThatIgnoresConditions() {
     proxy.setFaultSelector(_ -> Fault.IGNORED_CONDITION);
 
-    assertThatThrownBy(() -> repository.writeProbe("token"))
+    assertThatThrownBy(() -> repository.createRepository())
         .hasMessageContaining("ignores If-None-Match");
   }
 
@@ -374,7 +374,7 @@ final class S3RepositoryTest extends RepositoryContract {
     Repository bucket = repository;
     Path root = directory.resolve("repository");
     repository = Repository.openDirectory(root, new StallDetector());
-    repository.writeProbe("token");
+    repository.createRepository();
     createSnapshot("a");
     S3BlobStore store = openStore("direct");
     for (Path file : MoreFiles.fileTraverser().breadthFirst(root)) {
@@ -388,7 +388,7 @@ final class S3RepositoryTest extends RepositoryContract {
 
     assertThat(store.listBlobs("kavra-blobs")).hasSize(1);
     assertThat(failure).hasMessageContaining("snapshot [a]");
-    assertThatThrownBy(() -> bucket.writeProbe("token")).hasMessageContaining("type [fs]");
+    assertThatThrownBy(() -> bucket.createRepository()).hasMessageContaining("type [fs]");
   }
 
   private static boolean isCompletion(String request) {

@@ -232,6 +232,29 @@ final class S3SnapshotIT {
     assertRefused(putRepository("bad", "absent", ",\"readonly\":true"), "is not a repository");
   }
 
+  @Test
+  void commitWhoseResponseIsLostBeforeAnOutageIsReportedAsASuccess() {
+    putRepository("commit", "commit", "").requireSuccess();
+    AtomicInteger manifestWriteCount = new AtomicInteger();
+    AtomicInteger refusalCount = new AtomicInteger();
+    proxy.setFaultSelector(
+        request -> {
+          if (manifestWriteCount.get() == 2) {
+            return refusalCount.incrementAndGet() <= 4 ? Fault.FORBIDDEN : Fault.NONE;
+          }
+          // The first write of the manifest stores its token.
+          return request.matches("PUT .*kavra-snapshots/.*")
+                  && manifestWriteCount.incrementAndGet() == 2
+              ? Fault.LOST_RESPONSE
+              : Fault.NONE;
+        });
+
+    createSnapshot("commit/one" + WAIT);
+
+    assertThat(refusalCount).hasValueGreaterThan(4);
+    assertRestorable("commit/one");
+  }
+
   /** Times out the requests that match {@code pattern}. The result completes at the first one. */
   private static CompletableFuture<Void> blockRequests(String pattern) {
     CompletableFuture<Void> blockage = new CompletableFuture<>();

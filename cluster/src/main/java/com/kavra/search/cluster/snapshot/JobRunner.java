@@ -13,6 +13,7 @@ import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredIndex;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
 import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.AliasState;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -23,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Does the work of snapshot jobs on the controller's node. Every job can be run again after any
@@ -30,6 +33,7 @@ import java.util.function.BooleanSupplier;
  */
 public record JobRunner(
     SnapshotContext context, ShardClient shardClient, Duration tombstoneRetention) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobRunner.class);
 
   /**
    * Runs {@code job}, and stops soon after {@code isActive} turns false. A restore leaves its
@@ -57,6 +61,33 @@ public record JobRunner(
    * is in the map before it has files, so one that a later confirmed map lacks has ended.
    */
   public CompletableFuture<Void> deleteSnapshots(RepositoryInfo info, List<String> snapshotIds) {
+    return fetchAbandonedIds(info)
+        .thenCompose(
+            abandonedIds ->
+                context.runOnRepository(
+                    info, repository -> repository.deleteSnapshots(snapshotIds, abandonedIds)));
+  }
+
+  /** A failed job may have left the map before its files could be deleted. */
+  private CompletableFuture<Void> deleteAbandonedFiles(RepositoryInfo info) {
+    return fetchAbandonedIds(info)
+        .thenCompose(
+            abandonedIds ->
+                abandonedIds.isEmpty()
+                    ? completedFuture(null)
+                    : context.runOnRepository(
+                        info, repository -> repository.deleteSnapshots(List.of(), abandonedIds)))
+        .exceptionally(
+            failure -> {
+              LOGGER.warn(
+                  "Cannot delete the files of failed snapshots in repository [{}]: {}",
+                  info.name(),
+                  KavraException.from(failure).getMessage());
+              return null;
+            });
+  }
+
+  private CompletableFuture<List<String>> fetchAbandonedIds(RepositoryInfo info) {
     long clusterId = context.getMap().getClusterId();
     return context
         .callRepository(info, repository -> repository.listPendingSnapshots(clusterId))
@@ -65,11 +96,7 @@ public record JobRunner(
                 context
                     .mapSource()
                     .confirmLatestMap()
-                    .thenApply(map -> selectAbandonedIds(pending, map)))
-        .thenCompose(
-            abandonedIds ->
-                context.runOnRepository(
-                    info, repository -> repository.deleteSnapshots(snapshotIds, abandonedIds)));
+                    .thenApply(map -> selectAbandonedIds(pending, map)));
   }
 
   private List<String> selectAbandonedIds(List<PendingSnapshot> snapshots, ClusterMap map) {
@@ -89,7 +116,14 @@ public record JobRunner(
             repository -> repository.beginSnapshot(job.id(), job.snapshot(), clusterId))
         .thenCompose(
             attempt ->
-                confirmJobActive(job).thenCompose(_ -> createSnapshot(run, job, create, attempt)))
+                confirmJobActive(job)
+                    .thenCompose(
+                        _ ->
+                            new RepositoryProbe(context, job.repository())
+                                .checkAnyOtherNode(job.id()))
+                    .thenCompose(_ -> deleteAbandonedFiles(job.repository()))
+                    .thenComposeAsync(
+                        _ -> createSnapshot(run, job, create, attempt), context.getExecutor()))
         .exceptionallyCompose(
             failure ->
                 context
@@ -138,10 +172,8 @@ public record JobRunner(
                       job.startEpochMillis(),
                       context.getExecutor().getEpochMillis(),
                       create.metadata());
-              return context.runOnRepository(
-                  job.repository(),
-                  repository ->
-                      repository.commitSnapshot(attempt, summary, new SnapshotContent(indices)));
+              return new SnapshotCommit(run, attempt, summary, new SnapshotContent(indices))
+                  .commitSnapshot();
             });
   }
 

@@ -1,8 +1,8 @@
 package com.kavra.search.cluster.snapshot;
 
 import com.kavra.search.cluster.ClusterAdmin;
-import com.kavra.search.cluster.search.serving.Futures;
-import com.kavra.search.cluster.snapshot.SnapshotMessages.Probe;
+import com.kavra.search.cluster.snapshot.repository.Repository;
+import com.kavra.search.cluster.snapshot.repository.RepositoryFactory;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
@@ -67,9 +67,8 @@ public final class RepositoryAdmin {
         .getExecutor()
         .submit(
             () ->
-                info.isReadOnly()
-                    ? checkNodes(new Probe(info, null))
-                    : checkNewProbe(info, context.generateId()))
+                createUnlessRegistered(info)
+                    .thenCompose(_ -> new RepositoryProbe(context, info).checkEveryNode()))
         .exceptionally(
             failure -> {
               KavraException error = KavraException.from(failure);
@@ -83,30 +82,18 @@ public final class RepositoryAdmin {
             });
   }
 
-  private CompletableFuture<List<NodeInfo>> checkNewProbe(RepositoryInfo info, String token) {
-    return context
-        .runOnRepository(info, repository -> repository.writeProbe(token))
-        .thenCompose(_ -> checkAndDeleteProbe(info, token));
-  }
-
-  private CompletableFuture<List<NodeInfo>> checkAndDeleteProbe(RepositoryInfo info, String token) {
-    CompletableFuture<List<NodeInfo>> check = checkNodes(new Probe(info, token));
-    return check
-        .handle(
-            (_, _) -> context.runOnRepository(info, repository -> repository.deleteProbe(token)))
-        .thenCompose(deletion -> deletion)
-        .thenCompose(_ -> check);
-  }
-
-  private CompletableFuture<List<NodeInfo>> checkNodes(Probe probe) {
-    return Futures.collectAll(
-        context.getMap().getNodes().stream()
-            .filter(NodeInfo::reachable)
-            .map(
-                node ->
-                    context
-                        .sendRequest(node.id(), SnapshotMessages.CHECK_PROBE, probe)
-                        .thenApply(_ -> node))
-            .toList());
+  /**
+   * A registered location that is missing is an unmounted file system, and a repository in its
+   * place would be private to this node.
+   */
+  private CompletableFuture<Void> createUnlessRegistered(RepositoryInfo info) {
+    RepositoryFactory factory = context.repositories();
+    boolean isRegistered =
+        context.getMap().getRepositories().stream()
+            .map(factory::normalizeLocation)
+            .anyMatch(factory.normalizeLocation(info)::equals);
+    return info.isReadOnly() || (isRegistered && info.getType() == RepositoryType.FS)
+        ? CompletableFuture.completedFuture(null)
+        : context.runOnRepository(info, Repository::createRepository);
   }
 }

@@ -37,8 +37,8 @@ public final class IndexNameResolver {
    * One name or pattern of an expression.
    *
    * @param isExclusion whether it had a {@code -} and follows a pattern. Excluding an index keeps
-   *     its aliases that are listed by name. Excluding an alias removes its indices, except that the
-   *     name of a filtered alias removes only itself from a set of filtered aliases.
+   *     its aliases that are listed by name. Excluding an alias removes its indices, except that
+   *     the name of a filtered alias removes only itself from a set of filtered aliases.
    */
   public record Term(String pattern, boolean isExclusion) {
     @Override
@@ -158,8 +158,7 @@ public final class IndexNameResolver {
         totalLength += filter.length();
       }
     }
-    checkArgument(
-        !filters.isEmpty(), "[%s] does not select index [%s]", expression, index.name());
+    checkArgument(!filters.isEmpty(), "[%s] does not select index [%s]", expression, index.name());
     if (totalLength > MAX_TOTAL_FILTER_LENGTH) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "the filters of the selected aliases of index [%s] may have at most %d characters in total, got %d",

@@ -26,6 +26,7 @@ record SortParser(JsonCursor cursor, QueryParser queryParser) {
   private static final int MAX_KEY_COUNT = 16;
   private static final int MAX_ORIGIN_COUNT = 64;
   private static final Scalar MISSING_FIRST = new Scalar.Text("_first");
+
   /** Every document has these, so {@code unmapped_type} must not give them null values. */
   private static final List<String> UNSORTABLE_METADATA_FIELDS =
       List.of("_index", "_seq_no", "_primary_term", "_version");

@@ -3,9 +3,13 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.kavra.search.cluster.snapshot.RepositoryAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.cluster.snapshot.repository.Repository;
+import com.kavra.search.cluster.snapshot.repository.StallDetector;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -208,5 +212,42 @@ final class SnapshotScenarioTest {
     Files.write(
         scenario.getRepositoryDirectory().resolve("kavra-snapshots", snapshotId, fileName),
         new byte[0]);
+  }
+
+  @Test
+  void checkOfAnUnmountedRepositoryCreatesNothing() throws IOException {
+    Files.move(
+        scenario.getRepositoryDirectory(), cluster.getSharedDirectory().resolve("unmounted"));
+    RepositoryAdmin admin = scenario.client.getClusterNode().getRepositoryAdmin();
+
+    assertThatThrownBy(() -> simulator.waitFor(admin.verifyRepository(SnapshotScenario.REPOSITORY)))
+        .hasMessageContaining("NoSuchFileException");
+    assertThatThrownBy(() -> simulator.waitFor(admin.putRepository(SnapshotScenario.REPOSITORY)))
+        .hasMessageContaining("NoSuchFileException");
+    assertThat(Files.exists(scenario.getRepositoryDirectory())).isFalse();
+  }
+
+  @Test
+  void snapshotFailsIfNoOtherNodeSeesTheControllersFiles() throws IOException {
+    SimulatedNetwork.Hold probes = scenario.holdMessages("snapshot.check_probe");
+    SnapshotJob job = scenario.startSnapshot("first", SimulatedCluster.INDEX_NAME);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    Files.deleteIfExists(scenario.getRepositoryDirectory().resolve("kavra-probe-" + job.id()));
+    probes.release();
+
+    assertThat(scenario.awaitFailure(job)).contains("no other node sees the files");
+  }
+
+  @Test
+  void nextSnapshotFreesTheFilesOfAFailedOneThatLeftTheMap() throws IOException {
+    Repository.openDirectory(scenario.getRepositoryDirectory(), new StallDetector())
+        .beginSnapshot("failed", "first", cluster.getNewestMap().getClusterId());
+    Path blob =
+        Files.writeString(scenario.getRepositoryDirectory().resolve("kavra-blobs/failed/key"), "x");
+
+    scenario.createSnapshot("first");
+
+    assertThat(scenario.listBlobs()).isNotEmpty().doesNotContain(blob);
   }
 }

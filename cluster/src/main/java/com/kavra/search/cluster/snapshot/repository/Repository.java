@@ -58,9 +58,14 @@ public final class Repository {
     return new Repository(store, new S3Catalog(store), stallDetector);
   }
 
-  /** Creates the repository if needed, and a blob by which nodes can check that they share it. */
-  public void writeProbe(String token) throws IOException {
+  /** Creates the repository unless it exists. */
+  public void createRepository() throws IOException {
     catalog.createRepository();
+  }
+
+  /** Writes a blob by which nodes can check that they share the repository, which must exist. */
+  public void writeProbe(String token) throws IOException {
+    checkProbe(null);
     store.writeMarker(PROBE_PREFIX + token);
   }
 

@@ -181,8 +181,8 @@ public record IndexSelector(
   }
 
   /**
-   * Without a pattern before it, {@code -name} is an unknown name. It is not ignored if {@code name}
-   * is listed too, because the request would then change an index that it was meant to spare.
+   * Without a pattern before it, {@code -name} is an unknown name. It is not ignored if {@code
+   * name} is listed too, because the request would then change an index that it was meant to spare.
    */
   private Stream<String> selectKnownTerms(ClusterMap map) {
     List<Term> terms = IndexNameResolver.parseTerms(expression);
