@@ -11,6 +11,7 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | The survivor lacks files of a move or restore | Another copy or the move's source supplies them. Otherwise those documents are lost, and with them the later creates, updates and conditional writes whose outcome depended on them. Other later writes are kept. |
 | Only an unreadable copy may have those files | The shard stays closed. Run the command again once it is readable, or stop its node first to give them up. |
 | A later generation of a lost shard's slots is unreadable | That shard stays closed too, so that no id is stored twice. Continue as above. |
+| A shard stays closed, and the metadata group was ever recovered | Its index refuses changes of its mapping, settings and aliases until the shard is reopened or its nodes are expelled. |
 | No intact copy of a shard is left | Without partitions, it is removed. Otherwise it stays closed: restore the index from a snapshot, or run the command again once its files are readable. |
 | The survivor of an interrupted recovery becomes unreadable | The plan names the omitted copies. To use them, stop its node and run the command twice. |
 | A document reappears, and exists in a later generation | Only the later one is kept. |

@@ -52,7 +52,12 @@ public record IndexRepair(
           new MapChange.PutSchemaChange(
               new SchemaChange(
                   map.getNextOperationId(),
-                  List.of(isSchemaNewer ? index.withSchema(schema) : index),
+                  List.of(
+                      isSchemaNewer
+                          ? index
+                              .withSchema(schema)
+                              .withSettings(index.settings().withValuesOf(schema))
+                          : index),
                   List.of())));
     }
     return allChanges;

@@ -336,16 +336,16 @@ final class SchemaChangePlanner {
             List.copyOf(deletedIndices)));
   }
 
-  /**
-   * Returns the name of an open index whose epoch the request advances. The opening of a restore
-   * has none, because a recovery itself decides it.
-   */
-  Optional<String> findChangedIndexName() {
+  /** Returns the published definitions of the open indices whose epochs the request advances. */
+  List<IndexMetadata> listChangedIndices() {
     return updatedIndices.keySet().stream()
         .map(map::findIndex)
-        .filter(index -> !opensRestore && index != null && index.open())
-        .map(IndexMetadata::name)
-        .findFirst();
+        .filter(index -> index != null && index.open())
+        .toList();
+  }
+
+  boolean opensRestore() {
+    return opensRestore;
   }
 
   /**

@@ -257,12 +257,24 @@ final class SchemaCoordinator {
    * The shards may have the next epoch from a change that a recovered map has lost, and a lost
    * shard gets its schema only once, from the recovery.
    */
-  private void checkNoRecovery(ClusterMap map, String indexName) {
+  private void checkNoRecovery(ClusterMap map, IndexMetadata index) {
+    String indexName = index.name();
     if (context.hasUnrecordedRecovery(map)) {
       throw ErrorType.UNAVAILABLE.createException(
           "a change of index [%s] must wait for the recovery of the metadata group", indexName);
     }
     map.checkNoUnfinishedRecovery("a change of index [%s]".formatted(indexName));
+    if (ClusterMap.getLineage(map.getVersion()) == 0) {
+      return;
+    }
+    for (ShardInfo shard : map.getShards(index.id())) {
+      if (map.isShardAbandoned(shard.id())
+          && !map.getExpelledNodes().containsAll(shard.membership().getHosts())) {
+        throw ErrorType.UNAVAILABLE.createException(
+            "index [%s] cannot change while shard %s is closed, because that may have a change which the recovered cluster map lacks; make its files readable or stop its nodes and run [kavra recover] again, or delete the index",
+            indexName, shard.id());
+      }
+    }
   }
 
   /**
@@ -316,7 +328,10 @@ final class SchemaCoordinator {
       if (rejection != null) {
         throw rejection;
       }
-      planner.findChangedIndexName().ifPresent(name -> checkNoRecovery(map, name));
+      // A recovery itself decides whether the restores of its map open.
+      if (!planner.opensRestore() || !map.hasUnfinishedRecovery()) {
+        planner.listChangedIndices().forEach(index -> checkNoRecovery(map, index));
+      }
       awaitedChange = planner.buildChange().orElse(null);
       List<MapChange> changes = new ArrayList<>(planner.getPreparations());
       if (awaitedChange != null) {

@@ -128,6 +128,33 @@ public record AnalysisSettings(
     return merged.equals(this) ? this : merged;
   }
 
+  /** Returns the index settings that define these components. */
+  SortedMap<String, List<String>> toSettingValues() {
+    SortedMap<String, List<String>> values = new TreeMap<>();
+    Map.of(
+            KEY_PREFIX + "analyzer.",
+            analyzers,
+            KEY_PREFIX + "filter.",
+            filters,
+            KEY_PREFIX + "tokenizer.",
+            tokenizers,
+            KEY_PREFIX + "char_filter.",
+            charFilters,
+            KEY_PREFIX + "normalizer.",
+            normalizers,
+            SIMILARITY_PREFIX,
+            similarities)
+        .forEach(
+            (prefix, definitions) ->
+                definitions.forEach(
+                    (name, definition) ->
+                        definition
+                            .parameters()
+                            .forEach(
+                                (key, value) -> values.put(prefix + name + "." + key, value))));
+    return values;
+  }
+
   /** Removes the parameter if {@code values} is null, and a definition with its last parameter. */
   private void setParameter(String key, @Nullable List<String> values) {
     String[] names =

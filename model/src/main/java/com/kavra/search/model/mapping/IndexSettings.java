@@ -121,6 +121,19 @@ public record IndexSettings(
     return result;
   }
 
+  /** Returns these settings, with the values of {@code schema} for those that it also holds. */
+  public IndexSettings withValuesOf(IndexSchema schema) {
+    SortedMap<String, List<String>> changed = new TreeMap<>(values);
+    changed.keySet().removeIf(AnalysisSettings::hasKey);
+    changed.putAll(schema.analysis().toSettingValues());
+    if (getIntValue(IndexSetting.MAX_RESULT_WINDOW) != schema.maxResultWindow()) {
+      changed.put(
+          IndexSetting.MAX_RESULT_WINDOW.getKey(),
+          List.of(Integer.toString(schema.maxResultWindow())));
+    }
+    return new IndexSettings(changed);
+  }
+
   /** Returns the value of {@code setting}, or its default. Parses it, so not for hot paths. */
   public long getValue(IndexSetting setting) {
     List<String> value = values.getOrDefault(setting.getKey(), List.of());

@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -116,16 +117,23 @@ final class RecoveryFixture {
     startNodes(cluster.getNodes());
   }
 
-  /** The shards have the field {@code stock}, which no stored map has. */
-  void loseMappingChangeFromMap() {
+  /** The shards have applied {@code change}, which no stored map has. */
+  void loseChangeFromMap(Function<NodeClient, CompletableFuture<Void>> change) {
     startWithTwoShards(/* nodeCount= */ 3, /* slotCount= */ 2);
-    crashAndLoseMapChanges(
-        () ->
-            simulator.waitFor(
-                client
-                    .getAdmin()
-                    .putMapping(INDEX, parseJson("{'properties':{'stock':{'type':'long'}}}"))));
+    crashAndLoseMapChanges(() -> simulator.waitFor(change.apply(client)));
     startNodes(cluster.getNodes());
+  }
+
+  /** Only the source has applied {@code change}, and a recovery has abandoned it. */
+  void abandonOnlyShardWithChange(Function<NodeClient, CompletableFuture<Void>> change) {
+    startWithTwoShards(/* nodeCount= */ 6, /* slotCount= */ 2);
+    SimulatedNode survivor = selectTargetSurvivor();
+    crashAndLoseMapChanges(
+        () -> {
+          survivor.crash();
+          simulator.waitFor(change.apply(client));
+        });
+    abandonSource(survivor);
   }
 
   /** The source's survivor has missed a move, and the target has then applied {@code writes}. */

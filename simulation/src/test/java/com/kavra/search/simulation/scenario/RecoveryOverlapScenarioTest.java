@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.check.SchemaEpochChecker;
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Tasks, snapshots and mapping changes that overlap a recovery from a lost majority. */
 final class RecoveryOverlapScenarioTest {
@@ -87,7 +89,7 @@ final class RecoveryOverlapScenarioTest {
 
   @Test
   void mappingChangeDoesNotReuseAnEpochThatTheMapHasLost() {
-    recovery.loseMappingChangeFromMap();
+    recovery.loseChangeFromMap(client -> addField(client, "stock"));
     NodeClient client = recovery.getClient();
     Simulator simulator = client.cluster().getSimulator();
     SchemaEpochChecker.attach(client.cluster());
@@ -123,6 +125,36 @@ final class RecoveryOverlapScenarioTest {
 
     assertThat(client.countDocuments(INDEX)).isEqualTo(20);
     client.fillIndex(INDEX, 20);
+  }
+
+  @Test
+  void mappingChangeDoesNotReuseTheEpochOfAClosedShard() {
+    recovery.abandonOnlyShardWithChange(client -> addField(client, "stock"));
+    NodeClient client = recovery.getClient();
+    SchemaEpochChecker.attach(client.cluster());
+
+    assertThat(client.awaitStatus(addField(client, "weight"))).isEqualTo(503);
+    client.runRecovery();
+    client.cluster().getSimulator().waitFor(addField(client, "weight"));
+
+    assertThat(client.getIndex(INDEX).schema().mapping().getVisibleFields())
+        .map(field -> field.name())
+        .contains("stock", "weight");
+  }
+
+  @Test
+  void settingsFollowTheSchemaThatTheMapAdopts() {
+    JsonNode settings =
+        parseJson(
+            "{'max_result_window':500,'similarity.short':{'type':'BM25','b':0.5},'analysis.filter.words':{'type':'synonym','synonyms':['couch, settee']}}");
+    recovery.loseChangeFromMap(client -> client.getAdmin().updateSettings(INDEX, settings));
+    NodeClient client = recovery.getClient();
+
+    client.runRecovery();
+    client.cluster().waitUntilSettled();
+
+    assertThat(client.getIndex(INDEX).settings().values())
+        .containsAllEntriesOf(IndexSettings.parse(settings).values());
   }
 
   private static CompletableFuture<Void> addField(NodeClient client, String name) {
