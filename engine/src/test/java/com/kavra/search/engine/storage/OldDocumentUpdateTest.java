@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -94,6 +97,29 @@ final class OldDocumentUpdateTest {
             new DocumentState("b", 1, 4, source.getBytes(UTF_8), 0),
             FeatureVersion.LATEST);
     assertThat(harness.getSource("b")).isEqualTo(source);
+  }
+
+  @Test
+  void inferredFloatRefusesOnlyANewIntegerThatItRounds() {
+    Mapping mapping =
+        new InferenceContext(100, FeatureVersion.V3)
+            .extendMapping(Mapping.EMPTY, "{\"amount\":0.5,\"name\":\"a\"}".getBytes(UTF_8));
+    harness.setSchema(
+        new IndexSchema(
+            harness.getSchema().epoch() + 1,
+            harness.getSchema().mapping().mergeDynamic(mapping, 100),
+            AnalysisSettings.EMPTY));
+    WriteOperation rounded = EngineHarness.createIndex("old", "{\"amount\":16777217}");
+
+    assertThat(harness.apply(rounded, FeatureVersion.V4))
+        .isInstanceOf(OperationOutcome.Success.class);
+    assertThat(harness.apply(rounded, FeatureVersion.V5))
+        .isInstanceOf(OperationOutcome.Failure.class);
+    assertThat(harness.index("new", "{\"amount\":16777218}"))
+        .isInstanceOf(OperationOutcome.Success.class);
+    assertThat(harness.update("old", "{\"name\":\"b\"}"))
+        .isInstanceOf(OperationOutcome.Success.class);
+    assertThat(harness.getSource("old")).isEqualTo("{\"amount\":16777217,\"name\":\"b\"}");
   }
 
   @Test

@@ -259,6 +259,10 @@ public final class DocumentParser {
       parsePoints(path, fields, hasPlainPath);
     } else if (token == JsonToken.START_ARRAY) {
       values.recordOtherMember();
+      if (fields.isEmpty() && dynamicUpdate.tryAddArrayField(path)) {
+        parser.skipChildren();
+        return;
+      }
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         parseOrSkipValue(path, parser.currentToken(), /* hasPlainPath= */ false);
       }

@@ -110,6 +110,20 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
         Boolean::logicalOr);
   }
 
+  /** As in OpenSearch, a template for objects also maps a point that is an array. */
+  @Override
+  public boolean tryAddArrayField(String path) {
+    if (!version.isAtLeast(FeatureVersion.V5) || mapping.findObject(path) != null) {
+      return false;
+    }
+    DynamicTemplate template = mapping.getOptions().findTemplate(path, null);
+    if (template == null || !template.mapsPoint()) {
+      return false;
+    }
+    var _ = enterObject(path);
+    return true;
+  }
+
   @Override
   public void changeField(ValueCollector.FieldChange change) {
     if (inference != null && LongWidening.isWidened(change.field())) {

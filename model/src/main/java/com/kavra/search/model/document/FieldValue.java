@@ -1,5 +1,6 @@
 package com.kavra.search.model.document;
 
+import com.google.common.primitives.Longs;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 
@@ -23,10 +24,23 @@ public record FieldValue(
     int length,
     boolean hasPlainPath,
     int element) {
-  /** Returns whether an integer field has dropped a fraction of this value. */
+
+  /** A float holds every integer up to 2^24, which has this many digits. */
+  private static final int MIN_ROUNDED_DIGIT_COUNT = 8;
+
+  /** Returns whether an integer field has dropped a fraction, or a float has rounded an integer. */
   public boolean isTruncated() {
+    if (field.type() == FieldType.FLOAT) {
+      return isRoundedAsFloat(text);
+    }
     return field.type().isIntegral()
         && (text.indexOf('.') >= 0 || text.indexOf('-', 1) >= 0)
         && FieldType.LONG.dropsFraction(text);
+  }
+
+  /** Returns whether {@code text} is an integer that no float equals. */
+  static boolean isRoundedAsFloat(String text) {
+    Long integer = text.length() < MIN_ROUNDED_DIGIT_COUNT ? null : Longs.tryParse(text.trim());
+    return integer != null && (integer == Long.MAX_VALUE || integer != (long) integer.floatValue());
   }
 }

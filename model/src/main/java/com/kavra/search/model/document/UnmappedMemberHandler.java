@@ -17,6 +17,11 @@ interface UnmappedMemberHandler {
   /** Adds a field for a value, unless an earlier value has added it. */
   void addField(String path, JsonToken token, String text);
 
+  /** Adds a field whose value is a whole array, if a template maps one, else returns false. */
+  default boolean tryAddArrayField(String path) {
+    return false;
+  }
+
   /** Changes the definition of a mapped field. */
   default void changeField(ValueCollector.FieldChange change) {
     throw new IllegalStateException("these rules cannot change field " + change.field().name());

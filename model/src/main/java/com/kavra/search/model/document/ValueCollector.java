@@ -232,6 +232,12 @@ final class ValueCollector {
    * encodes it.
    */
   private FieldMapping resolveDefinition(FieldMapping field, String text) {
+    checkArgument(
+        field.type() != FieldType.FLOAT
+            || isLenient
+            || !version.isAtLeast(FeatureVersion.V5)
+            || !FieldValue.isRoundedAsFloat(text),
+        "the inferred type would round this integer; reindex into an index that maps the field as [double]");
     FieldMapping required =
         version.isAtLeast(FeatureVersion.V4)
             ? LongWidening.findRequiredDefinition(field, text)

@@ -89,6 +89,35 @@ public final class DynamicTemplate {
     return builder.build();
   }
 
+  public boolean mapsPoint() {
+    return mapping.path("type").asString("").equals(FieldType.GEO_POINT.toString());
+  }
+
+  /**
+   * Returns {@code mapping} with the mark that release 0.3.0 omitted on a {@code {dynamic_type}}
+   * sub-field of an inferred long. Without it, the sub-field truncates a fraction that widens its
+   * parent.
+   */
+  public static Mapping markInferredSubFields(Mapping mapping) {
+    MappingBuilder builder = new MappingBuilder(mapping);
+    for (FieldMapping field : mapping.getVisibleFields()) {
+      FieldMapping parent =
+          field.parentName() == null ? null : mapping.findField(field.parentName());
+      if (parent == null
+          || !parent.options().isInferred()
+          || field.type() != FieldType.LONG
+          || field.options().isInferred()) {
+        continue;
+      }
+      DynamicTemplate template = mapping.getOptions().findTemplate(parent.name(), FieldType.LONG);
+      if (template != null
+          && template.hasDynamicType(field, FieldType.LONG.toString(), FeatureVersion.V5)) {
+        builder.replaceField(markInferred(field));
+      }
+    }
+    return builder.build();
+  }
+
   private static String replaceVariables(String text, String inferredType, String fieldName) {
     return text.replace(TYPE_VARIABLE, inferredType).replace(NAME_VARIABLE, fieldName);
   }

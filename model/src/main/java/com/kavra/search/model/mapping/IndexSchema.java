@@ -105,6 +105,14 @@ public record IndexSchema(
 
   /** Keeps the epoch, so no shard may have received this schema yet. */
   public IndexSchema withFeatureVersion(FeatureVersion newVersion) {
-    return new IndexSchema(epoch, mapping, analysis, maxResultWindow, previousSize, newVersion);
+    boolean reachesVersion5 =
+        newVersion.isAtLeast(FeatureVersion.V5) && !featureVersion.isAtLeast(FeatureVersion.V5);
+    return new IndexSchema(
+        epoch,
+        reachesVersion5 ? DynamicTemplate.markInferredSubFields(mapping) : mapping,
+        analysis,
+        maxResultWindow,
+        previousSize,
+        newVersion);
   }
 }

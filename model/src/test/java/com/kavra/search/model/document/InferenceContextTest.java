@@ -149,6 +149,61 @@ final class InferenceContextTest {
         .containsExactly(1.5, 1.5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"{dynamic_type}, 1.5", "long, 1"})
+  void subFieldThatVersion3InferredKeepsAFractionAfterTheUpgrade(String type, double expected) {
+    Mapping templates =
+        parseTemplate("'mapping':{'fields':{'copy':{'type':'%s'}}}".formatted(type));
+    Mapping inferred =
+        new InferenceContext(100, FeatureVersion.V3)
+            .extendMapping(templates, "{\"n\": 1}".getBytes(UTF_8));
+    Mapping upgraded =
+        new IndexSchema(1, inferred, AnalysisSettings.EMPTY, 0, FeatureVersion.V4)
+            .withFeatureVersion(FeatureVersion.V5)
+            .mapping();
+    byte[] source = "{\"n\": 1.5}".getBytes(UTF_8);
+
+    assertThat(
+            DocumentParser.parse(new InferenceContext(100).extendMapping(upgraded, source), source)
+                .values())
+        .map(value -> value.field().decodeValue(value.number()))
+        .containsExactly(1.5, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V4, DOUBLE", "V5, GEO_POINT"})
+  void templateForObjectsMapsAPointThatIsAnArray(FeatureVersion version, FieldType expected) {
+    Mapping templates =
+        parseTemplate("'match':'at','match_mapping_type':'object','mapping':{'type':'geo_point'}");
+    byte[] source = "{\"shops\": [{\"at\": [13.4, 52.5]}, {\"at\": [[1.5, 2]]}]}".getBytes(UTF_8);
+
+    assertThat(
+            new InferenceContext(100, version)
+                .extendMapping(templates, source)
+                .findField("shops.at")
+                .type())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void explicitFloatReportsARoundedInteger() {
+    Mapping mapping =
+        MappingParser.parse(Json.MAPPER.readTree("{\"properties\":{\"n\":{\"type\":\"float\"}}}"));
+
+    assertThat(
+            DocumentParser.parse(
+                    mapping, "{\"n\": [16777216, 16777217, 0.123456789]}".getBytes(UTF_8))
+                .values())
+        .map(FieldValue::isTruncated)
+        .containsExactly(false, true, false);
+  }
+
+  private static Mapping parseTemplate(String members) {
+    return MappingParser.parse(
+        Json.MAPPER.readTree(
+            "{'dynamic_templates':[{'t':{%s}}]}".formatted(members).replace('\'', '"')));
+  }
+
   private static Mapping inferWidenedMapping() {
     return new InferenceContext(100)
         .extendMapping(inferMapping("{\"n\": 1}"), "{\"n\": 1.5}".getBytes(UTF_8));

@@ -357,7 +357,7 @@ final class OperationApplier {
       return indexSource(json, version);
     } catch (KavraException e) {
       if (e.getType().getHttpStatus() != 400
-          || !mayHaveOldDocuments()
+          || !(mayHaveOldDocuments() || mayHaveRoundedIntegers())
           || !(isColumnUpdate
               || Arrays.stream(FeatureVersion.values())
                   .filter(meter.getBudget().entryVersion()::isAtLeast)
@@ -404,6 +404,13 @@ final class OperationApplier {
   private boolean mayHaveOldDocuments() {
     return meter.getBudget().entryVersion().isAtLeast(FeatureVersion.V3)
         && store.getPreparer().isIndexOfEarlierRelease();
+  }
+
+  /** Before version 5, an inferred float accepted integers that it rounds. */
+  private boolean mayHaveRoundedIntegers() {
+    return meter.getBudget().entryVersion().isAtLeast(FeatureVersion.V5)
+        && store.getMapping().getFields().stream()
+            .anyMatch(field -> field.type() == FieldType.FLOAT && field.options().isInferred());
   }
 
   private boolean isValidSource(byte[] json, FeatureVersion rules) {
