@@ -16,12 +16,13 @@ An update after a refused creation got 404, which no client retries.
 ## Fix
 
 - `RefusedWrites` records every 429 and 503 of a request by id. `WriteGroup.continueUnfinished`, which every step passes, gives the
-  later items of that id the same error. Only the names of two different indices are independent.
+  later items of that id the same error. It compares the names and the indices that they denote.
+  A first version took any alias or unknown name for any index, so a refusal in one index refused the same id in another.
 - From feature version 5, a shard defers the writes of a batch that follow a 429 of their id. Below it, a batch carries one write of each id.
   Ending the chunk at a repeated id would take far more rounds: about one for each 40 items of 1,000 random ids.
 - A 404 or 409 after a refusal becomes that refusal.
 - An item that is refused after a later one has applied gets a status that no client retries: the 404 or 409 of its probe, or 409 if its
-  name came to denote the later item's index while both were in flight.
+  name came to denote the later item's index during the request.
 
 ## Cost
 
@@ -31,4 +32,4 @@ timeout does not reach. Updates in place that follow a refused item of their id 
 ## Test
 
 `BulkRetryScenarioTest` resends the refused items of random requests, for five sources of refusals, two versions and two chunk sizes;
-16 of its 20 cases failed before. Three cases of `BulkOrderScenarioTest` required a 503 before a 200 of the same id, and now forbid it.
+16 of its 20 cases failed before. Two cases of `BulkOrderScenarioTest` required a 503 before a 200 of the same document, and now require 409.

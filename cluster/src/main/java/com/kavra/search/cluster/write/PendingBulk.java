@@ -3,6 +3,9 @@ package com.kavra.search.cluster.write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
@@ -56,6 +59,7 @@ final class PendingBulk {
 
   private final CompletableFuture<List<WriteOutcome>> result = new CompletableFuture<>();
   private @Nullable Map<IndexId, InferenceContext> laterChunkScans;
+  private @Nullable ListMultimap<String, PendingWrite> creatingWritesByName;
   private int firstUnfinishedPosition;
   private int unfinishedCount;
 
@@ -259,6 +263,18 @@ final class PendingBulk {
               return scan;
             }));
     return inference;
+  }
+
+  /** Returns the writes of later chunks that create the index {@code name} if they are valid. */
+  Iterable<PendingWrite> listLaterCreatingWrites(String name) {
+    if (creatingWritesByName == null) {
+      creatingWritesByName =
+          Multimaps.index(
+              Iterables.filter(writes, PendingWrite::createsMissingIndex),
+              write -> write.request.index());
+    }
+    return Iterables.filter(
+        creatingWritesByName.get(name), write -> !write.isInChunk && write.needsSchemaChange());
   }
 
   /** Ends the writes that have no outcome. Any of them may have been sent (I4). */

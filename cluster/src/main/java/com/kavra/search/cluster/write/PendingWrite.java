@@ -8,6 +8,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.WriteAction;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.Mapping;
@@ -206,6 +207,12 @@ final class PendingWrite {
 
   void setRefusal(KavraException error) {
     refusal = error.toCompactForm();
+  }
+
+  /** Returns false for a delete whose tombstone has no external version. */
+  boolean createsMissingIndex() {
+    return !(request.action() instanceof WriteAction.Delete)
+        || request.condition() instanceof WriteCondition.ExternalVersion;
   }
 
   /** Returns whether the write waits for a new index or new fields. */

@@ -1,47 +1,43 @@
 package com.kavra.search.cluster.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.WriteOutcome;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of one request that got 429 or 503. A client sends those again, so no later write to
- * the same id may apply: the retry would overwrite it. As in {@link ChunkSelector}, only the names
- * of two different indices are known to denote different documents. Confined like the {@link
- * PendingBulk} of the request.
+ * the same document may apply: the retry would overwrite it. Confined like the {@link PendingBulk}
+ * of the request.
  */
 final class RefusedWrites {
-  private record Refusal(int requestIndex, KavraException error) {
-    static Refusal selectEarlier(@Nullable Refusal first, Refusal second) {
-      return first != null && first.requestIndex < second.requestIndex ? first : second;
-    }
-  }
+  private record Refusal(int requestIndex, KavraException error) {}
 
-  private record DocumentKey(String indexName, @Nullable String id) {}
-
-  /** The earliest refusals of one id. */
-  private static final class IdRefusals {
-    final Map<String, Refusal> byIndexName = HashMap.newHashMap(1);
-    @Nullable Refusal underAnyName;
-
-    /** Under an alias, or under a name that denotes no index. */
-    @Nullable Refusal underOtherName;
-  }
+  /**
+   * @param name of an index or an alias
+   */
+  private record DocumentKey(String name, @Nullable String id) {}
 
   private final List<PendingWrite> writes;
   private final ClusterMapSource mapSource;
 
-  /** Has the ids that several writes share. Null until the first refusal. */
-  private @Nullable Map<String, IdRefusals> refusalsById;
+  /** The earliest refusal, under both the name in its write and the index that this denoted. */
+  private final Map<DocumentKey, Refusal> refusals = new HashMap<>();
+
+  /** The ids that several writes share. Null until the first refusal. */
+  private @Nullable Set<String> repeatedIds;
 
   private RefusedWrites(List<PendingWrite> writes, ClusterMapSource mapSource) {
     this.writes = writes;
@@ -59,39 +55,31 @@ final class RefusedWrites {
   }
 
   void recordRefusal(PendingWrite write, KavraException error) {
-    if (refusalsById == null) {
-      refusalsById = findRepeatedIds();
+    if (repeatedIds == null) {
+      repeatedIds = findRepeatedIds();
     }
-    IdRefusals refusals = refusalsById.get(write.request.id());
-    if (refusals == null) {
-      return;
-    }
-    Refusal refusal = new Refusal(write.requestIndex, error);
-    refusals.underAnyName = Refusal.selectEarlier(refusals.underAnyName, refusal);
-    String name = write.request.index();
-    if (name.equals(findIndexName(name))) {
-      refusals.byIndexName.merge(name, refusal, Refusal::selectEarlier);
-    } else {
-      refusals.underOtherName = Refusal.selectEarlier(refusals.underOtherName, refusal);
+    if (repeatedIds.contains(write.request.id())) {
+      for (DocumentKey key : listKeys(write)) {
+        refusals.merge(
+            key,
+            new Refusal(write.requestIndex, error),
+            BinaryOperator.minBy(Comparator.comparingInt(Refusal::requestIndex)));
+      }
     }
   }
 
-  /** Returns the error of an earlier write whose retry could overwrite {@code write}, if any. */
+  /** Returns the error of an earlier write whose retry would overwrite {@code write}, if any. */
   @Nullable KavraException findEarlierRefusal(PendingWrite write) {
-    IdRefusals refusals = refusalsById == null ? null : refusalsById.get(write.request.id());
-    if (refusals == null || refusals.underAnyName == null) {
+    if (refusals.isEmpty()) {
       return null;
     }
-    String name = write.request.index();
-    Refusal refusal = refusals.underAnyName;
-    if (name.equals(findIndexName(name))) {
-      Refusal underSameName = refusals.byIndexName.get(name);
-      refusal =
-          underSameName == null
-              ? refusals.underOtherName
-              : Refusal.selectEarlier(refusals.underOtherName, underSameName);
+    for (DocumentKey key : listKeys(write)) {
+      Refusal refusal = refusals.get(key);
+      if (refusal != null && refusal.requestIndex < write.requestIndex) {
+        return refusal.error;
+      }
     }
-    return refusal != null && refusal.requestIndex < write.requestIndex ? refusal.error : null;
+    return null;
   }
 
   /**
@@ -99,16 +87,16 @@ final class RefusedWrites {
    *
    * <p>A 404 or 409 after a refusal may be its consequence, and becomes that refusal. A refusal
    * before a success in the same index becomes a 409, which no client sends again. That needs a
-   * name that came to denote the other's index while both writes were in flight.
+   * name that came to denote the other's index during the request.
    */
   List<WriteOutcome> reviseOutcomes(List<WriteOutcome> outcomes) {
-    if (refusalsById == null || refusalsById.isEmpty()) {
+    if (refusals.isEmpty()) {
       return outcomes;
     }
     List<WriteOutcome> revisedOutcomes = new ArrayList<>(outcomes);
     Set<DocumentKey> laterSuccesses = new HashSet<>();
     for (PendingWrite write : writes.reversed()) {
-      if (!refusalsById.containsKey(write.request.id())) {
+      if (!requireNonNull(repeatedIds).contains(write.request.id())) {
         continue;
       }
       switch (outcomes.get(write.requestIndex)) {
@@ -128,34 +116,35 @@ final class RefusedWrites {
     int status = error.getType().getHttpStatus();
     KavraException refusal = status == 404 || status == 409 ? findEarlierRefusal(write) : null;
     KavraException revisedError = refusal == null ? error : refusal;
-    String indexName = findIndexName(write.request.index());
-    if (indexName == null
-        || !revisedError.getType().isRetryable()
-        || !laterSuccesses.contains(new DocumentKey(indexName, write.request.id()))) {
+    DocumentKey retriedKey = listKeys(write).getLast();
+    if (!revisedError.getType().isRetryable() || !laterSuccesses.contains(retriedKey)) {
       return revisedError;
     }
     return ErrorType.VERSION_CONFLICT
         .createException(
             "[%s]: not applied, and a later item of this request has written this id in index [%s]: %s",
-            write.request.id(), indexName, revisedError.getMessage())
+            write.request.id(), retriedKey.name, revisedError.getMessage())
         .toCompactForm();
   }
 
-  private Map<String, IdRefusals> findRepeatedIds() {
+  private Set<String> findRepeatedIds() {
     Set<String> ids = new HashSet<>();
-    Map<String, IdRefusals> repeatedIds = new HashMap<>();
+    Set<String> duplicateIds = new HashSet<>();
     for (PendingWrite write : writes) {
       String id = write.request.id();
       if (id != null && !ids.add(id)) {
-        repeatedIds.computeIfAbsent(id, _ -> new IdRefusals());
+        duplicateIds.add(id);
       }
     }
-    return repeatedIds;
+    return duplicateIds;
   }
 
-  /** Returns the name of the one index that takes the writes to {@code name}, if there is one. */
-  private @Nullable String findIndexName(String name) {
-    List<IndexMetadata> indices = mapSource.getMap().getNameResolver().findWriteIndices(name);
-    return indices.size() == 1 ? indices.getFirst().name() : null;
+  /** Returns the key for the name in {@code write}, and then that for its index, if it has one. */
+  private List<DocumentKey> listKeys(PendingWrite write) {
+    DocumentKey key = new DocumentKey(write.request.index(), write.request.id());
+    List<IndexMetadata> indices = mapSource.getMap().getNameResolver().findWriteIndices(key.name);
+    return indices.size() == 1
+        ? List.of(key, new DocumentKey(indices.getFirst().name(), key.id))
+        : List.of(key);
   }
 }

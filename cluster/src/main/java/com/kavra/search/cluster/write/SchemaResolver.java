@@ -2,6 +2,7 @@ package com.kavra.search.cluster.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
 import com.kavra.search.cluster.ClusterAdmin;
@@ -14,8 +15,6 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.InferenceContext;
-import com.kavra.search.model.document.WriteAction;
-import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
@@ -219,24 +218,41 @@ final class SchemaResolver {
 
     /**
      * An invalid document creates no index, nor does a delete whose tombstone has no external
-     * version.
+     * version. The writes of later chunks count too.
      */
     private CompletableFuture<Void> createIndex(ClusterMap map) {
       IndexDefinition definition =
           map.getTemplates().applyTemplates(indexName, IndexDefinition.EMPTY);
       Mapping mapping = MappingParser.parse(definition.mappings());
-      for (PendingWrite write : waiting) {
+      for (PendingWrite write :
+          Iterables.concat(waiting, bulk.listLaterCreatingWrites(indexName))) {
+        validator.validateAll(List.of(write), map);
+        if (!write.needsSchemaChange()) {
+          continue;
+        }
         MappingExtension.validateForNewIndex(write, definition, mapping, map.getFeatureVersion());
-        if (write.request.action() instanceof WriteAction.Delete
-            && !(write.request.condition() instanceof WriteCondition.ExternalVersion)) {
+        if (!write.createsMissingIndex()) {
           write.setRefusal(IndexNameResolver.createNotFoundException(indexName));
         } else if (write.refusal == null) {
           return awaitChange(
               admin.autoCreateIndex(indexName),
-              rejection -> PendingWrite.failUnfinished(waiting, rejection));
+              rejection ->
+                  PendingWrite.failUnfinished(waiting, hideOtherIndices(rejection, definition)));
         }
       }
       return completedFuture(null);
+    }
+
+    /** An alias of a template can conflict with an index that the caller may not know of. */
+    private KavraException hideOtherIndices(KavraException rejection, IndexDefinition definition) {
+      if (definition.aliases().isEmpty() || waiting.getFirst().indexScope.equals(IndexScope.ALL)) {
+        return rejection;
+      }
+      return rejection
+          .getType()
+          .createException(
+              "index [%s] cannot be created with the aliases of its templates; an API key that is not limited to indices gets the cause",
+              indexName);
     }
 
     /**

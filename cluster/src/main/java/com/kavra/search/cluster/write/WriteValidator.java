@@ -134,6 +134,8 @@ final class WriteValidator {
       throw IndexNameResolver.createNotFoundException(write.request.index());
     }
     String name = write.request.index();
+    // First, because the error for an alias without a write index names its indices.
+    write.indexScope.checkIndices(name, map.getNameResolver().findWriteIndices(name));
     IndexMetadata index = map.getNameResolver().findWriteIndex(name);
     if (write.requiredIndexName != null
         && !write.requiredIndexName.equals(index == null ? name : index.name())) {
@@ -147,7 +149,7 @@ final class WriteValidator {
       }
       return null;
     }
-    write.indexScope.checkIndex(name, index);
+
     if (!(write.request.condition() instanceof WriteCondition.InJob inJob)
         || inJob.tag().needsReceipt()) {
       // Only a live reindex writes without receipts.

@@ -143,9 +143,8 @@ final class BulkOrderScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"old, 503, 503", "next, 409, 200"})
-  void itemsOfALongAlternationAreRefusedIfTheirAliasMoves(
-      String otherName, int aliasStatus, int otherStatus) {
+  @CsvSource({"old, 503", "next, 409"})
+  void itemsOfALongAlternationAreRefusedIfTheirAliasMoves(String otherName, int aliasStatus) {
     NodeClient client = startClusterWithTwoIndices();
     Simulator simulator = client.cluster().getSimulator();
     ShardId oldShard = getOldShard(client);
@@ -171,7 +170,7 @@ final class BulkOrderScenarioTest {
 
     List<Integer> statuses = getStatuses(simulator.waitFor(bulk));
     assertThat(statuses.subList(0, 16)).containsOnly(200);
-    assertThat(statuses).endsWith(aliasStatus, otherStatus, aliasStatus, otherStatus);
+    assertThat(statuses).endsWith(aliasStatus, 200, aliasStatus, 200);
   }
 
   /** Tasks of the simulation are atomic, so the map source stands for the concurrent thread. */

@@ -101,13 +101,14 @@ final class BulkRetryScenarioTest {
   void refusalInOneIndexDoesNotRefuseTheSameIdInAnother() {
     NodeClient client = startCluster(FeatureVersion.LATEST, /* chunkBytes= */ 1);
     streamEngines(client).forEach(engine -> engine.setRefusalInterval(1));
-    client.createIndex("other", "{'partitions_per_generation': 1}", Listing.MAPPING);
+    client.createIndex("other", "{'partitions_per_generation': 1}", Listing.MAPPING, "next");
 
     assertThat(
             client.executeBulk(
-                createIndexRequest(INDEX, "a", "{'value':1}"),
-                createIndexRequest("other", "a", "{'value':2}")))
-        .containsExactly(429, 200);
+                createIndexRequest(ALIAS, "a", "{'value':1}"),
+                createIndexRequest("other", "a", "{'value':2}"),
+                createIndexRequest("next", "a", "{'value':3}")))
+        .containsExactly(429, 200, 200);
   }
 
   private record Item(WriteRequest request, int expectedStatus) {}

@@ -3,14 +3,19 @@ package com.kavra.search.simulation.scenario;
 import static com.kavra.search.simulation.scenario.NodeClient.createDeleteRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.createUpdateRequest;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.type;
 
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.IndexScope;
+import com.kavra.search.model.cluster.IndexTemplate;
+import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -18,6 +23,7 @@ import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -82,6 +88,51 @@ final class IndexScopeScenarioTest {
     assertThat(sendRequest(operation)).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void filteredAliasOfSeveralIndicesIsRefusedLikeThatOfOne(Operation operation) {
+    controller.createIndex("other", "{}", Listing.MAPPING);
+    addAlias(FILTER);
+    updateAlias("other", ALIAS, new AliasOptions(FILTER, null));
+
+    assertThat(sendRequest(operation)).isEqualTo(403);
+  }
+
+  @Test
+  void refusedCreationNamesNoIndexOutsideTheScope() {
+    updateAlias(INDEX, "current", new AliasOptions(null, /* isWriteIndex= */ true));
+    byte[] template =
+        """
+        {"index_patterns": ["shop"], "aliases": {"current": {"is_write_index": true}}}"""
+            .getBytes(UTF_8);
+    IndexTemplate.Key key = new IndexTemplate.Key(IndexTemplate.Kind.LEGACY, "shops");
+    cluster
+        .getSimulator()
+        .waitFor(
+            controller
+                .getAdmin()
+                .putTemplate(
+                    JsonCursor.parse(template, cursor -> IndexTemplate.read(cursor, key)), false));
+
+    assertThat(executeWrite(createIndexRequest("shop", "a", "{'value':1}")))
+        .singleElement(type(WriteOutcome.Failure.class))
+        .satisfies(
+            failure ->
+                assertThat(failure.error())
+                    .hasMessageContaining("[shop]")
+                    .hasMessageNotContaining(INDEX));
+  }
+
+  private void updateAlias(String index, String alias, AliasOptions options) {
+    cluster
+        .getSimulator()
+        .waitFor(
+            controller
+                .getAdmin()
+                .updateAliases(
+                    List.of(new AliasAction(AliasAction.Type.ADD, index, alias, options, null))));
+  }
+
   private void addFilterAndAssertRefusal(Operation operation) {
     addAliasWithoutDistribution(FILTER);
     var schema = controller.getIndex(INDEX).schema();
@@ -136,12 +187,16 @@ final class IndexScopeScenarioTest {
   }
 
   private int sendWrite(WriteRequest request) {
+    return NodeClient.getStatuses(executeWrite(request)).getFirst();
+  }
+
+  private List<WriteOutcome> executeWrite(WriteRequest request) {
     var outcomes =
         client
             .node()
             .getClusterNode()
             .getWriteCoordinator()
             .write(List.of(request), NodeClient.WRITE_TIMEOUT, SCOPE);
-    return NodeClient.getStatuses(cluster.getSimulator().waitFor(outcomes)).getFirst();
+    return cluster.getSimulator().waitFor(outcomes);
   }
 }

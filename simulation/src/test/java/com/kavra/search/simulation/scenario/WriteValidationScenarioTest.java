@@ -206,6 +206,24 @@ final class WriteValidationScenarioTest {
     assertThat(client.getIndex("plain")).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"{'value':1} | 200 | 200", "{'_id':1} | 404 | 400"})
+  void deletesDoNotDependOnTheChunkOfTheItemThatCreatesTheirIndex(
+      String source, int deleteStatus, int indexStatus) {
+    WriteRequest[] requests = new WriteRequest[5000];
+    Arrays.setAll(requests, i -> createDeleteRequest("created", "id-" + i % 10));
+    requests[requests.length - 1] = createIndexRequest("created", "a", source);
+
+    List<Integer> statuses = client.executeBulk(requests);
+
+    assertThat(statuses.stream().limit(requests.length - 1).distinct())
+        .containsExactly(deleteStatus);
+    assertThat(statuses.getLast()).isEqualTo(indexStatus);
+  }
+
   @Test
   void templateForIntegersAppliesBesideAFraction() {
     putMapping(
