@@ -62,4 +62,5 @@ group whose replicas have diverged needs an operator.
 
 ## Test
 
-`RollbackScenarioTest`. Its four tests of the last second fail without the two rules. `rolledBackDiskDoesNotVote` is expected to fail.
+`RollbackScenarioTest`. Its four tests of the last second fail without the two rules. The two proofs assume that one failed node must never stop a shard;
+[a later fix](bug-last-second-rollback-loses-writes.md) gives that up for a node that cannot prove its disk current.

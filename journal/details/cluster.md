@@ -140,7 +140,7 @@ the disk against what it remembers. It also asks its former peers, until each ha
 | Case | Outcome |
 |---|---|
 | The disk is restored from a copy taken in the last second before a crash | The epochs do not show it. If a running voter has or has heard of the missing entries, only a log with them is elected. If none is left, [recover](../../docs/operations/recovery.md). |
-| Every peer that remembers the newer epoch is down or was rolled back too | Detected when one returns, if it does. The node votes until then. |
+| Every peer that remembers the newer epoch is down or was rolled back too | The record of each log in shared memory is ahead or missing, so the node votes only as `VoterSurvey` allows. The rollback is detected when a peer returns. |
 | Only some files are rolled back, and the epoch files are not | The epoch files record how far each log reached. A replica whose log is shorter is replaced. |
 | Replicas differ because an undetected rollback let a node vote twice | A replica stops, logs `hold different entries`, and keeps its files. Stop the nodes whose data is to be dropped, and [recover](../../docs/operations/recovery.md). |
 | A replica's log is damaged, and its group has no majority without it | The files stay, and the node logs the error every 2 s. |

@@ -133,6 +133,12 @@ public interface ReplicatedGroup<R> {
   boolean isWaitingForNewerLog();
 
   /**
+   * Returns the silent voters for which this replica withholds its vote, because it cannot prove
+   * its disk current.
+   */
+  List<NodeId> listAwaitedVoters();
+
+  /**
    * Returns whether this replica is a founder or has caught up as a joiner or learner, also before
    * a restart. Needs the built-in log.
    */

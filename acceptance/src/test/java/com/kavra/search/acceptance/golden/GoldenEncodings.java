@@ -48,6 +48,7 @@ final class GoldenEncodings {
     LogStore store =
         LogStore.open(
             directory,
+            /* recordFile= */ null,
             List.of(NODE),
             LogCheckpoint.EMPTY,
             0,

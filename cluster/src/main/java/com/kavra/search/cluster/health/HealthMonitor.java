@@ -11,9 +11,11 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,18 +39,26 @@ public final class HealthMonitor {
 
   private final NodeEnvironment environment;
   private final ClusterMapSource mapSource;
+  private final Supplier<List<NodeId>> listAwaitedVoters;
   private volatile HealthView view = HealthView.STARTING;
   private long lastAnswerNanos;
 
-  private HealthMonitor(NodeEnvironment environment, ClusterMapSource mapSource) {
+  private HealthMonitor(
+      NodeEnvironment environment,
+      ClusterMapSource mapSource,
+      Supplier<List<NodeId>> listAwaitedVoters) {
+    this.listAwaitedVoters = listAwaitedVoters;
     this.environment = environment;
     this.mapSource = mapSource;
     lastAnswerNanos = environment.executor().getMonotonicNanos();
   }
 
   /** Returns a monitor that runs until the control executor is shut down. */
-  public static HealthMonitor start(NodeEnvironment environment, ClusterMapSource mapSource) {
-    HealthMonitor monitor = new HealthMonitor(environment, mapSource);
+  public static HealthMonitor start(
+      NodeEnvironment environment,
+      ClusterMapSource mapSource,
+      Supplier<List<NodeId>> listAwaitedVoters) {
+    HealthMonitor monitor = new HealthMonitor(environment, mapSource, listAwaitedVoters);
     environment.transport().register(PING, (_, _) -> completedFuture(true));
     environment.executor().execute(monitor::runCheck);
     return monitor;
@@ -75,7 +85,7 @@ public final class HealthMonitor {
     long nowNanos = environment.executor().getMonotonicNanos();
     if (summary != null) {
       lastAnswerNanos = nowNanos;
-      setView(HealthView.create(map, summary, map::isReachable));
+      setView(HealthView.create(map, summary, map::isReachable, listAwaitedVoters.get()));
     }
     return nowNanos - lastAnswerNanos > CONTROLLER_TIMEOUT.toNanos()
         ? probeNodes(map)
@@ -85,7 +95,10 @@ public final class HealthMonitor {
   private CompletableFuture<Void> probeNodes(ClusterMap map) {
     return environment
         .askNodes(map.getNodes(), PING, true, TIMEOUT)
-        .thenAccept(answers -> setView(HealthView.create(map, null, answers::containsKey)));
+        .thenAccept(
+            answers ->
+                setView(
+                    HealthView.create(map, null, answers::containsKey, listAwaitedVoters.get())));
   }
 
   private void setView(HealthView newView) {

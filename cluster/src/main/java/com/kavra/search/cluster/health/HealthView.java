@@ -30,9 +30,15 @@ public record HealthView(
   static final HealthView STARTING =
       new HealthView(Health.RED, false, 0, List.of(), List.of(), false);
 
-  /** {@code summary} is null if no controller answers. */
+  /**
+   * @param summary null if no controller answers
+   * @param awaitedVoters the silent voters for which this node withholds a vote
+   */
   static HealthView create(
-      ClusterMap map, @Nullable HealthSummary summary, Predicate<NodeId> isReachable) {
+      ClusterMap map,
+      @Nullable HealthSummary summary,
+      Predicate<NodeId> isReachable,
+      List<NodeId> awaitedVoters) {
     if (map.getVersion() == 0) {
       return new HealthView(
           Health.RED, false, 0, List.of(), List.of("This node has not joined a cluster"), false);
@@ -69,6 +75,11 @@ public record HealthView(
       problems.add(
           "No controller answers; it needs a majority of "
               + map.getSortedNodeNames(map.getMetadataGroup().voters()));
+    }
+    if (!awaitedVoters.isEmpty()) {
+      problems.add(
+          "This node cannot prove its disk current, as after a reboot, and withholds its vote until %s answer; if they are lost, run kavra recover"
+              .formatted(map.getSortedNodeNames(awaitedVoters)));
     }
     unreachableNodes.forEach(
         node -> problems.add("Node [%s] is unreachable".formatted(node.name())));

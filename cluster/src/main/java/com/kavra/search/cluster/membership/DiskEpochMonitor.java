@@ -163,9 +163,15 @@ final class DiskEpochMonitor {
   boolean isConfirmedBy(GroupMembership group) {
     NodeId localNodeId = environment.getLocalNodeId();
     return durableHistory != null
-        && group.getVotersAndJoiners().stream()
+        && listPeers(group).stream()
             .allMatch(host -> host.equals(localNodeId) || confirmations.containsKey(host))
         && (hasConfirmedMajority(group.voters()) || hasConfirmedMajority(group.nextVoters()));
+  }
+
+  /** A search replica may be the only running node that remembers a voter's disk. */
+  List<NodeId> listPeers(GroupMembership group) {
+    List<NodeId> voters = group.getVotersAndJoiners();
+    return voters.contains(environment.getLocalNodeId()) ? group.getHosts() : voters;
   }
 
   private boolean hasConfirmedMajority(List<NodeId> voters) {

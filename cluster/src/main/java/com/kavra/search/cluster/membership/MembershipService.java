@@ -110,6 +110,7 @@ public final class MembershipService {
         .transport()
         .register(MembershipMessages.STORE_MAP, (sender, _) -> storeMapOfPeer(sender));
     UpgradeMessages.registerStoreHandler(environment.transport(), localMap, this);
+    new LogPositionExchange(environment, localMap, host, reconciler).start();
     epochMonitor.start();
     reconciler.start();
     joiner.requestJoin();

@@ -4,10 +4,13 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.group.DurableIndexes;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,4 +46,13 @@ public interface ReplicaHost {
   ResourceReport measureResources();
 
   DurableIndexes getDurableIndexes();
+
+  /** Returns the end of the log of an open replica, or null if none is open. */
+  @Nullable LogPosition findLastLogPosition(GroupId groupId);
+
+  /** See {@code ReplicationService#setPositionSource}. */
+  void setPositionSource(BiFunction<NodeId, GroupId, CompletableFuture<LogPosition>> source);
+
+  /** Deletes what is stored outside the directory of a deleted replica. Blocks, on any thread. */
+  void forgetLog(GroupId groupId) throws IOException;
 }

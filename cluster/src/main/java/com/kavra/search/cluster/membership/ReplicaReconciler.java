@@ -9,6 +9,7 @@ import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.membership.StoredMembership.ClosedGroup;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.cluster.shard.state.ShardDirectory;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -17,6 +18,7 @@ import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LostEntriesException;
 import com.kavra.search.replication.UnreadableLogException;
 import com.kavra.search.replication.files.InsufficientSpaceException;
 import java.nio.file.Path;
@@ -118,6 +120,11 @@ final class ReplicaReconciler {
   void checkReplicas() {
     storeMapIfNeeded();
     reconcileReplicas();
+  }
+
+  /** Returns whether this node has or will create a replica of the group that can open. */
+  boolean mayOpenReplica(GroupId groupId) {
+    return replicas.containsKey(groupId) && !getIrreparableReplicas().contains(groupId);
   }
 
   List<GroupId> getUnusableReplicas() {
@@ -225,12 +232,23 @@ final class ReplicaReconciler {
       startTransition(
           groupId,
           replica,
-          () -> closeReplica(groupId, replica).thenCompose(_ -> failedFuture(failure)));
+          () -> closeReplica(groupId, replica).thenCompose(_ -> handleStop(groupId, failure)));
     } else if (!replica.open
         && epochMonitor.isConfirmedBy(membership)
         && !host.isOpeningDeferred(groupId, localMap.getMap())) {
       startTransition(groupId, replica, () -> openReplica(groupId, replica));
     }
+  }
+
+  /** Fails with {@code failure}, after marking a replica whose files must be kept. */
+  private CompletableFuture<Void> handleStop(GroupId groupId, Throwable failure) {
+    if (!(failure instanceof LostEntriesException)) {
+      return failedFuture(failure);
+    }
+    return FileTask.submitTask(
+            environment, new ShardDirectory(directory.getGroupDirectory(groupId))::markQuarantined)
+        .thenCompose(
+            _ -> failedFuture(new CorruptLogException("the replica is quarantined", failure)));
   }
 
   private void startTransition(
@@ -303,7 +321,14 @@ final class ReplicaReconciler {
     return epochMonitor
         .forgetLog(groupId)
         .thenCompose(_ -> store.removeCreatedGroup(groupId))
-        .thenCompose(_ -> FileTask.submitTask(environment, removal))
+        .thenCompose(
+            _ ->
+                FileTask.submitTask(
+                    environment,
+                    () -> {
+                      removal.run();
+                      host.forgetLog(groupId);
+                    }))
         .thenCompose(_ -> store.removeClosedGroup(groupId))
         .thenRun(
             () -> {
@@ -345,7 +370,10 @@ final class ReplicaReconciler {
 
   private void onMapStored() {
     SortedSet<NodeId> peers = new TreeSet<>();
-    store.getExpectedGroups().values().forEach(group -> peers.addAll(group.getVotersAndJoiners()));
+    store
+        .getExpectedGroups()
+        .values()
+        .forEach(group -> peers.addAll(epochMonitor.listPeers(group)));
     peers.remove(environment.getLocalNodeId());
     epochMonitor.setPeers(peers);
     reconcileReplicas();

@@ -27,10 +27,12 @@ import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.group.DurableIndexes;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +41,9 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,6 +188,23 @@ final class LocalReplicas implements ReplicaHost {
   @Override
   public DurableIndexes getDurableIndexes() {
     return replication.getDurableIndexes();
+  }
+
+  @Override
+  public @Nullable LogPosition findLastLogPosition(GroupId groupId) {
+    ReplicatedGroup<?> group = findGroup(groupId);
+    return group == null ? null : group.getLastLogPosition();
+  }
+
+  @Override
+  public void setPositionSource(
+      BiFunction<NodeId, GroupId, CompletableFuture<LogPosition>> source) {
+    replication.setPositionSource(source);
+  }
+
+  @Override
+  public void forgetLog(GroupId groupId) throws IOException {
+    replication.forgetLog(groupId);
   }
 
   List<ReplicaReport> getReports() {

@@ -1,5 +1,8 @@
 package com.kavra.search.cluster.recovery;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -65,6 +68,8 @@ public final class RecoveryMessages {
    *     for a voter with a newer log
    * @param suspendedGroups the shards that it leads, and that a recovery or deletion has suspended
    * @param soleVoterGroups the groups that have one voter according to the replica there
+   * @param abstainingGroups the groups whose replica there withholds its vote until a silent voter
+   *     answers; absent before feature version 5
    */
   record Survey(
       long mapVersion,
@@ -75,7 +80,9 @@ public final class RecoveryMessages {
       List<GroupId> blockedGroups,
       List<GroupId> suspendedGroups,
       List<SoleVoterGroup> soleVoterGroups,
-      List<RecoveryPlan.ClosedCopy> closedCopies) {}
+      List<RecoveryPlan.ClosedCopy> closedCopies,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<GroupId> abstainingGroups) {}
 
   /** {@code changeNumber} is that of the voter change that left one voter. */
   record SoleVoterGroup(GroupId groupId, long changeNumber) {}

@@ -91,7 +91,8 @@ public record RecoveryParticipant(
                     listGroups(group -> group.needsCheckpoint() || group.isWaitingForNewerLog()),
                     listSuspendedGroups(),
                     listSoleVoterGroups(),
-                    listClosedCopies())));
+                    listClosedCopies(),
+                    listGroups(group -> !group.listAwaitedVoters().isEmpty()))));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(RecoveryMessages.GET_POSITION, (_, groupId) -> readPosition(groupId));
     registerHandler(

@@ -175,19 +175,35 @@ public record RecoveryPlan(
         membership.isChanging()
             && surveys.values().stream()
                 .noneMatch(survey -> survey.ledGroups().contains(getGroupId(shard)));
+    List<NodeId> votingNodes = omitAbstainingNodes(groupId, membership, candidates, surveys);
     long lostMemberCount =
         membership.getVotersAndJoiners().stream()
-            .filter(node -> !candidates.contains(node))
+            .filter(node -> !votingNodes.contains(node))
             .count();
     if (Stream.of(membership.voters(), membership.nextVoters())
         .allMatch(
             voters -> {
-              long remainingCount = voters.stream().filter(candidates::contains).count();
+              long remainingCount = voters.stream().filter(votingNodes::contains).count();
               return remainingCount > (mayBeBetweenVoterSets ? lostMemberCount : voters.size() / 2);
             })) {
       return Optional.empty();
     }
     return Optional.of(new LostGroup(shard, membership, survivors, candidates));
+  }
+
+  /** An abstention ends by itself if every voter remains, or if the group has a leader. */
+  private static List<NodeId> omitAbstainingNodes(
+      GroupId groupId,
+      GroupMembership membership,
+      List<NodeId> candidates,
+      Map<NodeId, Survey> surveys) {
+    if (candidates.containsAll(membership.getVotersAndJoiners())
+        || surveys.values().stream().anyMatch(survey -> survey.ledGroups().contains(groupId))) {
+      return candidates;
+    }
+    Set<NodeId> abstainingNodes =
+        Maps.filterValues(surveys, survey -> survey.abstainingGroups().contains(groupId)).keySet();
+    return candidates.stream().filter(node -> !abstainingNodes.contains(node)).toList();
   }
 
   /** Returns whether a replica was forced in a recovery that the map lacks. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.state.ComparisonApplier;
 import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.Capture;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.CaptureRequest;
@@ -92,9 +93,24 @@ public final class UploadService {
     }
     return replica
         .awaitReadBarrier()
+        .thenRun(() -> checkNotDivergent(replica))
         .thenCompose(_ -> replica.getGroup().writeCheckpoint())
         .thenApplyAsync(_ -> replica.getStateMachine().pinCheckpoint(), replica.getWriterExecutor())
         .thenComposeAsync(files -> addCapture(request, replica, files), context.getExecutor());
+  }
+
+  /** The snapshot would keep the content of an arbitrary replica. */
+  private static void checkNotDivergent(ShardReplica replica) {
+    ComparisonApplier comparisons = replica.getStateMachine().getComparisons();
+    if (comparisons.getState().hasUnresolvedDivergence()) {
+      throw ErrorType.SNAPSHOT_FAILED.createException(
+          "the copies of shard %s differ, and no majority agrees; see GET /_kavra/comparisons",
+          replica.getShardId());
+    }
+    if (comparisons.findDivergence() != null) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "the replica of shard %s differs from the majority", replica.getShardId());
+    }
   }
 
   private CompletableFuture<Capture> addCapture(

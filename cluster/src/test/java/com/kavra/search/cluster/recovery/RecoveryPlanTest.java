@@ -47,10 +47,12 @@ final class RecoveryPlanTest {
     List<GroupId> groups = List.of(MetadataReplica.GROUP_ID);
     Survey damaged =
         new Survey(
-            1, List.of(), groups, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            1, List.of(), groups, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
+            List.of());
     Survey blocked =
         new Survey(
-            1, List.of(), List.of(), List.of(), List.of(), groups, List.of(), List.of(), List.of());
+            1, List.of(), List.of(), List.of(), List.of(), groups, List.of(), List.of(), List.of(),
+            List.of());
     return RecoveryPlan.findLostGroups(
             ClusterMap.EMPTY.applyChanges(
                 List.of(new MapChange.PutMetadataGroup(GroupMembership.create(voters)))),
@@ -68,11 +70,11 @@ final class RecoveryPlanTest {
             new NodeId(2),
             new Survey(
                 1, List.of(), List.of(), ledGroups, List.of(), List.of(), List.of(), List.of(),
-                List.of()),
+                List.of(), List.of()),
             new NodeId(3),
             new Survey(
                 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
-                List.of())));
+                List.of(), List.of())));
   }
 
   private static List<NodeId> createIds(long... values) {

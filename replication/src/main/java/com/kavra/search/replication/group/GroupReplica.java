@@ -273,6 +273,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public List<NodeId> listAwaitedVoters() {
+    return log.listAwaitedVoters();
+  }
+
+  @Override
   public boolean lacksSpaceToJoin() {
     return log.lacksSpaceToJoin();
   }

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.group;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogListener;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class LogEvents implements LogListener {
   private final SerialExecutor executor;
   private final BooleanSupplier isNodeHealthy;
+  private final Function<NodeId, CompletableFuture<LogPosition>> positionSource;
   private final AtomicBoolean isApplyScheduled = new AtomicBoolean();
 
   /** Set on the executor. */
@@ -28,7 +31,11 @@ final class LogEvents implements LogListener {
   // Confined to the executor.
   private final List<Consumer<GroupReplica<?>>> earlyEvents = new ArrayList<>();
 
-  LogEvents(SerialExecutor executor, BooleanSupplier isNodeHealthy) {
+  LogEvents(
+      SerialExecutor executor,
+      BooleanSupplier isNodeHealthy,
+      Function<NodeId, CompletableFuture<LogPosition>> positionSource) {
+    this.positionSource = positionSource;
     this.executor = executor;
     this.isNodeHealthy = isNodeHealthy;
   }
@@ -82,6 +89,11 @@ final class LogEvents implements LogListener {
   @Override
   public boolean isNodeHealthy() {
     return isNodeHealthy.getAsBoolean();
+  }
+
+  @Override
+  public CompletableFuture<LogPosition> fetchLastPosition(NodeId voter) {
+    return positionSource.apply(voter);
   }
 
   @Override

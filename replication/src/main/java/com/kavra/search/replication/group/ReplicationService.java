@@ -42,6 +42,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,8 @@ public final class ReplicationService {
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
   private volatile Set<NodeId> supersededNodes = Set.of();
   private volatile boolean isNodeHealthy = true;
+  private volatile BiFunction<NodeId, GroupId, CompletableFuture<LogPosition>> positionSource =
+      (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException());
 
   /** {@code uncommittedFiles} is set if the entry at the minimum index may be uncommitted. */
   private record RestoreRequirement(
@@ -126,6 +129,25 @@ public final class ReplicationService {
     isNodeHealthy = isHealthy;
   }
 
+  /** Sets the implementation of {@link LogListener#fetchLastPosition}. It must not block. */
+  public void setPositionSource(
+      BiFunction<NodeId, GroupId, CompletableFuture<LogPosition>> source) {
+    positionSource = source;
+  }
+
+  /** See {@link LogFactory#forgetLog}. */
+  public void forgetLog(GroupId groupId) throws IOException {
+    logFactory.forgetLog(groupId);
+  }
+
+  /** Returns the silent voters for which any open replica withholds its vote. */
+  public List<NodeId> listAwaitedVoters() {
+    return replicas.values().stream()
+        .flatMap(replica -> replica.listAwaitedVoters().stream())
+        .distinct()
+        .toList();
+  }
+
   public DurableIndexes getDurableIndexes() {
     return durableIndexes;
   }
@@ -158,7 +180,9 @@ public final class ReplicationService {
     return executor.submit(
         () -> {
           GroupCheckpoint checkpoint = GroupCheckpoint.decode(config.checkpointState());
-          LogEvents events = new LogEvents(executor, () -> isNodeHealthy);
+          LogEvents events =
+              new LogEvents(
+                  executor, () -> isNodeHealthy, voter -> positionSource.apply(voter, groupId));
           CompletableFuture<ReplicatedGroup<R>> result = new CompletableFuture<>();
           logFactory
               .openLog(

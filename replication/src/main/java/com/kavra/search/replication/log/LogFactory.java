@@ -56,6 +56,9 @@ public interface LogFactory {
     return Optional.ofNullable(position.get());
   }
 
+  /** Deletes what is stored outside the directory of a closed log that is deleted. Blocks. */
+  default void forgetLog(GroupId groupId) throws IOException {}
+
   /** Selects the messages of the logs that are opened later. */
   default void setFeatureVersion(FeatureVersion version) {}
 

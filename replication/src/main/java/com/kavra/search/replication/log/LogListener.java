@@ -1,6 +1,7 @@
 package com.kavra.search.replication.log;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogPosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,14 @@ public interface LogListener {
    */
   default boolean isNodeHealthy() {
     return true;
+  }
+
+  /**
+   * Asks {@code voter} for the end of its log. The result is {@link LogPosition#START} if that log
+   * is lost for good, and a failure if it is unknown.
+   */
+  default CompletableFuture<LogPosition> fetchLastPosition(NodeId voter) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException());
   }
 
   /** The log has stopped permanently, for example after a failed write or fsync. */

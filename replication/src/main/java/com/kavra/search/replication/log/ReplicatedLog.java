@@ -141,6 +141,18 @@ public interface ReplicatedLog {
   void setLearners(List<NodeId> learners);
 
   /**
+   * Sets the voter sets of which an acknowledgement needs a majority each. A leader withholds no
+   * entries from a follower that one of them needs. May be called on any thread.
+   */
+  void setAcknowledgingVoters(List<List<NodeId>> voterSets);
+
+  /**
+   * Returns the silent voters for which this member withholds its vote, because it cannot prove its
+   * disk current. May be called on any thread.
+   */
+  List<NodeId> listAwaitedVoters();
+
+  /**
    * Reports a durable checkpoint, and allows the log to discard the entries before {@code
    * firstRetainedIndex}, which is at most one past the checkpoint.
    */

@@ -6,9 +6,11 @@ import com.google.common.collect.Comparators;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.log.LogListener;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>After a restart, the member asks the voters for their <em>last</em> positions until it
  *       knows a leader. Those may be uncommitted, so each binds only while its voter answers and
  *       could be elected.
+ *   <li>A member that cannot prove its disk current also follows {@link VoterSurvey}.
  * </ul>
  *
  * <p>Guarded by the member's lock, except for {@link #recordAppliedPosition}.
@@ -34,6 +37,7 @@ final class ElectionGuard {
 
   private final RaftMember member;
   private final RaftContext context;
+  private final VoterSurvey survey;
   private final long startNanos;
   private final AtomicReference<LogPosition> appliedPosition =
       new AtomicReference<>(LogPosition.START);
@@ -53,13 +57,15 @@ final class ElectionGuard {
 
   private record Answer(LogPosition candidatePosition, long expiryNanos) {}
 
-  ElectionGuard(RaftMember member) {
+  ElectionGuard(RaftMember member, LogListener listener) {
+    survey = new VoterSurvey(member, listener);
     this.member = member;
     context = member.getContext();
     startNanos = context.getMonotonicNanos();
   }
 
   void start() {
+    survey.askVotersPeriodically();
     if (context.featureVersionAtOpening().isAtLeast(FeatureVersion.V4)
         && member.getLastPosition().index() > 0) {
       for (NodeId voter : member.getVoters()) {
@@ -99,11 +105,16 @@ final class ElectionGuard {
   boolean allowsCandidate(LogPosition position) {
     long nowNanos = context.getMonotonicNanos();
     return pendingVoters.isEmpty()
+        && survey.allowsCandidate(position)
         && !lacksAppliedEntries(position)
         && (nowNanos - startNanos > MAX_WAIT_NANOS
             || answers.values().stream()
                 .filter(answer -> nowNanos - answer.expiryNanos() < 0)
                 .allMatch(answer -> position.compareTo(answer.candidatePosition()) >= 0));
+  }
+
+  List<NodeId> listAwaitedVoters() {
+    return survey.listAwaitedVoters();
   }
 
   private void requestPositions(NodeId voter) {

@@ -32,6 +32,10 @@ final class Follower implements Role {
 
   private long admissionIndex;
   private long learnerCatchUpIndex;
+
+  /** The leader's first commit index. It may omit commits of earlier terms. */
+  private long confirmationIndex;
+
   private long reportedIndex;
   private boolean isResponseDue;
 
@@ -114,6 +118,7 @@ final class Follower implements Role {
     recordContact(append.header());
     long previousIndex = append.previousIndex();
     if (!isMatch(previousIndex, append.previousTerm())) {
+      checkConflict(previousIndex, append);
       long retryIndex =
           previousIndex > metadata.getLastIndex()
               ? metadata.getLastIndex() + 1
@@ -127,6 +132,7 @@ final class Follower implements Role {
     boolean isLearner = append.header().receiverKind() == MemberKind.LEARNER;
     if (!newEntries.isEmpty()) {
       long firstNewIndex = newEntries.getFirst().index();
+      checkConflict(firstNewIndex, append);
       if (firstNewIndex <= member.getCommitIndex()) {
         return; // The sender has been deposed, and this member has not heard of its successor yet.
       }
@@ -145,6 +151,9 @@ final class Follower implements Role {
     }
     verifiedIndex = Math.max(verifiedIndex, previousIndex + entries.size());
     member.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
+    if (!store.isProvenCurrent()) {
+      confirmLogIfCaughtUp(append.commitIndex());
+    }
     if (!isLearner && !store.getVote().isAdmitted() && isCaughtUp(append)) {
       Vote vote = store.getVote();
       store.setVote(new Vote(vote.term(), vote.votedFor(), true));
@@ -154,6 +163,24 @@ final class Follower implements Role {
     }
     if (append.isHeartbeat() || (!entries.isEmpty() && newEntries.isEmpty())) {
       sendResponse(AppendResponse.NONE, AppendResponse.NONE);
+    }
+  }
+
+  /** {@code index} is that of an entry of the leader which this log lacks. */
+  private void checkConflict(long index, Append append) {
+    if (index <= append.commitIndex()) {
+      member.checkEntryReplaceable(index);
+    }
+  }
+
+  private void confirmLogIfCaughtUp(long leaderCommitIndex) {
+    if (confirmationIndex == 0) {
+      confirmationIndex = leaderCommitIndex;
+    }
+    long durableCommitIndex = Math.min(member.getCommitIndex(), getMatchIndex());
+    if (durableCommitIndex >= confirmationIndex
+        && metadata.getTerm(durableCommitIndex) == member.getTerm()) {
+      store.confirmCurrent();
     }
   }
 

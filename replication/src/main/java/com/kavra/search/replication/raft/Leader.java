@@ -73,6 +73,7 @@ final class Leader implements Role {
 
   @Override
   public void start() {
+    store.confirmCurrent();
     for (NodeId voter : member.getVoters()) {
       if (!voter.equals(context.getLocalNode())) {
         replicators.put(voter, new Replicator(member, voter, /* isLearner= */ false));
@@ -122,7 +123,7 @@ final class Leader implements Role {
       throw createRefusal(Reason.NOT_LEADER, "is changing");
     }
     return !store.isDiskAlmostFull()
-        && (hasMajorityWith(DiskSpace.SUFFICIENT) || !member.isMajority(this::isResponding));
+        && (hasMajorityWith(DiskSpace.SUFFICIENT) || !hasMajorityWith(DiskSpace.FULL));
   }
 
   /**
@@ -154,15 +155,28 @@ final class Leader implements Role {
         && hasMajorityWith(DiskSpace.SUFFICIENT);
   }
 
-  /** Returns whether a majority of the voters responds and has at least {@code space}. */
+  /**
+   * Returns whether the members that respond and have at least {@code space} can both commit an
+   * entry and acknowledge it. During a change, those are majorities of different voters.
+   */
   private boolean hasMajorityWith(DiskSpace space) {
-    return computeMajorityValue(
-            store.getDiskSpace().compareTo(space),
-            replicator ->
-                isResponding(replicator.getFollower())
-                    ? replicator.getDiskSpace().compareTo(space)
-                    : -1)
-        >= 0;
+    Predicate<NodeId> hasSpace = voter -> respondsWithSpace(voter, space);
+    for (List<NodeId> voters : member.getAcknowledgingVoters()) {
+      if (!RaftMember.isMajority(voters, hasSpace)) {
+        return false;
+      }
+    }
+    return member.isMajority(hasSpace);
+  }
+
+  private boolean respondsWithSpace(NodeId voter, DiskSpace space) {
+    if (voter.equals(context.getLocalNode())) {
+      return store.getDiskSpace().compareTo(space) >= 0;
+    }
+    Replicator replicator = replicators.get(voter);
+    return replicator != null
+        && isResponding(voter)
+        && replicator.getDiskSpace().compareTo(space) >= 0;
   }
 
   /** Returns the first entry that a follower or learner may lack, unless it needs a checkpoint. */

@@ -286,6 +286,18 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void setAcknowledgingVoters(List<List<NodeId>> voterSets) {
+    member.runIfActive(() -> member.setAcknowledgingVoters(voterSets));
+  }
+
+  @Override
+  public List<NodeId> listAwaitedVoters() {
+    synchronized (store) {
+      return member.getElectionGuard().listAwaitedVoters();
+    }
+  }
+
+  @Override
   public void probeDisk() {
     member.runIfActive(store::probeDisk);
   }

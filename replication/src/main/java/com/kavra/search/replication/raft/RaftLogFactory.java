@@ -25,6 +25,7 @@ import com.kavra.search.transport.OneWayMessageType;
 import com.kavra.search.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the {@link RaftLog}s of one node, and routes their messages. Thread-safe. */
 public final class RaftLogFactory implements LogFactory {
@@ -66,6 +68,7 @@ public final class RaftLogFactory implements LogFactory {
   private final Transport transport;
   private final SerialExecutor timerExecutor;
   private final Executor diskExecutor;
+  private final @Nullable Path recordDirectory;
   private final RaftSettings settings;
   private final SplittableRandom random;
   private final LogMemory memory;
@@ -78,12 +81,15 @@ public final class RaftLogFactory implements LogFactory {
    * @param timerExecutor sends heartbeats, so it must run no long task
    * @param diskExecutor writes and syncs the logs, one task for each at a time; it should run those
    *     of different logs concurrently, and nothing slow
+   * @param recordDirectory an existing directory in memory that outlives the process, in which the
+   *     logs record their positions; null if there is none
    * @param randomSeed spreads out the election timeouts; should differ between nodes
    */
   public RaftLogFactory(
       Transport transport,
       SerialExecutor timerExecutor,
       Executor diskExecutor,
+      @Nullable Path recordDirectory,
       long randomSeed,
       RaftSettings settings,
       HeapAccount logAccount) {
@@ -91,6 +97,7 @@ public final class RaftLogFactory implements LogFactory {
     this.transport = transport;
     this.timerExecutor = timerExecutor;
     this.diskExecutor = diskExecutor;
+    this.recordDirectory = recordDirectory;
     this.settings = settings;
     this.random = new SplittableRandom(randomSeed);
     transport.registerOneWay(MESSAGE, this::deliverMessage);
@@ -119,8 +126,10 @@ public final class RaftLogFactory implements LogFactory {
             featureVersion);
     return CompletableFuture.supplyAsync(
         () -> {
-          LogStore store = openStore(directory, foundingVoters, checkpoint, minimumIndex);
-          RaftLog log = new RaftLog(new RaftMember(context, store, listener, checkpoint.index()));
+          LogStore store = openStore(groupId, directory, foundingVoters, checkpoint, minimumIndex);
+          RaftLog log =
+              new RaftLog(
+                  new RaftMember(context, store, listener, checkpoint.index(), minimumIndex));
           logs.put(groupId, log);
           log.start().thenRun(() -> logs.remove(groupId, log));
           return log;
@@ -139,6 +148,14 @@ public final class RaftLogFactory implements LogFactory {
   }
 
   @Override
+  public void forgetLog(GroupId groupId) throws IOException {
+    Path recordFile = getRecordFile(groupId);
+    if (recordFile != null) {
+      Files.deleteIfExists(recordFile);
+    }
+  }
+
+  @Override
   public void setFeatureVersion(FeatureVersion version) {
     featureVersion = version;
   }
@@ -148,11 +165,20 @@ public final class RaftLogFactory implements LogFactory {
     return settings.storage().minFreeDiskBytes();
   }
 
+  private @Nullable Path getRecordFile(GroupId groupId) {
+    return recordDirectory == null ? null : recordDirectory.resolve(groupId.name());
+  }
+
   private LogStore openStore(
-      Path directory, List<NodeId> foundingVoters, LogCheckpoint checkpoint, long minimumIndex) {
+      GroupId groupId,
+      Path directory,
+      List<NodeId> foundingVoters,
+      LogCheckpoint checkpoint,
+      long minimumIndex) {
     try {
       return LogStore.open(
           directory,
+          getRecordFile(groupId),
           foundingVoters,
           checkpoint,
           minimumIndex,

@@ -3,6 +3,7 @@ package com.kavra.search.replication.raft;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.LostEntriesException;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
@@ -51,6 +52,10 @@ final class RaftMember implements LogStore.Listener {
   private final ElectionGuard electionGuard;
   private final Executor catchUpExecutor;
   private final long startNanos;
+
+  /** The node knew the log to be committed up to here when it was opened. */
+  private final long initialCommitIndex;
+
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
 
   private Role role;
@@ -61,13 +66,20 @@ final class RaftMember implements LogStore.Listener {
   private long firstUnreleasedIndex;
   private long firstNeededIndex;
   private List<NodeId> learners = List.of();
+  private List<List<NodeId>> acknowledgingVoters = List.of();
   private long lastTransferNanos;
 
   private @Nullable ScheduledTask timer;
   private boolean isVoteResponsePending;
   private boolean isInstallingCheckpoint;
 
-  RaftMember(RaftContext context, LogStore store, LogListener listener, long checkpointIndex) {
+  RaftMember(
+      RaftContext context,
+      LogStore store,
+      LogListener listener,
+      long checkpointIndex,
+      long initialCommitIndex) {
+    this.initialCommitIndex = initialCommitIndex;
     this.context = context;
     this.store = store;
     this.listener = listener;
@@ -75,7 +87,7 @@ final class RaftMember implements LogStore.Listener {
     this.startNanos = context.getMonotonicNanos();
     this.stallDetector = new LogStallDetector(store, listener);
     this.peerCatchUp = new PeerCatchUp(this);
-    this.electionGuard = new ElectionGuard(this);
+    this.electionGuard = new ElectionGuard(this, listener);
     this.lastTransferNanos = startNanos - MIN_TRANSFER_INTERVAL_NANOS;
     this.commitIndex = checkpointIndex;
     this.role = new Follower(this, null);
@@ -150,6 +162,14 @@ final class RaftMember implements LogStore.Listener {
     learners = newLearners;
   }
 
+  List<List<NodeId>> getAcknowledgingVoters() {
+    return acknowledgingVoters;
+  }
+
+  void setAcknowledgingVoters(List<List<NodeId>> voterSets) {
+    acknowledgingVoters = voterSets;
+  }
+
   boolean mayTransferLeadershipAgain() {
     return context.getMonotonicNanos() - lastTransferNanos >= MIN_TRANSFER_INTERVAL_NANOS;
   }
@@ -195,7 +215,10 @@ final class RaftMember implements LogStore.Listener {
   }
 
   boolean isMajority(Predicate<NodeId> isCounted) {
-    List<NodeId> voters = getVoters();
+    return isMajority(getVoters(), isCounted);
+  }
+
+  static boolean isMajority(List<NodeId> voters, Predicate<NodeId> isCounted) {
     return voters.stream().filter(isCounted).count() > voters.size() / 2;
   }
 
@@ -228,6 +251,18 @@ final class RaftMember implements LogStore.Listener {
 
   void announceAppend(List<LogEntry> entries) {
     listener.onAppend(entries);
+  }
+
+  /**
+   * Stops this member if the entry at {@code index}, for which the leader has committed another
+   * one, was committed too. Raft excludes that, unless the leader's voters have lost entries.
+   */
+  void checkEntryReplaceable(long index) {
+    if (index <= Math.max(commitIndex, initialCommitIndex)) {
+      throw new LostEntriesException(
+          "the leader of %s lacks entry %d, which this replica has committed; a disk was rolled back, or a recovery lost it"
+              .formatted(context.groupId(), index));
+    }
   }
 
   void advanceCommitIndex(long index) {

@@ -70,6 +70,11 @@ public record MigratingLogFactory(
   }
 
   @Override
+  public void forgetLog(GroupId groupId) throws IOException {
+    delegate.forgetLog(groupId);
+  }
+
+  @Override
   public void setFeatureVersion(FeatureVersion version) {
     delegate.setFeatureVersion(version);
   }

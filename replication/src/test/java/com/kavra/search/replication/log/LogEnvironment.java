@@ -161,6 +161,7 @@ public interface LogEnvironment extends AutoCloseable {
           transport,
           timerExecutor,
           fileExecutor,
+          /* recordDirectory= */ null,
           seed,
           createRaftSettings(),
           HeapAccounts.createForProcess().log);

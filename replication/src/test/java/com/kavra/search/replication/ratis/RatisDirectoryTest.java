@@ -178,6 +178,7 @@ final class RatisDirectoryTest {
     LogStore store =
         LogStore.open(
             directory,
+            /* recordFile= */ null,
             List.of(),
             checkpoint,
             0,

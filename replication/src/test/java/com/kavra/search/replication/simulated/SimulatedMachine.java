@@ -3,6 +3,7 @@ package com.kavra.search.replication.simulated;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.raft.RaftLogFactory;
 import com.kavra.search.replication.raft.RaftSettings;
@@ -33,6 +34,9 @@ public final class SimulatedMachine {
   private final SimulatedNetwork network;
   private final String host;
   private final Path dataDirectory;
+  private final Path sharedMemory =
+      Jimfs.newFileSystem(Configuration.unix().toBuilder().setBlockSize(64).build())
+          .getPath("/shm");
   private final Path fillerFile;
   private final FaultyDisk faultyDisk;
   private boolean hasDiskBeenFull;
@@ -73,6 +77,16 @@ public final class SimulatedMachine {
     return dataDirectory;
   }
 
+  /** Returns a directory that outlives processes, until {@link #clearSharedMemory}. */
+  public Path getSharedMemory() {
+    return sharedMemory;
+  }
+
+  /** Has the effect of a reboot, if the machine's process has crashed. */
+  public void clearSharedMemory() {
+    DurableFiles.deleteRecursivelyUnchecked(sharedMemory);
+  }
+
   /** Uses up the disk, except for about {@code freeBytes}, until {@link #freeDisk}. */
   public void fillDisk(long freeBytes) {
     hasDiskBeenFull = true;
@@ -109,6 +123,12 @@ public final class SimulatedMachine {
 
   /** Starts a process that listens on {@code SimulatedNetwork.getAddress(getHost())}. */
   public Boot boot(NodeId node) {
+    Path recordDirectory = sharedMemory.resolve(node.toString());
+    try {
+      Files.createDirectories(recordDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     SimulatedProcess process = simulator.startProcess(host);
     FencedTransport transport = new FencedTransport(network.startTransport(process, node, host));
     LogFactory logFactory =
@@ -116,6 +136,7 @@ public final class SimulatedMachine {
             transport,
             process.createSerialExecutor(),
             process.getFileExecutor(),
+            recordDirectory,
             simulator.getRandom().nextLong(),
             RAFT_SETTINGS,
             HeapAccounts.createForProcess().log);

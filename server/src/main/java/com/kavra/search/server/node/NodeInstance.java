@@ -47,6 +47,7 @@ import com.kavra.search.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -138,7 +140,14 @@ final class NodeInstance implements Closeable {
             sockets.getTimerExecutor(),
             fileExecutor,
             scheduler,
-            createLogFactory(transport, executors, fileExecutor, random, heap.log),
+            createLogFactory(
+                transport,
+                executors,
+                fileExecutor,
+                SharedMemory.openDirectory(
+                    SharedMemory.ROOT, config.dataDirectory(), transport.getLocalNodeId()),
+                random,
+                heap.log),
             engines,
             new LeafSearcher(cache),
             new JvmProcessMeter(scheduler, executors),
@@ -227,6 +236,7 @@ final class NodeInstance implements Closeable {
       Transport transport,
       SerialExecutorFactory executors,
       Executor fileExecutor,
+      @Nullable Path recordDirectory,
       RandomGenerator random,
       HeapAccount logAccount) {
     RaftSettings settings = RaftSettings.DEFAULT;
@@ -235,6 +245,7 @@ final class NodeInstance implements Closeable {
             transport,
             executors.createExecutor("raft-timer"),
             fileExecutor,
+            recordDirectory,
             random.nextLong(),
             settings,
             logAccount),
@@ -297,7 +308,10 @@ final class NodeInstance implements Closeable {
             node.getShardService(),
             new Readiness(
                 node,
-                HealthMonitor.start(node.getEnvironment(), node.getMapSource()),
+                HealthMonitor.start(
+                    node.getEnvironment(),
+                    node.getMapSource(),
+                    node.getReplicationService()::listAwaitedVoters),
                 stopAnnouncement),
             responseCounts,
             security::getStatus,

@@ -150,6 +150,16 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public void setAcknowledgingVoters(List<List<NodeId>> voterSets) {
+    log.setAcknowledgingVoters(voterSets);
+  }
+
+  @Override
+  public List<NodeId> listAwaitedVoters() {
+    return log.listAwaitedVoters();
+  }
+
+  @Override
   public void probeDisk() {
     log.probeDisk();
   }

@@ -41,6 +41,11 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
   }
 
   @Override
+  public void forgetLog(GroupId groupId) throws IOException {
+    factory.forgetLog(groupId);
+  }
+
+  @Override
   public void setFeatureVersion(FeatureVersion version) {
     factory.setFeatureVersion(version);
   }

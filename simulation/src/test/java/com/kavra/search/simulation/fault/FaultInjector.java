@@ -63,7 +63,8 @@ public final class FaultInjector {
     int kind = random.nextInt(13);
     LOGGER.info("Fault {} on {} for {}", kind, node, duration);
     switch (kind) {
-      case 0, 1, 2 -> crashFor(node, duration);
+      case 0, 1 -> crashFor(node, duration);
+      case 2 -> rebootAfter(node, duration);
       case 3, 4 -> {
         node.getProcess().pause();
         simulator.schedule(duration, node.getProcess()::resume);
@@ -85,7 +86,9 @@ public final class FaultInjector {
       }
       default -> {
         if (random.nextInt(3) == 0) {
-          cluster.getNodes().forEach(it -> crashFor(it, duration.multipliedBy(random.nextInt(3))));
+          cluster
+              .getNodes()
+              .forEach(it -> rebootAfter(it, duration.multipliedBy(random.nextInt(3))));
         }
       }
     }
@@ -172,6 +175,11 @@ public final class FaultInjector {
   private void crashFor(SimulatedNode node, Duration duration) {
     node.crash();
     simulator.schedule(duration, node::ensureRunning);
+  }
+
+  private void rebootAfter(SimulatedNode node, Duration duration) {
+    crashFor(node, duration);
+    node.getMachine().clearSharedMemory();
   }
 
   private void cutLinks(SimulatedNode node, Duration duration) {

@@ -1,9 +1,11 @@
 package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.HealthSummary;
+import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardSettings;
 import com.kavra.search.cluster.shard.protocol.ComparisonResult;
@@ -16,6 +18,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
@@ -115,6 +118,24 @@ final class ComparisonScenarioTest {
     drainNode(wrongNode);
 
     assertDrainEndsWithOriginalDocument(List.of(wrongNode));
+  }
+
+  @Test
+  void snapshotOfReplicasWithoutAMajorityFails() {
+    changeDocument(cluster.getNodes().get(1), 1);
+    changeDocument(cluster.getNodes().get(2), 2);
+    assertThat(compareReplicas().outcome()).isEqualTo(Outcome.NO_MAJORITY);
+    ClusterNode node = getLeader().getClusterNode();
+    simulator.waitFor(node.getRepositoryAdmin().putRepository(SnapshotScenario.REPOSITORY));
+
+    SnapshotJob job =
+        simulator.waitFor(
+            node.getSnapshotAdmin()
+                .startSnapshot(
+                    SnapshotScenario.REPOSITORY, "first", List.of(cluster.getIndex()), null));
+
+    assertThatThrownBy(() -> simulator.waitFor(node.getSnapshotAdmin().awaitJob(job)))
+        .hasMessageContaining("no majority agrees");
   }
 
   @Test

@@ -3,6 +3,8 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.ReplicationSettings;
@@ -17,11 +19,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One of three voters misses some writes. Another is rolled back to before them, and those two
@@ -66,11 +68,141 @@ final class RollbackScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("the rollback of a whole disk is not detected while no running peer remembers it")
   void rolledBackDiskDoesNotVote() {
     rollBackAndStartTwoNodes(restored.getDataDirectory());
 
     assertThat(canServeReads(outdated)).isFalse();
+  }
+
+  /**
+   * The copy has the last disk epoch, and the third voter is down, so no peer knows of the writes.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskFromTheLastSecondWaitsForTheIntactVoterAcrossRestarts(boolean isRebooted) {
+    rollBackLastSecondWithoutPeers(isRebooted);
+    simulator.runFor(Duration.ofMinutes(1));
+    restored.restart();
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(canServeReads(outdated)).isFalse();
+    assertThat(restored.getReplicas().getFirst().getGroup().listAwaitedVoters())
+        .containsExactly(intact.getId());
+
+    intact.ensureRunning();
+    assertEveryReplicaHasThreeDocuments();
+  }
+
+  @Test
+  void answerOfTheIntactVoterBindsAfterItsFailure() {
+    rollBackLastSecondWithoutPeers(/* isRebooted= */ true);
+    var candidacies =
+        cluster.getNetwork().holdMessages(message -> message.typeName().equals("raft.control"));
+    intact.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+    intact.crash();
+    candidacies.stopHolding();
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(canServeReads(outdated)).isFalse();
+  }
+
+  @Test
+  void restartedProcessesServeWithoutTheThirdVoter() {
+    cluster.getNodes().forEach(this::reboot);
+    simulator.runFor(Duration.ofSeconds(10));
+    writeDocuments(intact, 2);
+    intact.crash();
+
+    List.of(restored, outdated).forEach(SimulatedNode::restart);
+    simulator.runFor(Duration.ofSeconds(10));
+
+    writeDocuments(restored, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedVoterDoesNotWaitForALostLog(boolean isWholeDiskLost) {
+    simulator.runFor(Duration.ofSeconds(2));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    Path directory = outdated.getDataDirectory();
+    (isWholeDiskLost
+            ? DiskImage.createEmpty(directory)
+            : DiskImage.capture(directory).damageFiles(".log"))
+        .restore();
+
+    cluster.getNodes().forEach(this::reboot);
+
+    cluster.waitUntilSettled();
+    writeDocuments(outdated, 2);
+  }
+
+  @Test
+  void recoveryEndsTheWaitOfARebootedVoter() {
+    writeDocuments(intact, 3);
+    simulator.runFor(Duration.ofSeconds(1));
+    List.of(intact, restored).forEach(SimulatedNode::crash);
+    simulator.runFor(Duration.ofSeconds(5));
+    reboot(restored);
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(canServeReads(outdated)).isFalse();
+
+    new NodeClient(cluster, outdated).runRecovery();
+
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(List.of(restored, outdated))
+        .allMatch(this::canServeReads)
+        .map(node -> node.getReplicas().getFirst().getReport().documentCount())
+        .containsOnly(3L);
+  }
+
+  @Test
+  void searchReplicaExposesARolledBackVoter() {
+    cluster.addNode();
+    simulator.waitFor(
+        intact
+            .getClusterNode()
+            .getAdmin()
+            .updateSettings(
+                SimulatedCluster.INDEX_NAME,
+                Json.MAPPER.readTree(
+                    "{\"index.number_of_replicas\": 3, \"index.max_voters\": 3}")));
+    simulator.runFor(Duration.ofSeconds(10));
+    cluster.waitUntilSettled();
+    List<NodeId> voterIds = intact.getReplicas().getFirst().getGroup().getStatus().voters();
+    List<SimulatedNode> voters =
+        cluster.getNodes().stream().filter(node -> voterIds.contains(node.getId())).toList();
+    restored = voters.getFirst();
+    List<DiskImage> backups = captureMachine(restored);
+    simulator.runFor(Duration.ofSeconds(3));
+    voters.forEach(SimulatedNode::crash);
+    backups.forEach(DiskImage::restore);
+
+    restored.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(restored.getId()).isNotIn(voterIds);
+  }
+
+  @Test
+  void replicaWithEntriesThatItsGroupHasLostIsQuarantined() {
+    startCluster(SimulationSettings.DEFAULT.withReplication(ReplicationSettings.DEFAULT));
+    outdated.crash();
+    simulator.runFor(Duration.ofSeconds(5));
+    List<DiskImage> backups = captureMachine(restored);
+    writeDocuments(intact, 3);
+    restored.crash();
+    simulator.runFor(Duration.ofSeconds(2));
+    intact.crash();
+    backups.forEach(DiskImage::restore);
+    List.of(restored, outdated).forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(10));
+    writeDocuments(outdated, 2);
+
+    intact.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(intact.getDataDirectory().resolve("quarantine/replica-shard-0/log")).exists();
   }
 
   @Test
@@ -141,7 +273,7 @@ final class RollbackScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 20})
   void replicasWithDifferentEntriesInOneTermServeNoReadUntilARecovery(int laterWriteCount) {
-    long lostTerm = rollBackAndStartTwoNodes(restored.getDataDirectory());
+    long lostTerm = rollBackMachineAndStartTwoNodes();
     writeDocuments(outdated, laterWriteCount);
     assertThat(getTerm(outdated)).isEqualTo(lostTerm);
 
@@ -170,7 +302,7 @@ final class RollbackScenarioTest {
         SimulationSettings.DEFAULT
             .withDiskBytes(32 << 20)
             .withReplication(ReplicationSettings.DEFAULT));
-    rollBackAndStartTwoNodes(restored.getDataDirectory());
+    rollBackMachineAndStartTwoNodes();
     writeDocuments(outdated, 20);
     if (hasLargeEntries) {
       electLeaderAndWriteLargeEntries();
@@ -241,17 +373,48 @@ final class RollbackScenarioTest {
         .containsOnly(3L);
   }
 
+  private void rollBackLastSecondWithoutPeers(boolean isRebooted) {
+    outdated.crash();
+    simulator.runFor(Duration.ofSeconds(5));
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    writeDocuments(intact, 3);
+    List.of(intact, restored).forEach(SimulatedNode::crash);
+    backup.restore();
+    if (isRebooted) {
+      restored.getMachine().clearSharedMemory();
+    }
+    List.of(restored, outdated).forEach(SimulatedNode::ensureRunning);
+  }
+
+  private void reboot(SimulatedNode node) {
+    node.crash();
+    node.getMachine().clearSharedMemory();
+    node.ensureRunning();
+  }
+
+  private static List<DiskImage> captureMachine(SimulatedNode node) {
+    return List.of(
+        DiskImage.capture(node.getDataDirectory()),
+        DiskImage.capture(node.getMachine().getSharedMemory()));
+  }
+
+  /** The snapshot of a virtual machine includes its memory, so nothing exposes this rollback. */
+  private long rollBackMachineAndStartTwoNodes() {
+    return rollBackAndStartTwoNodes(
+        restored.getDataDirectory(), restored.getMachine().getSharedMemory());
+  }
+
   /** Returns the term of the writes that the rollback removes. */
-  private long rollBackAndStartTwoNodes(Path directory) {
+  private long rollBackAndStartTwoNodes(Path... directories) {
     simulator.runFor(Duration.ofSeconds(2));
     cluster.getNodes().forEach(SimulatedNode::crash);
-    DiskImage backup = DiskImage.capture(directory);
+    List<DiskImage> backups = Stream.of(directories).map(DiskImage::capture).toList();
     List.of(intact, restored).forEach(SimulatedNode::ensureRunning);
     writeDocuments(intact, 10);
     simulator.runFor(Duration.ofSeconds(2));
     long term = getTerm(intact);
     List.of(intact, restored).forEach(SimulatedNode::crash);
-    backup.restore();
+    backups.forEach(DiskImage::restore);
     List.of(restored, outdated).forEach(SimulatedNode::ensureRunning);
     simulator.runFor(Duration.ofSeconds(10));
     return term;

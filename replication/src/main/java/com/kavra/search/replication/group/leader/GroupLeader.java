@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica does during one term as leader: appends commands, acknowledges them when they are
@@ -37,6 +38,7 @@ public final class GroupLeader<R> {
   private final AcknowledgementTracker tracker;
   private final PendingAppends<R> pendingAppends = new PendingAppends<>();
   private final VoterChanger voterChanger;
+  private @Nullable VoterState announcedVoters;
   private boolean hasEnded;
   private boolean hasAppendedElection;
   private boolean hasSkippedCommands;
@@ -143,6 +145,10 @@ public final class GroupLeader<R> {
 
   /** Acts on new applied indexes, local or reported. */
   public void advance() {
+    if (!hasEnded && !appliedLog.getVoters().equals(announcedVoters)) {
+      announcedVoters = appliedLog.getVoters();
+      log.setAcknowledgingVoters(announcedVoters.listAcknowledgingVoters());
+    }
     if (hasEnded || appliedLog.getTerm() != term || !tryAppendElection()) {
       return;
     }

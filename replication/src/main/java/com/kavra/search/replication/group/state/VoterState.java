@@ -29,6 +29,14 @@ public record VoterState(
     return !current.isEmpty();
   }
 
+  /** Returns the voter sets of which the next acknowledgement may need a majority each. */
+  public List<List<NodeId>> listAcknowledgingVoters() {
+    if (!isKnown()) {
+      return List.of();
+    }
+    return isConfirmed ? List.of(current) : List.of(current, previous);
+  }
+
   public int getMajoritySize() {
     return current.size() / 2 + 1;
   }

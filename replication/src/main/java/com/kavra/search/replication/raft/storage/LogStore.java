@@ -49,6 +49,7 @@ public final class LogStore {
   }
 
   private final LogFiles files;
+  private final SyncRecord syncRecord;
   private final LogMetadata metadata;
   private final EntryCache cache;
   private final LogMemory memory;
@@ -86,12 +87,14 @@ public final class LogStore {
 
   private LogStore(
       LogFiles files,
+      SyncRecord syncRecord,
       LogMetadata metadata,
       Vote vote,
       StorageSettings settings,
       LogMemory memory,
       Executor diskExecutor) {
     this.files = files;
+    this.syncRecord = syncRecord;
     this.metadata = metadata;
     this.memory = memory;
     this.cache = new EntryCache(settings.cacheBytes(), memory, metadata.getLastIndex() + 1);
@@ -102,9 +105,14 @@ public final class LogStore {
     this.durableIndex = metadata.getLastIndex();
   }
 
-  /** Recovers or creates a log that continues from {@code checkpoint}. Blocks. */
+  /**
+   * Recovers or creates a log that continues from {@code checkpoint}. Blocks.
+   *
+   * @param recordFile the log's {@link SyncRecord}, or null to keep none
+   */
   public static LogStore open(
       Path directory,
+      @Nullable Path recordFile,
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
       long minimumIndex,
@@ -116,6 +124,7 @@ public final class LogStore {
     try {
       LogMetadata metadata = new LogMetadata();
       Vote vote = files.recover(metadata, checkpoint, new Vote(0, null, !foundingVoters.isEmpty()));
+      long storedIndex = metadata.getLastIndex();
       if (metadata.getTerm(checkpoint.index()) != checkpoint.term()) {
         files.reset(checkpoint);
         metadata.reset(checkpoint);
@@ -131,7 +140,8 @@ public final class LogStore {
         vote = vote.withTerm(metadata.getLastTerm(), null);
         files.writeVote(vote);
       }
-      return new LogStore(files, metadata, vote, settings, memory, diskExecutor);
+      SyncRecord syncRecord = SyncRecord.open(recordFile, vote, metadata, storedIndex);
+      return new LogStore(files, syncRecord, metadata, vote, settings, memory, diskExecutor);
     } catch (IOException | RuntimeException e) {
       files.close();
       throw e;
@@ -180,6 +190,17 @@ public final class LogStore {
 
   public long getDurableIndex() {
     return durableIndex;
+  }
+
+  /** See {@link SyncRecord#isLogCurrent}. */
+  public boolean isProvenCurrent() {
+    return syncRecord.isLogCurrent();
+  }
+
+  /** Records that the durable entries include all that the group had committed at the opening. */
+  public void confirmCurrent() {
+    syncRecord.confirmLog();
+    updateSyncRecord();
   }
 
   /** Returns whether the disk is so far behind that no more entries should be accepted (I12). */
@@ -323,6 +344,7 @@ public final class LogStore {
     cache.truncateFrom(index);
     durableIndex = Math.min(durableIndex, index - 1);
     syncingIndex = Math.min(syncingIndex, index - 1);
+    updateSyncRecord();
     enqueueOperation(() -> files.truncateFrom(index));
   }
 
@@ -433,6 +455,10 @@ public final class LogStore {
     startWriting();
   }
 
+  private void updateSyncRecord() {
+    syncRecord.update(durableVote, metadata, durableIndex);
+  }
+
   private void writeBatch() {
     List<DiskOperation> operations;
     Vote batchVote;
@@ -442,6 +468,7 @@ public final class LogStore {
       isBatchDue = false;
       syncingIndex = metadata.getLastIndex();
       batchVote = vote;
+      updateSyncRecord();
     }
     try {
       for (DiskOperation operation : operations) {
@@ -480,6 +507,7 @@ public final class LogStore {
     if (!isClosed) {
       durableIndex = Math.max(durableIndex, syncingIndex);
       durableVote = batchVote;
+      updateSyncRecord();
       cache.evict(durableIndex);
       Objects.requireNonNull(listener).onSynced();
     } else {
@@ -495,6 +523,7 @@ public final class LogStore {
 
   private void closeFiles() {
     try {
+      syncRecord.close();
       files.close();
       closeCompletion.complete(null);
     } catch (IOException e) {

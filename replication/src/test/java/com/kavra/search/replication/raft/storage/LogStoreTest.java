@@ -210,7 +210,14 @@ final class LogStoreTest implements LogStore.Listener {
     diskTasks.clear();
     store =
         LogStore.open(
-            directory, VOTERS, checkpoint, /* minimumIndex= */ 0, SETTINGS, memory, diskTasks::add);
+            directory,
+            /* recordFile= */ null,
+            VOTERS,
+            checkpoint,
+            /* minimumIndex= */ 0,
+            SETTINGS,
+            memory,
+            diskTasks::add);
     store.setListener(this);
   }
 

@@ -1,0 +1,122 @@
+package com.kavra.search.cluster.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.metadata.LocalClusterMap;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogPosition;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.TransportException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells a voter that cannot prove its disk current where the logs of its peers end (I11). A log
+ * that is lost for good counts as empty, because waiting for it would save no entry. Needs feature
+ * version 5. Confined to the control executor.
+ */
+final class LogPositionExchange {
+  /** Fails with a 503 if the receiver's log has yet to open. */
+  private static final MessageType<GroupId, LogPosition> GET_LAST_POSITION =
+      MessageType.ofRecords("membership.get_last_position", GroupId.class, LogPosition.class);
+
+  private static final MessageType<Boolean, NodeId> GET_NODE_ID =
+      MessageType.ofRecords("membership.get_node_id", Boolean.class, NodeId.class);
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration ADDRESS_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private final NodeEnvironment environment;
+  private final LocalClusterMap localMap;
+  private final ReplicaHost host;
+  private final ReplicaReconciler reconciler;
+  private final Set<NodeId> recentlyCheckedNodes = new HashSet<>();
+
+  /** The nodes whose address has answered with another id. */
+  private final Set<NodeId> replacedNodes = new HashSet<>();
+
+  LogPositionExchange(
+      NodeEnvironment environment,
+      LocalClusterMap localMap,
+      ReplicaHost host,
+      ReplicaReconciler reconciler) {
+    this.environment = environment;
+    this.localMap = localMap;
+    this.host = host;
+    this.reconciler = reconciler;
+  }
+
+  void start() {
+    SerialExecutor executor = environment.executor();
+    environment
+        .transport()
+        .register(
+            GET_LAST_POSITION,
+            (_, groupId) ->
+                CompletableFuture.supplyAsync(() -> getLastPosition(groupId), executor));
+    environment
+        .transport()
+        .register(GET_NODE_ID, (_, _) -> completedFuture(environment.getLocalNodeId()));
+    host.setPositionSource(
+        (voter, groupId) ->
+            environment
+                .transport()
+                .send(voter, GET_LAST_POSITION, groupId, REQUEST_TIMEOUT)
+                .exceptionallyComposeAsync(failure -> handleFailure(voter, failure), executor));
+  }
+
+  private LogPosition getLastPosition(GroupId groupId) {
+    LogPosition position = host.findLastLogPosition(groupId);
+    if (position != null) {
+      return position;
+    }
+    if (reconciler.mayOpenReplica(groupId)) {
+      throw ErrorType.UNAVAILABLE.createException("the log of %s is not open", groupId);
+    }
+    return LogPosition.START;
+  }
+
+  private CompletableFuture<LogPosition> handleFailure(NodeId voter, Throwable failure) {
+    NodeInfo node = localMap.getMap().findNode(voter);
+    if (replacedNodes.contains(voter)
+        || environment.transport().isExpelled(voter)
+        || (node != null && node.state() == NodeState.SUPERSEDED)) {
+      return completedFuture(LogPosition.START);
+    }
+    if (node != null
+        && KavraException.unwrap(failure) instanceof TransportException
+        && recentlyCheckedNodes.add(voter)) {
+      checkAddress(node);
+    }
+    return failedFuture(failure);
+  }
+
+  /** The map cannot mark a node superseded while the metadata group waits for that node. */
+  private void checkAddress(NodeInfo node) {
+    var _ =
+        environment
+            .transport()
+            .sendToAddress(node.getTransportAddress(), GET_NODE_ID, true, REQUEST_TIMEOUT)
+            .whenCompleteAsync(
+                (nodeId, _) -> {
+                  if (nodeId != null && !nodeId.equals(node.id())) {
+                    replacedNodes.add(node.id());
+                  }
+                  environment
+                      .executor()
+                      .schedule(
+                          ADDRESS_CHECK_INTERVAL, () -> recentlyCheckedNodes.remove(node.id()));
+                },
+                environment.executor());
+  }
+}

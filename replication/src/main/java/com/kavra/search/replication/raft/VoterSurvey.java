@@ -1,0 +1,112 @@
+package com.kavra.search.replication.raft;
+
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.log.LogListener;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The election rule of a member that cannot prove its disk current (I11). It may have forgotten
+ * entries that it acknowledged, so it asks the other voters for their last positions. It votes only
+ * after it has heard a member of every majority that it can have belonged to, and only for a log as
+ * new as each answer. The rule ends when the member has caught up with a leader.
+ *
+ * <p>Guarded by the member's lock.
+ */
+final class VoterSurvey {
+  private final RaftMember member;
+  private final RaftContext context;
+  private final LogListener listener;
+  private final Map<NodeId, LogPosition> lastPositions = new HashMap<>();
+  private final Set<NodeId> votersInFlight = new HashSet<>();
+
+  /** The voters whose last request has failed. */
+  private final Set<NodeId> silentVoters = new HashSet<>();
+
+  VoterSurvey(RaftMember member, LogListener listener) {
+    this.member = member;
+    this.listener = listener;
+    context = member.getContext();
+  }
+
+  void askVotersPeriodically() {
+    if (!isRequired()) {
+      return;
+    }
+    if (member.getLeaderNode() == null) {
+      listOtherVoters().stream().filter(votersInFlight::add).forEach(this::requestLastPosition);
+    }
+    context
+        .timerExecutor()
+        .schedule(
+            context.settings().electionTimeout().dividedBy(2),
+            () -> member.runIfActive(this::askVotersPeriodically));
+  }
+
+  boolean allowsCandidate(LogPosition position) {
+    return !isRequired()
+        || (hasEnoughAnswers()
+            && listOtherVoters().stream().noneMatch(voter -> hasNewerLog(voter, position)));
+  }
+
+  /** Returns the silent voters without which this member cannot vote for its own log. */
+  List<NodeId> listAwaitedVoters() {
+    if (!isRequired() || member.getLeaderNode() != null) {
+      return List.of();
+    }
+    return listOtherVoters().stream()
+        .filter(silentVoters::contains)
+        .filter(
+            voter ->
+                hasEnoughAnswers()
+                    ? hasNewerLog(voter, member.getLastPosition())
+                    : !lastPositions.containsKey(voter))
+        .toList();
+  }
+
+  private boolean isRequired() {
+    return !member.getStore().isProvenCurrent()
+        && context.featureVersionAtOpening().isAtLeast(FeatureVersion.V5);
+  }
+
+  /** The voters that have not answered must be no majority together with this member. */
+  private boolean hasEnoughAnswers() {
+    return !member.isMajority(voter -> !lastPositions.containsKey(voter));
+  }
+
+  private boolean hasNewerLog(NodeId voter, LogPosition position) {
+    return lastPositions.getOrDefault(voter, LogPosition.START).compareTo(position) > 0;
+  }
+
+  private List<NodeId> listOtherVoters() {
+    return member.getVoters().stream()
+        .filter(voter -> !voter.equals(context.getLocalNode()))
+        .toList();
+  }
+
+  private void requestLastPosition(NodeId voter) {
+    var _ =
+        listener
+            .fetchLastPosition(voter)
+            .whenCompleteAsync(
+                (position, _) -> member.runIfActive(() -> recordAnswer(voter, position)),
+                context.timerExecutor());
+  }
+
+  /** {@code position} is null if the request has failed. */
+  private void recordAnswer(NodeId voter, @Nullable LogPosition position) {
+    votersInFlight.remove(voter);
+    if (position == null) {
+      silentVoters.add(voter);
+    } else {
+      silentVoters.remove(voter);
+      lastPositions.put(voter, position);
+    }
+  }
+}
