@@ -135,6 +135,23 @@ final class JobsIT {
         .containsExactly(expectedDeletedCount, expectedConflictCount, 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"_doc, exported-a", "n, exported-b"})
+  void scrollOfAnAliasEndsWithTheSwapOfALiveReindex(String sort, String alias) {
+    createIndex(alias + "-0", "{'aliases': {'%s': {}}}".formatted(alias));
+    createIndex(alias + "-1", "{}");
+    fillIndex(alias, 4);
+    String search = "/_search?scroll=1m&size=1&sort=" + sort;
+    JsonNode aliasPage = continueScroll(get("/" + alias + search)).requireSuccess();
+    JsonNode indexPage = get("/" + alias + "-0" + search);
+
+    runLiveReindex("/_kavra/%s/reindex/%<s-1".formatted(alias));
+
+    assertThat(continueScroll(aliasPage).status()).isEqualTo(404);
+    assertThat(continueScroll(indexPage).requireSuccess().at("/hits/hits")).hasSize(1);
+    continueScroll(get("/" + alias + search)).requireSuccess();
+  }
+
   @Test
   void documentOfTheLargestSizeIsCopied() {
     String definition = "{'mappings': {'dynamic': false}}";
@@ -583,6 +600,10 @@ final class JobsIT {
                     .replace("PORT", String.valueOf(remote.getAddress().getPort()))
                     .replace("PASSWORD", PASSWORD),
                 index));
+  }
+
+  private static RestResponse continueScroll(JsonNode page) {
+    return post("/_search/scroll", "{'scroll_id': %s}".formatted(page.get("_scroll_id")));
   }
 
   private static RestResponse replaceStockIfUnchanged(JsonNode document) {

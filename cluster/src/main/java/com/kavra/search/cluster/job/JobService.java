@@ -49,7 +49,7 @@ public final class JobService {
    * For all nodes together. Beside the tasks, it fits a shard's table of jobs, which would
    * otherwise evict the receipts of a running one.
    */
-  private static final int MAX_UNREGISTERED_TAGGED_COUNT = 192;
+  private static final int MAX_UNREGISTERED_TAGGED_COUNT = 160;
 
   /** An id stays exact as a double, for JavaScript clients. */
   private static final long MAX_JOB_ID = 1L << 53;

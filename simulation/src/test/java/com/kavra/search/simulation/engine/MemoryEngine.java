@@ -126,6 +126,12 @@ public final class MemoryEngine implements ShardEngine {
       PartitionId partition, WriteOperation operation, long timestampMillis) {
     DocumentState previous = getPartition(partition).states().get(operation.id());
     boolean isLive = previous != null && !previous.isTombstone();
+    if (!isLive
+        && operation.condition() instanceof WriteCondition.IfSeqNo
+        && operation.action() instanceof WriteAction.ScriptedUpdate) {
+      return new OperationOutcome.Failure(
+          new KavraException(ErrorType.DOCUMENT_MISSING, "missing"));
+    }
     boolean isConditionMet =
         !(operation.condition() instanceof WriteCondition.IfSeqNo condition)
             || (isLive && previous.sequenceNumber() == condition.seqNo());

@@ -87,7 +87,15 @@ final class ScrollEndpoints {
                 needsPointInTime(page)
                     ? repeatInPointInTime(request, cursor, page, keepAlive)
                     : completedFuture(page))
-        .thenApply(page -> renderPage(request, page, /* isFirstPage= */ true, startNanos));
+        .thenApply(
+            page -> {
+              ScrollAliases aliases =
+                  ScrollAliases.select(
+                      IndexSelector.of(request).expression(),
+                      page.response().indices(),
+                      mapSource.getMap());
+              return renderPage(request, page, aliases, /* isFirstPage= */ true, startNanos);
+            });
   }
 
   private boolean needsPointInTime(ScrollCursor.Page firstPage) {
@@ -135,9 +143,19 @@ final class ScrollEndpoints {
   private CompletableFuture<RestResponse> continueScroll(RestRequest request) {
     coordinator.checkAdmission();
     long startNanos = System.nanoTime();
-    ScrollCursor cursor = ScrollIds.decodeCursor(readScrollId(request), request.getMemoryAccount());
+    String scrollId = readScrollId(request);
+    ScrollCursor cursor = decodeCursor(scrollId, request);
+    ScrollAliases aliases = ScrollAliases.readFrom(scrollId, cursor.indices());
     return fetchLaterPage(request, cursor)
-        .thenApply(page -> renderPage(request, page, /* isFirstPage= */ false, startNanos));
+        .thenApply(
+            page -> {
+              aliases.checkNotReplaced(mapSource.getMap());
+              return renderPage(request, page, aliases, /* isFirstPage= */ false, startNanos);
+            });
+  }
+
+  private static ScrollCursor decodeCursor(String scrollId, RestRequest request) {
+    return ScrollIds.decodeCursor(ScrollAliases.removeFrom(scrollId), request.getMemoryAccount());
   }
 
   private CompletableFuture<ScrollCursor.Page> fetchLaterPage(
@@ -168,8 +186,7 @@ final class ScrollEndpoints {
     Set<PointInTimeId> ids = new LinkedHashSet<>();
     try {
       for (String scrollId : Iterables.limit(readClearedIds(request), MAX_CLEARED_ID_COUNT)) {
-        PointInTimeId id =
-            ScrollIds.decodeCursor(scrollId, request.getMemoryAccount()).pointInTimeId();
+        PointInTimeId id = decodeCursor(scrollId, request).pointInTimeId();
         if (id != null) {
           ids.add(id);
         }
@@ -197,7 +214,11 @@ final class ScrollEndpoints {
   }
 
   private RestResponse renderPage(
-      RestRequest request, ScrollCursor.Page page, boolean isFirstPage, long startNanos) {
+      RestRequest request,
+      ScrollCursor.Page page,
+      ScrollAliases aliases,
+      boolean isFirstPage,
+      long startNanos) {
     SearchResponseWriter writer =
         new SearchResponseWriter(
             page.search(),
@@ -211,7 +232,7 @@ final class ScrollEndpoints {
     return RestResponse.ofJson(
             200,
             json -> {
-              String scrollId = ScrollIds.encodeCursor(page.next(), isFirstPage);
+              String scrollId = aliases.appendTo(ScrollIds.encodeCursor(page.next(), isFirstPage));
               writer.writeFields(
                   json.writeStartObject().writeStringProperty("_scroll_id", scrollId));
               json.writeEndObject();

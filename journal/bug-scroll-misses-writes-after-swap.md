@@ -1,0 +1,13 @@
+# A scroll returned old versions after a live reindex
+
+**Found by.** The project's own records.
+
+**Symptom.** An open scroll of the alias kept reading the write-blocked source, and returned deleted documents with status 200.
+
+**Cause.** A scroll keeps the index ids of its first page.
+
+**Fix.** A scroll id names an alias of each index that was not requested by its own name. A later page gets 404 if that index has lost the alias and has a write block. A scroll of the old index by name continues, as does one after a manual swap without a block.
+
+**Cost.** The longer id needs feature version 5, so a scroll that starts before the finalization is not covered.
+
+**Test.** `JobsIT.scrollOfAnAliasEndsWithTheSwapOfALiveReindex`.
