@@ -1,15 +1,13 @@
-# An update that got 404 mapped its fields after an assumed creation
+# An update that gets 404 maps its field
 
-**Found by.** An independent tester (a model).
+**Found by.** The project's own records.
 
-**How it showed.** A bulk indexed an id with a stale `if_seq_no` (409), updated it with a `code` of 1 (404) and indexed another id with a
-`code` of "abc". The last item got 400. A delete through an alias between the first two items had the same effect.
+**How it showed.** After 16 mapping changes in a bulk, the update of a document that the shard had refused made `code` a `long`, and a later valid item got 400.
 
-**Cause.** The inference skipped the update's probe after any earlier write to its id, also a conditional one. It did not see valid writes under another name.
+**Cause.** From then on, the coordinator assumed that an unconditional write succeeds, and did not probe the update.
 
-**Fix.** Every update that adds a field is probed, and the inference sees all unfinished writes to the index. Past the
-[bound on mapping changes](bug-later-field-refuses-earlier-update.md), only an unconditional write replaces the probe. The old effect remains there if the shard refuses that write.
+**Fix.** The assumption is removed. No size of a document makes it safe, since an analyzer can refuse a short text.
 
-**Cost.** One more log round and mapping change for such an update, within that bound.
+**Cost.** Each pair of a write and an update of its id with a new field takes a mapping change. Items that remain after half of the timeout get 429.
 
-**Test.** `BulkFieldOrderScenarioTest.updateAfterAConflictingIndexActionAddsNoField` and `updateAfterADeleteUnderAnotherNameAddsNoField`.
+**Test.** `ScriptedUpdateIT.updateOfARefusedDocumentMapsNoFieldAfterManyMappingChanges`.

@@ -16,7 +16,7 @@ The second must go on accepting 5.99, since `coerce` is true by default. No rule
 | Mark every `long` without options that has the stored form of 0.1.0 | Explicit fields refuse valid writes, and updates of their stored fractions. Release 0.2.0 also rewrites that form. |
 | Accept the fraction and widen the field | No type holds both every `long` and a fraction, so ids would be rounded. |
 
-**What was done.** The operator decides. `kavra_write_truncated_total` counts the writes that lose a fraction, and `PUT _mapping` can set `coerce` to false
+**What was done.** The operator decides. `kavra_write_truncated_total` counts the writes that lose a fraction, a warning in the log names the field, and `PUT _mapping` can set `coerce` to false
 from feature version 4 on. The field records that it once coerced, or a move would drop its stored fractions and quoted numbers from the index.
 Stored values are repaired by copying the documents into an index that maps the field as `double`.
 

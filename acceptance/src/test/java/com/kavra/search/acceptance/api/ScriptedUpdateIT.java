@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** JSON arguments use single quotes, and backticks for the quotes within a script. */
@@ -226,6 +228,71 @@ final class ScriptedUpdateIT {
             "{'script':'ctx._source.count++','upsert':{'count':1}}");
 
     assertThat(response.status()).as(response.body()).isEqualTo(400);
+  }
+
+  /** Each bulk has scripts that set one new field, the first of them to a string. */
+  @Test
+  void scriptsOfABulkAddTheirFieldsInRequestOrder() {
+    client.put("/ordered", "{\"settings\":{\"number_of_shards\":3}}").requireSuccess();
+    String item =
+        "{'update':{'_id':'%d'}}\n{'script':'ctx._source.%s = %s','scripted_upsert':true,'upsert':{}}\n";
+    Random random = new Random(1);
+    for (int round = 0; round < 12; round++) {
+      StringBuilder body = new StringBuilder();
+      int firstCodeIndex = random.nextInt(5);
+      for (int i = 0; i < 8; i++) {
+        String field = i < firstCodeIndex ? "views_" + round + "_" + i : "code_" + round;
+        body.append(item.formatted(random.nextInt(6), field, i == firstCodeIndex ? "`A-1`" : "7"));
+      }
+
+      JsonNode response = postJson("/ordered/_bulk", body.toString()).requireSuccess();
+
+      assertThat(response.get("errors").asBoolean()).as("%s gave %s", body, response).isFalse();
+    }
+  }
+
+  @Test
+  void updateOfARefusedDocumentMapsNoFieldAfterManyMappingChanges() {
+    client
+        .put(
+            "/assumed",
+            "{'mappings':{'properties':{'tag':{'type':'text','analyzer':'keyword'}}}}"
+                .replace('\'', '"'))
+        .requireSuccess();
+    String pair =
+        "{'index':{'_id':'%1$s'}}\n{%2$s}\n{'update':{'_id':'%1$s'}}\n{'doc':{'%3$s':1}}\n";
+    StringBuilder body = new StringBuilder();
+    for (int i = 0; i < 17; i++) {
+      body.append(pair.formatted(i, "'first_" + i + "':1", "second_" + i));
+    }
+    body.append(pair.formatted("a", "'stock':1,'tag':'" + "x".repeat(40_000) + "'", "code"))
+        .append("{'index':{'_id':'b'}}\n{'code':'abc'}\n");
+
+    assertThat(
+            postJson("/assumed/_bulk", body.toString())
+                .requireSuccess()
+                .findValuesAsString("status"))
+        .endsWith("400", "404", "201");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an item does not wait for the fields of an earlier script",
+      withExceptions = AssertionError.class)
+  void fieldOfAScriptRefusesAnUnmappedValueOfALaterItem() {
+    String mapping =
+        "{'mappings':{'dynamic':'false_allow_templates','dynamic_templates':[{'integers':{'match_mapping_type':'long','mapping':{'type':'long'}}}]}}";
+    client.put("/templated", mapping.replace('\'', '"')).requireSuccess();
+    String body =
+        """
+        {'update':{'_id':'a'}}
+        {'script':'ctx._source.width = 42','scripted_upsert':true,'upsert':{}}
+        {'index':{'_id':'b'}}
+        {'width':'M'}
+        """;
+
+    assertThat(postJson("/templated/_bulk", body).requireSuccess().findValuesAsString("status"))
+        .containsExactly("201", "400");
   }
 
   private static int countMatches(String index, String query) {

@@ -124,6 +124,9 @@ final class WideningIT {
         .containsExactly(400, 201);
     assertThat(client.get("/metrics").body())
         .containsPattern("kavra_write_truncated_total\\S* 2\\b");
+    assertThat(cluster.getNode(0).getLogFile())
+        .content()
+        .containsOnlyOnce("Field [price] of type [long] in index [sofas] has dropped digits");
   }
 
   @ParameterizedTest
@@ -198,9 +201,6 @@ final class WideningIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the search for large integers runs before the earlier items",
-      withExceptions = AssertionError.class)
   void fractionFollowsTheReplacementOfTheLastUnsafeIntegerInOneBulk() {
     indexDocuments("stools", 0, "{'code':9007199254740993}");
     String item = "{'index':{'_id':'0'}}\n{'code':%s}\n";

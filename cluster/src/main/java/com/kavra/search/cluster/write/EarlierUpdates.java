@@ -1,5 +1,8 @@
 package com.kavra.search.cluster.write;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.ObjectMapping;
@@ -15,8 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class EarlierUpdates {
   private final Map<String, PendingWrite> updatesByStoredPath = new HashMap<>();
   private @Nullable PendingWrite firstUpdateWithUnknownPaths;
+  private @Nullable PendingWrite firstUnansweredUpdate;
+  private @Nullable PendingWrite firstUnansweredScript;
 
   void addUpdate(PendingWrite update) {
+    if (update.requiredMapping == null) {
+      firstUnansweredUpdate = requireNonNullElse(firstUnansweredUpdate, update);
+      if (isScript(update)) {
+        firstUnansweredScript = requireNonNullElse(firstUnansweredScript, update);
+      }
+    }
     if (update.storedPaths != null) {
       update.storedPaths.forEach(path -> updatesByStoredPath.putIfAbsent(path, update));
     } else if (firstUpdateWithUnknownPaths == null) {
@@ -38,5 +49,17 @@ final class EarlierUpdates {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Returns an update whose shard may yet ask for a field that {@code write} requires with another
+   * type. The stored documents of two partial updates have no order.
+   */
+  @Nullable PendingWrite findUpdateWithUnknownFields(PendingWrite write) {
+    return isScript(write) ? firstUnansweredUpdate : firstUnansweredScript;
+  }
+
+  static boolean isScript(PendingWrite write) {
+    return write.request.action() instanceof WriteAction.ScriptedUpdate;
   }
 }

@@ -50,16 +50,9 @@ record MappingExtension(
    * of those that are invalid under {@code base}. Stops after {@code maxWriteCount} extending
    * writes, before an update that may yet get 404 or 409, and before a write in whose new fields
    * the stored document of an unfinished update may have a value.
-   *
-   * @param assumesWritesSucceed whether an update after an unconditional write to its id needs no
-   *     probe
    */
   static MappingExtension infer(
-      Mapping base,
-      InferenceContext inference,
-      List<PendingWrite> writes,
-      int maxWriteCount,
-      boolean assumesWritesSucceed) {
+      Mapping base, InferenceContext inference, List<PendingWrite> writes, int maxWriteCount) {
 
     writes.stream()
         .filter(PendingWrite::needsSchemaChange)
@@ -104,8 +97,11 @@ record MappingExtension(
           skipsPostponedWrites = true;
           continue;
         }
-        PendingWrite affectedUpdate = earlierUpdates.findAffectedUpdate(mapping, extended);
-        if (affectedUpdate != null && write.requiredMapping == null) {
+        PendingWrite affectedUpdate =
+            write.requiredMapping == null
+                ? earlierUpdates.findAffectedUpdate(mapping, extended)
+                : earlierUpdates.findUpdateWithUnknownFields(write);
+        if (affectedUpdate != null) {
           return new MappingExtension(mapping, extendingWrites, null, affectedUpdate);
         }
         if (mayFail) {
@@ -123,7 +119,7 @@ record MappingExtension(
       }
       if (write.request.action() instanceof WriteAction.Delete) {
         existingIds.remove(id);
-      } else if (write.isProbed || (assumesWritesSucceed && !mayFail && isUnconditional)) {
+      } else if (write.isProbed) {
         existingIds.add(id);
       }
     }

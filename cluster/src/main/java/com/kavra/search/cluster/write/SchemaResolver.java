@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -322,23 +323,41 @@ final class SchemaResolver {
           || extension.unprobedUpdate() != null) {
         bulk.admitPartialChange();
       }
-      return checkAndRequestChange(index, extension);
+      return checkAndRequestChange(index, extension, indexWrites);
     }
 
     private CompletableFuture<Void> checkAndRequestChange(
-        IndexMetadata index, MappingExtension extension) {
+        IndexMetadata index, MappingExtension extension, List<PendingWrite> indexWrites) {
       List<FieldMapping> changedFields =
           LongWidening.listChangedFields(index.schema().mapping(), extension.mapping());
       if (changedFields.isEmpty()) {
         return requestChange(index, extension);
       }
+      PendingWrite earlierWrite =
+          indexWrites.stream()
+              .takeWhile(write -> !write.equals(extension.extendingWrites().getFirst()))
+              .filter(write -> write.outcome == null && write.isReadyToSend() && !write.isPostponed)
+              .findFirst()
+              .orElse(null);
       CompletableFuture<Boolean> check = wideningCheck.checkFields(index, changedFields);
       return awaitChange(check, error -> rejectExtension(extension, error))
           .thenCompose(
-              _ ->
-                  check.state() == Future.State.SUCCESS && check.resultNow()
-                      ? requestChange(index, extension)
-                      : completedFuture(null));
+              _ -> {
+                if (check.state() != Future.State.SUCCESS) {
+                  return completedFuture(null);
+                }
+                if (check.resultNow()) {
+                  return requestChange(index, extension);
+                }
+                if (earlierWrite == null) {
+                  return completedFuture(null);
+                }
+                // That write may remove the integer that the check has found.
+                wideningCheck.clearRefusals();
+                return earlierWrite.outcome == null
+                    ? awaitEarlierWrite(earlierWrite)
+                    : completedFuture(null);
+              });
     }
 
     private CompletableFuture<Void> requestChange(IndexMetadata index, MappingExtension extension) {
@@ -372,16 +391,31 @@ final class SchemaResolver {
     /** Executes {@code earlierWrite} if this group holds it back, or else waits for progress. */
     private CompletableFuture<Void> awaitEarlierWrite(PendingWrite earlierWrite) {
       return waiting.contains(earlierWrite)
-          ? bulk.executeNested(waiting.stream().takeWhile(PendingWrite::isReadyToSend).toList())
+          ? bulk.executeNested(selectLeadingWrites(earlierWrite))
           : awaitRetryDelay().acceptEither(bulk.awaitProgress(), _ -> {});
+    }
+
+    /**
+     * A nested execution does not see the other groups, so it ends before a script of theirs that
+     * follows {@code earlierWrite}, whose fields could otherwise be overtaken.
+     */
+    private List<PendingWrite> selectLeadingWrites(PendingWrite earlierWrite) {
+      Set<PendingWrite> members = Set.copyOf(waiting);
+      Set<PendingWrite> laterWrites =
+          bulk.streamChunk()
+              .dropWhile(write -> !write.equals(earlierWrite))
+              .dropWhile(write -> members.contains(write) || !EarlierUpdates.isScript(write))
+              .collect(toSet());
+      return waiting.stream()
+          .takeWhile(write -> write.isReadyToSend() && !laterWrites.contains(write))
+          .toList();
     }
 
     private MappingExtension inferFields(
         ClusterMap map, IndexMetadata index, List<PendingWrite> writes, int maxWriteCount) {
       InferenceContext inference = bulk.createInference(map, index);
       wideningCheck.addRefusals(inference);
-      return MappingExtension.infer(
-          index.schema().mapping(), inference, writes, maxWriteCount, bulk.hasManyPartialChanges());
+      return MappingExtension.infer(index.schema().mapping(), inference, writes, maxWriteCount);
     }
 
     /**

@@ -56,6 +56,10 @@ final class WideningCheck {
     refusalCausesByField.forEach(inference::refuseWidening);
   }
 
+  void clearRefusals() {
+    refusalCausesByField.clear();
+  }
+
   private CompletableFuture<Optional<String>> findRefusalCause(
       IndexMetadata index, FieldMapping field) {
 

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.write;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.model.DocumentIds;
@@ -37,6 +38,9 @@ final class WriteValidator {
 
   private final DocumentIdGenerator idGenerator;
   private final LongAdder truncatedWriteCount = new LongAdder();
+
+  /** Permits one warning in ten minutes. */
+  private final RateLimiter truncationWarnings = RateLimiter.create(1.0 / 600);
 
   WriteValidator(DocumentIdGenerator idGenerator) {
     this.idGenerator = idGenerator;
@@ -250,7 +254,7 @@ final class WriteValidator {
     if (parsed.nestedElementCount() > 0) {
       parsed.checkNestedCount(getMaxNestedCount(index));
     }
-    countTruncation(write, parsed);
+    countTruncation(write, index, parsed);
     return parsed;
   }
 
@@ -258,11 +262,18 @@ final class WriteValidator {
     return (int) index.settings().getValue(IndexSetting.NESTED_OBJECTS_LIMIT);
   }
 
-  private void countTruncation(PendingWrite write, ParsedDocument parsed) {
+  private void countTruncation(PendingWrite write, IndexMetadata index, ParsedDocument parsed) {
     for (FieldValue value : parsed.values()) {
       if (!write.hasTruncatedValue && value.isTruncated()) {
         write.hasTruncatedValue = true;
         truncatedWriteCount.increment();
+        if (truncationWarnings.tryAcquire()) {
+          LOG.warn(
+              "Field [{}] of type [{}] in index [{}] has dropped digits of a written number, so searches use another value than [_source]; to keep them, reindex into an index that maps it as [double]",
+              value.field().name(),
+              value.field().type(),
+              index.name());
+        }
       }
     }
   }

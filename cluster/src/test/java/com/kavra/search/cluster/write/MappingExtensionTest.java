@@ -32,7 +32,7 @@ final class MappingExtensionTest {
   }
 
   private static FieldType inferPriceType(Mapping base, List<PendingWrite> writes) {
-    return MappingExtension.infer(base, new InferenceContext(10), writes, 1, true)
+    return MappingExtension.infer(base, new InferenceContext(10), writes, 1)
         .mapping()
         .findField("price")
         .type();
