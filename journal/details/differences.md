@@ -9,7 +9,7 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | Visibility | Every acknowledged write is visible to the next read. `refresh` changes nothing. |
 | `routing` | As on an index of one shard: an id names one document, and a search reads all of them. The value is not stored, so responses have no `_routing`. |
 | Partial results | There are none. A search that cannot reach every partition, or passes its `timeout`, fails. |
-| Scores | Term statistics are cluster-wide and may lag slightly. Hits with equal scores are ordered by a hash of `_id`, not by arrival. |
+| Scores | Term statistics are cluster-wide, and [rounded](../../docs/internals/search.md#paging) in large fields. Hits with equal scores are ordered by a hash of `_id`, not by arrival. |
 | Scoring formulas | Average field length counts one token at each position. That changes a score by under 1% with synonyms, and by more with n-gram and shingle filters, and `cross_fields` blends statistics slightly differently. A fuzzy word [scores by its closest expansion](../../docs/internals/search.md#scores-and-order), where OpenSearch adds them all. The expansions of a phrase prefix score as one term, and a match on a boolean field scores 1. |
 | `terms` aggregation | Counts are exact, so `shard_size` is not needed and `doc_count_error_upper_bound` is 0. `sum_other_doc_count` includes the buckets that `min_doc_count` drops. |
 | `fuzziness`, `match_phrase_prefix` | Every expansion matches, whatever `max_expansions` is. OpenSearch keeps that many on each shard, so it can have fewer hits. |

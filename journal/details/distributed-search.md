@@ -120,36 +120,17 @@ BM25 uses term statistics of the whole index, counted over live documents, so a 
 on the shard that holds a document nor on the replica that answers. Equal scores are ordered by a hash
 of `_id`.
 
-Statistics come in versions. One node builds a version in the background and sends it to all others,
-and a search only looks its terms up in local memory. Updates of numbers, dates and booleans never
-cause a new version. Creates, deletes and other edits do:
+A scored search counts its terms in an extra round (`ExactStatistics`), and `CountRounding` rounds the counts of large fields.
+A coordinator caches counts for the text change counts and the map version that its last search saw. Every reply carries the
+shards' change counts, so a search that used the cache and read another state runs again. Updates of numbers, dates and booleans keep the cache.
+[The journal](../statistics-of-the-documents.md) has the reasons and the cost.
 
-| Index | A new version is built after | Until it arrives |
-|---|---|---|
-| Under 50,000 documents | Changes to 1% of the documents | Each search counts its own terms exactly, in an extra round |
-| Under 1 million | 1% growth or shrinkage, or edits of 50% of the documents | The old version serves, unless the size has changed by 10% or every document was edited; then as above |
-| Larger | The same, but two minutes after a version that found the size unchanged at the earliest | The old version serves, unless the size has doubled |
-
-A shard that loses its last partition counts as an edit of every document, since its count of changes is gone.
-
-Versions are kept in memory only; after a restart of the whole cluster searches count their own terms until one is built.
-
-A version holds up to 24 MB of terms, which is about a million, and those of all indices about a sixteenth of the builder's heap.
-If the index has more, a search for a rarer term
-counts that term in the extra round. From 50,000 documents on, a new version keeps every old weight that is
-still within 0.5%, so that most scores and cached rankings stay valid.
+Until feature version 5 is finalized, nodes use the [versions](../statistics.md) of release 0.4.0, which lag behind writes.
 
 ### Paging
 
-The statistics of a search are a function of the logged state that it reads: each shard's counts of documents and of text changes.
-A new version applies only to states that no search has read, and so from the next write on. Pages with no write between them therefore agree,
-whichever nodes serve them ([protocol and proofs](../bug-pages-differ-during-version-change.md)). Two other events can shift scores like a write:
-
-- A shard's last partition retires, because all its documents were deleted, in an index of under a million documents.
-- A node catches up after it could not reach the builder, or needed more than 2 s to fetch a version.
-
-After any of them, a hit near the page boundary can be repeated or skipped. A single page never has a duplicate. To read everything exactly once,
-use a [scroll or a point in time](../../docs/guide/paging.md).
+Pages with no write between them agree, whichever nodes serve them. After a write, a hit near the page boundary can be repeated or skipped.
+A single page never has a duplicate. To read everything exactly once, use a [scroll or a point in time](../../docs/guide/paging.md).
 
 ## Points in time
 

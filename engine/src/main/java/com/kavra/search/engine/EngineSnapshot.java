@@ -62,6 +62,12 @@ public interface EngineSnapshot {
   /** Returns exact statistics of the live documents, which are 0 for an unknown field. */
   FieldStatistics getFieldStatistics(String fieldName);
 
+  /** Like {@link #getFieldStatistics} for some partitions, or null if that needs a scan. */
+  default @Nullable FieldStatistics findFieldStatistics(
+      String fieldName, Predicate<PartitionId> partitions) {
+    return null;
+  }
+
   /**
    * Returns the heap of the overwritten values that the engine keeps because this snapshot is open.
    */

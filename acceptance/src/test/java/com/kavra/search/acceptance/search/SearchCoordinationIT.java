@@ -7,10 +7,13 @@ import static org.awaitility.Awaitility.await;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.model.DocumentIds;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -52,19 +55,21 @@ final class SearchCoordinationIT {
   }
 
   @Test
-  void keepsScoresEqualOnAllNodesUntilTheCorpusChangesNoticeably() {
+  void cachedCountsEndWithAWriteOnEveryNode() {
     createIndex("stable");
     indexDocuments("stable", 0, 2000, id -> id % 10 == 0 ? "red shoe" : "blue shoe");
     JsonNode initialHits = search(0, "stable", RED_QUERY).path("hits").path("hits");
     assertThat(initialHits.at("/0/_score").asDouble())
         .isCloseTo(computeScore(2000, 200), within(1e-6));
     await()
-        .until(() -> IntStream.range(0, NODE_COUNT).allMatch(node -> usesVersion(node, "stable")));
+        .until(
+            () ->
+                IntStream.range(0, NODE_COUNT).allMatch(node -> usesCachedCounts(node, "stable")));
 
     indexDocuments("stable", 2000, 2010, _ -> "blue shoe");
     for (int node = 0; node < NODE_COUNT; node++) {
-      assertThat(search(node, "stable", RED_QUERY).path("hits").path("hits"))
-          .isEqualTo(initialHits);
+      assertThat(search(node, "stable", RED_QUERY).at("/hits/max_score").asDouble())
+          .isCloseTo(computeScore(2010, 200), within(1e-6));
     }
 
     indexDocuments("stable", 2010, 2500, _ -> "red shoe");
@@ -75,9 +80,23 @@ final class SearchCoordinationIT {
   }
 
   @Test
-  void scoresTermsThatDoNotFitAVersionExactly() {
+  void scoresEqualThoseOfAFreshIndexAfterAnyHistory() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    IndexHistory history = new IndexHistory(cluster, NODE_COUNT, random);
+    List<IndexHistory.Event> events = new ArrayList<>(List.of(IndexHistory.Event.values()));
+    Collections.shuffle(events, random);
+    history.assertEqualsFreshIndex("after the first load");
+
+    for (IndexHistory.Event event : events) {
+      history.applyEvent(event);
+      history.assertEqualsFreshIndex("after " + event + " of " + events);
+    }
+  }
+
+  @Test
+  void scoresTermsOfALargeVocabularyExactly() {
     createIndex("vocabulary");
-    // 200,000 terms of 250 bytes, each in three documents, are twice the size of a version.
+    // 200,000 terms of 250 bytes, each in three documents.
     String padding = "x".repeat(244);
     IntFunction<String> title =
         id ->
@@ -87,7 +106,7 @@ final class SearchCoordinationIT {
     for (int id = 0; id < 600; id += 10) {
       indexDocuments("vocabulary", id, id + 10, title);
     }
-    await().atMost(Duration.ofMinutes(1)).until(() -> usesVersion(0, "vocabulary"));
+    await().atMost(Duration.ofMinutes(1)).until(() -> usesCachedCounts(0, "vocabulary"));
 
     JsonNode response = search(0, "vocabulary", RED_QUERY.replace("red", 1234 + padding));
 
@@ -252,7 +271,7 @@ final class SearchCoordinationIT {
   }
 
   /** Returns whether a search through {@code node} needs no round to collect statistics. */
-  private static boolean usesVersion(int node, String index) {
+  private static boolean usesCachedCounts(int node, String index) {
     String counter = "/search/exact_statistics_rounds";
     long countBefore = get(node, "/_kavra/stats").at(counter).asLong();
     search(node, index, RED_QUERY);

@@ -2,12 +2,10 @@ package com.kavra.search.benchmark.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.check.CheckResults;
 import com.kavra.search.benchmark.check.ExpectedState;
-import com.kavra.search.benchmark.check.Probe;
 import com.kavra.search.benchmark.deployment.CoreList;
 import com.kavra.search.benchmark.engine.CorpusOptions;
 import com.kavra.search.benchmark.engine.EmbeddedShard;
@@ -116,15 +114,12 @@ public final class NodeBenchCommand implements Callable<Integer> {
           voters.createShard(checkpoint, EmbeddedShard.countPartitions(listings));
       RemoteShard shard =
           new RemoteShard(voters.createRoutingMap(), listings.getCorpus(), transport, scheduler);
-      Stopwatch stopwatch = Stopwatch.createStarted();
-      shard.waitForStatistics(Probe.expectListing(listings.generateListing(0)).search());
       printLine(
-          "Process %d opened %s in %d s, and built its statistics in %d s"
+          "Process %d opened %s in %d s"
               .formatted(
                   voters.getNode().getHandle().pid(),
                   checkpoint.getFileName(),
-                  startDuration.toSeconds(),
-                  stopwatch.elapsed().toSeconds()));
+                  startDuration.toSeconds()));
 
       if (evictedSourceShare > 0) {
         closer.register(new SourceEvictor(voters.getNode().getHandle().pid(), evictedSourceShare));

@@ -1,10 +1,7 @@
 package com.kavra.search.benchmark.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.kavra.search.benchmark.workload.Corpus;
-import com.kavra.search.benchmark.workload.Search;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
@@ -24,7 +21,6 @@ import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.search.SearchRequestParser;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.transport.NettyTransport;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.SplittableRandom;
@@ -81,13 +77,6 @@ final class RemoteShard {
 
   ShardTarget getTarget() {
     return plan.routes().getFirst().target();
-  }
-
-  /** Asks the node to build a version of the term statistics, and waits until it has arrived. */
-  void waitForStatistics(Search search) {
-    while (compileSearch(search.toJson().getBytes(UTF_8)).join().statistics().version() == null) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
-    }
   }
 
   /** Compiles a search with the statistics of an index whose shards all have those of this one. */

@@ -57,6 +57,8 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   /** The totals of fields, parallel to {@link #keys}. */
   private final long[] values;
 
+  private final boolean[] isKnownToSnapshot;
+
   private final Map<String, SortedMap<BytesRef, Long>> frequenciesByField = new HashMap<>();
 
   /** Several keys can name one term, which is counted once in each leaf. */
@@ -96,9 +98,11 @@ final class StatisticsTask implements ResumableTask<CountTable> {
                 keys.stream().flatMap(key -> listNestedLevels(key).stream()))
             .distinct()
             .toList();
+    isKnownToSnapshot = new boolean[keys.size()];
     for (int i = 0; i < values.length; i++) {
-      if (isKnownToSnapshot(keys.get(i))) {
-        FieldStatistics statistics = snapshot.getFieldStatistics(keys.get(i).field());
+      FieldStatistics statistics = findTotals(keys.get(i));
+      if (statistics != null) {
+        isKnownToSnapshot[i] = true;
         values[i] =
             keys.get(i).kind() == StatisticsKey.Kind.TOKEN_COUNT
                 ? statistics.tokenCount()
@@ -124,7 +128,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
       TermPattern.Fuzzy pattern = key.fuzzyPattern();
       if (termCount != null) {
         countDocuments(termCount, scratch);
-      } else if (visibleDocuments == Matcher.NONE || isKnownToSnapshot(key)) {
+      } else if (visibleDocuments == Matcher.NONE || isKnownToSnapshot[keyIndex]) {
         moveToNextKey();
       } else if (pattern != null) {
         startNextExpansion(key.field(), pattern, levelContext);
@@ -159,12 +163,21 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     return keys.isEmpty() || leafIndex == snapshot.getLeaves().size();
   }
 
-  private boolean isKnownToSnapshot(StatisticsKey key) {
-    return partitions == SearchScope.ALL_PARTITIONS
-        && !FeatureStatistics.isFeature(key.field())
-        && listNestedLevels(key).isEmpty()
-        && (key.kind() == StatisticsKey.Kind.DOCUMENT_COUNT
-            || key.kind() == StatisticsKey.Kind.TOKEN_COUNT);
+  /** Returns the totals that answer {@code key}, or null if the leaves must be read. */
+  private @Nullable FieldStatistics findTotals(StatisticsKey key) {
+    boolean isWholeShard = partitions == SearchScope.ALL_PARTITIONS;
+    if (key.equals(StatisticsKey.INDEX_SIZE)) {
+      return isWholeShard ? new FieldStatistics(snapshot.getLiveDocumentCount(), 0) : null;
+    }
+    if ((key.kind() != StatisticsKey.Kind.DOCUMENT_COUNT
+            && key.kind() != StatisticsKey.Kind.TOKEN_COUNT)
+        || FeatureStatistics.isFeature(key.field())
+        || !listNestedLevels(key).isEmpty()) {
+      return null;
+    }
+    return isWholeShard
+        ? snapshot.getFieldStatistics(key.field())
+        : snapshot.findFieldStatistics(key.field(), partitions);
   }
 
   private List<String> listNestedLevels(StatisticsKey key) {
@@ -256,7 +269,10 @@ final class StatisticsTask implements ResumableTask<CountTable> {
 
   /** Does one step, and returns whether the leaf is finished. */
   private boolean sumLengths(StatisticsKey key, Leaf leaf, Matcher visible, Scratch scratch) {
-    FieldLengths lengths = FeatureStatistics.findLengths(leaf, key.field());
+    FieldLengths lengths =
+        key.equals(StatisticsKey.INDEX_SIZE)
+            ? levelIndex == 0 ? _ -> 1 : null
+            : FeatureStatistics.findLengths(leaf, key.field());
     if (lengths == null) {
       return true;
     }

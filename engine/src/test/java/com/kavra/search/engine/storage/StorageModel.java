@@ -19,6 +19,7 @@ import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,6 +87,22 @@ record StorageModel(Map<PartitionedId, ExpectedState> entries) {
     assertThat(snapshot.getLiveDocumentCount()).isEqualTo(liveCount);
     assertThat(snapshot.getFieldStatistics("title"))
         .isEqualTo(new FieldStatistics(titleCount, expectedTokens.size()));
+    entries.keySet().stream()
+        .map(key -> key.partition)
+        .distinct()
+        .forEach(partition -> verifyPartitionTotals(snapshot, partition));
+  }
+
+  private void verifyPartitionTotals(EngineSnapshot snapshot, PartitionId partition) {
+    IntSummaryStatistics lengths =
+        entries.entrySet().stream()
+            .filter(
+                entry -> entry.getKey().partition.equals(partition) && entry.getValue().isLive())
+            .mapToInt(entry -> entry.getValue().listTitleWords().size())
+            .filter(length -> length > 0)
+            .summaryStatistics();
+    assertThat(snapshot.findFieldStatistics("title", partition::equals))
+        .isEqualTo(new FieldStatistics(lengths.getCount(), lengths.getSum()));
   }
 
   private static void verifyDocument(

@@ -144,7 +144,9 @@ final class PrometheusRenderer {
             "open_sub_requests", "Sub-requests being served", reads -> reads.openSubRequests());
     new Family<>("kavra_statistics_", Map.of(Labels.EMPTY, search))
         .addCounter(
-            "exact_rounds", "Searches without a version", reads -> reads.exactStatisticsRounds())
+            "exact_rounds",
+            "Rounds that counted terms on the shards",
+            reads -> reads.exactStatisticsRounds())
         .addCounter(
             "versions", "Statistics versions installed", reads -> reads.statisticsVersions());
     new Family<>("kavra_search_cache_", Map.of(Labels.EMPTY, search.cache()))

@@ -69,34 +69,29 @@ record MoreLikeThisPhase(
   private CompletableFuture<ParsedSearch> rewriteForIndex(
       ReadPlan plan, ImmutableListMultimap<MoreLikeThis.Reference, byte[]> sources) {
     CountSource counts = service.getStatistics().openCounts(scope, plan);
-    long documentCount = counts.getDocumentCount();
     List<CompletableFuture<ObjectNode>> queries = new ArrayList<>();
     for (MoreLikeThis.Clause clause : search.moreLikeThisClauses()) {
       queries.add(
           counts
               .runOnWorker(() -> new TermSelector(clause, plan.index().schema(), sources::get))
-              .thenCompose(
-                  selector ->
-                      countKeys(counts, selector.getKeys())
-                          .thenCompose(
-                              values ->
-                                  counts.runOnWorker(
-                                      () -> selector.createQuery(values, documentCount)))));
+              .thenCompose(selector -> createQuery(counts, selector)));
     }
     return Futures.collectUntilFailure(queries)
         .thenCompose(
             replacements -> counts.runOnWorker(() -> search.replaceMoreLikeThis(replacements)));
   }
 
-  /**
-   * The frequencies decide which documents match, so those that lag behind writes do not suffice.
-   */
-  private CompletableFuture<long[]> countKeys(CountSource counts, List<StatisticsKey> keys) {
-    return search.pointInTime() != null || keys.isEmpty()
-        ? counts.lookUpKeys(keys)
-        : counts
-            .countKeys(keys.stream().distinct().toList())
-            .thenApply(table -> table.getValues(keys));
+  private static CompletableFuture<ObjectNode> createQuery(
+      CountSource counts, TermSelector selector) {
+    List<StatisticsKey> keys = selector.getKeys();
+    return counts
+        .countKeysAndDocuments(keys.stream().distinct().toList())
+        .thenCompose(
+            counted ->
+                counts.runOnWorker(
+                    () ->
+                        selector.createQuery(
+                            counted.table().getValues(keys), counted.documentCount())));
   }
 
   private CompletableFuture<ImmutableListMultimap<MoreLikeThis.Reference, byte[]>> fetchExamples(

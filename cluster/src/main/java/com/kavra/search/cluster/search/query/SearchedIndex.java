@@ -3,7 +3,6 @@ package com.kavra.search.cluster.search.query;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
 import com.kavra.search.cluster.search.UsedStatistics;
-import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.engine.search.CompiledSearch;
@@ -93,10 +92,6 @@ public record SearchedIndex(
 
   /** Returns a hash of the scored terms, which is the same on every coordinator. */
   int computeAffinityKey() {
-    int hash = ReadOperation.NO_AFFINITY;
-    for (StatisticsKey key : compiled.getStatisticsKeys()) {
-      hash = 31 * hash + key.getText().hashCode();
-    }
-    return hash;
+    return StatisticsKey.hashTexts(compiled.getStatisticsKeys());
   }
 }

@@ -28,6 +28,7 @@ import com.kavra.search.transport.MessageType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Both sides of the two reads that count live documents: the keys of one search, and every key of
@@ -35,21 +36,34 @@ import java.util.concurrent.Executor;
  * they agree with each other. Thread-safe.
  */
 final class StatisticsReads {
+  private static final Codec<List<StatisticsKey>> KEYS_CODEC =
+      Codec.of(
+          (writer, keys) -> writer.writeList(keys, StatisticsKey.CODEC::write),
+          reader -> reader.readList(StatisticsKey.CODEC::read));
   private static final MessageType<ReadRequest<List<StatisticsKey>>, ReadResponse<CountTable>>
       COUNT_KEYS =
           ReadMessages.createReadType(
-              "statistics.count_keys",
-              Lane.INTERACTIVE,
-              Codec.of(
-                  (writer, keys) -> writer.writeList(keys, StatisticsKey.CODEC::write),
-                  reader -> reader.readList(StatisticsKey.CODEC::read)),
-              CountTable.CODEC);
+              "statistics.count_keys", Lane.INTERACTIVE, KEYS_CODEC, CountTable.CODEC);
 
   private static final MessageType<
           PointInTimeRequest<List<StatisticsKey>>, ReadResponse<CountTable>>
       POINT_IN_TIME_COUNT_KEYS =
           PointInTimeRequest.createType("point_in_time.count_keys", COUNT_KEYS);
 
+  private static final MessageType<ReadRequest<List<StatisticsKey>>, ReadResponse<CountReply>>
+      COUNT_KEYS_WITH_PROGRESS =
+          ReadMessages.createReadType(
+              "statistics.count_keys_with_progress",
+              Lane.INTERACTIVE,
+              KEYS_CODEC,
+              Codec.of(
+                  (writer, reply) ->
+                      CountTable.CODEC.write(
+                          writer.writeList(reply.shards, ShardProgress.CODEC::write), reply.table),
+                  reader ->
+                      new CountReply(
+                          reader.readList(ShardProgress.CODEC::read),
+                          CountTable.CODEC.read(reader))));
   private static final MessageType<ReadRequest<Summarize>, ReadResponse<CorpusSummary>> SUMMARIZE =
       ReadMessages.createReadType(
           "statistics.summarize", Lane.BULK, Codec.ofRecord(Summarize.class), CorpusSummary.CODEC);
@@ -82,11 +96,18 @@ final class StatisticsReads {
 
   record ReadProgress() {}
 
+  record CountReply(List<ShardProgress> shards, CountTable table) {}
+
+  /** The exact values of some keys, and the state in which they were counted. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record CountedValues(long[] values, CorpusState state) {}
+
   private final ReadDispatcher dispatcher;
   private final SnapshotSearcher searcher;
   private final Scheduler scheduler;
   private final Executor backgroundExecutor;
   private final SerialExecutor executor;
+  private final LongAdder countRoundCount = new LongAdder();
 
   StatisticsReads(
       ReadDispatcher dispatcher,
@@ -100,6 +121,7 @@ final class StatisticsReads {
     this.backgroundExecutor = scheduler.getBackgroundExecutor();
     this.executor = executor;
     server.register(COUNT_KEYS, new CountKeysHandler());
+    server.register(COUNT_KEYS_WITH_PROGRESS, new CountWithProgressHandler());
     server.register(SUMMARIZE, new SummarizeHandler());
     server.register(READ_PROGRESS, new ProgressHandler());
   }
@@ -110,8 +132,38 @@ final class StatisticsReads {
 
   /** Returns the exact value of each of {@code keys} over the partitions of {@code plan}. */
   CompletableFuture<long[]> countKeys(ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
+    if (plan.pointInTime() == null) {
+      countRoundCount.increment();
+    }
     return countTable(scope, plan, keys)
         .thenCompose(table -> KeyLookup.lookUpValues(scope, keys, table::getValue));
+  }
+
+  /** Like {@link #countKeys}, outside a point in time. Requires feature version 5. */
+  CompletableFuture<CountedValues> countKeysWithProgress(
+      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
+    countRoundCount.increment();
+    return scope
+        .readPartitions(
+            plan,
+            new ReadOperation<>(
+                COUNT_KEYS_WITH_PROGRESS, StatisticsKey.hashTexts(keys), _ -> 0, _ -> keys))
+        .thenCompose(
+            replies -> {
+              CorpusState state =
+                  CorpusState.of(
+                      replies.stream().flatMap(reply -> reply.body().shards.stream()).toList());
+              return scope
+                  .submitTask(
+                      new TableSum(replies.stream().map(reply -> reply.body().table).toList()))
+                  .thenCompose(table -> KeyLookup.lookUpValues(scope, keys, table::getValue))
+                  .thenApply(values -> new CountedValues(values, state));
+            });
+  }
+
+  /** Returns how often the keys of a search were counted outside a point in time. */
+  long getCountRoundCount() {
+    return countRoundCount.sum();
   }
 
   /** Like {@link #countKeys}, and keeps the terms of fuzzy keys. */
@@ -210,6 +262,22 @@ final class StatisticsReads {
               tables ->
                   read.submitTask(
                       read.getViews().getFirst(), SearchClass.SIMPLE, () -> new TableSum(tables)));
+    }
+  }
+
+  private final class CountWithProgressHandler
+      implements ReadHandler<List<StatisticsKey>, CountReply> {
+    private final CountKeysHandler countHandler = new CountKeysHandler();
+
+    @Override
+    public int computeShape(List<StatisticsKey> keys) {
+      return countHandler.computeShape(keys);
+    }
+
+    @Override
+    public CompletableFuture<CountReply> executeRead(ActiveRead read, List<StatisticsKey> keys) {
+      List<ShardProgress> shards = ShardProgress.readFromViews(read.getViews());
+      return countHandler.executeRead(read, keys).thenApply(table -> new CountReply(shards, table));
     }
   }
 

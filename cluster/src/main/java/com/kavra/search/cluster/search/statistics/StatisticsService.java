@@ -13,42 +13,45 @@ import com.kavra.search.cluster.search.serving.ViewSource;
 import com.kavra.search.cluster.search.statistics.CorpusSummary.Freshness;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.engine.search.statistics.CountRounding;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.search.suggest.CountSource;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Supplies searches with cluster-wide term statistics (I7).
  *
- * <p>Normally they come from a {@link StatisticsVersion} in this node's memory, at the cost of a
- * lookup. While an index has no version that describes it, such as right after a load, each search
- * counts its own terms in an extra round, and a version is requested. Both give the same numbers
- * for the same corpus, so a search never waits for a build. Which of them applies is a function of
- * the {@link CorpusState} that the search has read, so a search guesses, and runs again if it was
- * wrong. See journal/statistics.md. Thread-safe.
+ * <p>From feature version 5 on, they are {@link ExactStatistics}, rounded by {@link CountRounding}.
+ * Until then they come from a {@link StatisticsVersion}, or are counted while none describes the
+ * index. In both cases a search assumes the {@link CorpusState} that it will read, and runs again
+ * if it was wrong. Thread-safe.
  */
 public final class StatisticsService {
   private final StatisticsReads reads;
   private final PointInTimeCounts pointInTimeCounts;
+  private final CountCache cache;
+  private final ExactStatistics exactStatistics;
   private final VersionStore store;
   private final VersionExchange exchange;
   private final AtomicReference<ClusterMap> lastMap = new AtomicReference<>(ClusterMap.EMPTY);
-  private final LongAdder exactRoundCount = new LongAdder();
 
   public StatisticsService(
       SearchEnvironment environment, ReadDispatcher dispatcher, ReadServer server) {
-    store = new VersionStore(environment.scheduler().getHeapAccounts().termStatistics);
+    HeapAccount account = environment.scheduler().getHeapAccounts().termStatistics;
+    store = new VersionStore(account);
+    cache = new CountCache(Math.min(account.getLimitBytes() / 4, CorpusSummary.MAX_TABLE_BYTES));
     reads =
         new StatisticsReads(
             dispatcher,
@@ -57,6 +60,8 @@ public final class StatisticsService {
             environment.scheduler(),
             environment.executor());
     pointInTimeCounts = new PointInTimeCounts(reads);
+    exactStatistics = new ExactStatistics(reads, cache, environment.mapSource()::getMap);
+    environment.mapSource().addListener(exactStatistics::retainIndices);
     exchange = new VersionExchange(environment, dispatcher, reads, store);
     environment.mapSource().addListener(store::retainIndices);
     environment.mapSource().addListener(this::markVersionsOfEmptiedShards);
@@ -67,9 +72,9 @@ public final class StatisticsService {
     reads.registerPointsInTime(server, source);
   }
 
-  /** Returns the heap of the versions of all indices. */
+  /** Returns the heap of the versions and cached counts of all indices. */
   public long computeMemoryBytes() {
-    return store.computeMemoryBytes();
+    return store.computeMemoryBytes() + cache.getMemoryBytes();
   }
 
   /**
@@ -91,24 +96,35 @@ public final class StatisticsService {
   }
 
   /**
-   * Returns the values of {@code keys} for the index of {@code plan}. Counts those that this node's
-   * version lacks, and requests a version if there is none.
+   * Returns the values of {@code keys} for the index of {@code plan}. Counts those that this node
+   * lacks.
    *
-   * @param mayUseVersion false to count all keys
+   * @param mayUseVersion false to count all keys, with neither a version nor cached counts
    */
   public CompletableFuture<SearchStatistics> resolveKeys(
       ReadScope scope, ReadPlan plan, List<StatisticsKey> keys, boolean mayUseVersion) {
     if (keys.isEmpty()) {
       return completedFuture(new SearchStatistics(new long[0], null));
     }
+    boolean usesVersions = StatisticsVersion.isUsedBy(plan.index());
     ReadPlan.PointInTime pointInTime = plan.pointInTime();
-    if (pointInTime != null) {
-      return pointInTimeCounts
-          .countKeys(scope, plan, pointInTime.reference().id(), keys)
-          .thenApply(values -> new SearchStatistics(values, null));
+    if (pointInTime == null && usesVersions) {
+      return awaitSchedule(scope, plan.index().id())
+          .thenCompose(_ -> lookUpKeys(scope, plan, keys, mayUseVersion));
     }
-    return awaitSchedule(scope, plan.index().id())
-        .thenCompose(_ -> lookUpKeys(scope, plan, keys, mayUseVersion));
+    CompletableFuture<SearchStatistics> exact =
+        pointInTime == null
+            ? exactStatistics.resolveKeys(scope, plan, keys, mayUseVersion)
+            : pointInTimeCounts
+                .countKeys(scope, plan, pointInTime.reference().id(), keys)
+                .thenApply(values -> new SearchStatistics(values, null));
+    return exact.thenApply(
+        statistics -> {
+          if (!usesVersions) {
+            CountRounding.roundValues(keys, statistics.values());
+          }
+          return statistics;
+        });
   }
 
   /**
@@ -127,9 +143,11 @@ public final class StatisticsService {
       exchange.requestBuild(plan.index().id());
     }
     if (version == null || !mayUseVersion) {
-      return countKeys(scope, plan, keys).thenApply(values -> new SearchStatistics(values, null));
+      return reads
+          .countKeys(scope, plan, keys)
+          .thenApply(values -> new SearchStatistics(values, null));
     }
-    return KeyLookup.lookUpValues(scope, keys, version::getValue)
+    return KeyLookup.lookUpValues(scope, keys, key -> version.getValue(key, cache))
         .thenCompose(values -> countUnknownKeys(scope, plan, keys, values))
         .thenApply(values -> new SearchStatistics(values, version));
   }
@@ -138,14 +156,12 @@ public final class StatisticsService {
   public CountSource openCounts(ReadScope scope, ReadPlan plan) {
     return new CountSource() {
       @Override
-      public long getDocumentCount() {
-        return estimateDocumentCount(plan);
-      }
-
-      @Override
-      public CompletableFuture<long[]> lookUpKeys(List<StatisticsKey> keys) {
-        return resolveKeys(scope, plan, keys, /* mayUseVersion= */ true)
-            .thenApply(SearchStatistics::values);
+      public CompletableFuture<Counts> countKeysAndDocuments(List<StatisticsKey> keys) {
+        if (StatisticsVersion.isUsedBy(plan.index())) {
+          return countKeys(keys).thenApply(table -> new Counts(table, estimateDocumentCount(plan)));
+        }
+        return countKeys(Stream.concat(keys.stream(), Stream.of(StatisticsKey.INDEX_SIZE)).toList())
+            .thenApply(table -> new Counts(table, table.getValue(StatisticsKey.INDEX_SIZE)));
       }
 
       @Override
@@ -167,7 +183,8 @@ public final class StatisticsService {
     }
     int[] keyIndexes =
         IntStream.range(0, values.length).filter(i -> values[i] == CountTable.UNKNOWN).toArray();
-    return countKeys(scope, plan, Arrays.stream(keyIndexes).mapToObj(keys::get).toList())
+    return reads
+        .countKeys(scope, plan, Arrays.stream(keyIndexes).mapToObj(keys::get).toList())
         .thenApply(
             counts -> {
               for (int i = 0; i < counts.length; i++) {
@@ -175,12 +192,6 @@ public final class StatisticsService {
               }
               return values;
             });
-  }
-
-  private CompletableFuture<long[]> countKeys(
-      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
-    exactRoundCount.increment();
-    return reads.countKeys(scope, plan, keys);
   }
 
   /**
@@ -206,6 +217,11 @@ public final class StatisticsService {
       IndexId indexId, SearchStatistics statistics, List<ShardProgress> shards) {
     if (statistics.values().length == 0) {
       return false;
+    }
+    CorpusState state = CorpusState.of(shards);
+    exactStatistics.recordState(indexId, state);
+    if (exactStatistics.isSuperseded(statistics, state)) {
+      return true;
     }
     StatisticsVersion used = statistics.version();
     StatisticsVersion active = store.findVersion(indexId);
@@ -239,7 +255,7 @@ public final class StatisticsService {
 
   /** Returns how many searches have needed the extra round. */
   public long getExactRoundCount() {
-    return exactRoundCount.sum();
+    return reads.getCountRoundCount();
   }
 
   /** Returns how many versions this node has received or built. */

@@ -1,15 +1,16 @@
 package com.kavra.search.cluster.search.statistics;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.kavra.search.cluster.search.statistics.CorpusSummary.Freshness;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountTable;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Codec;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The statistics of one index, as one node built them and every node holds them. Thread-safe. */
 public final class StatisticsVersion {
@@ -25,10 +26,6 @@ public final class StatisticsVersion {
                   reader.readLong(),
                   CorpusSummary.CODEC.read(reader)));
 
-  private static final int MAX_CACHED_FUZZY_KEY_COUNT = 8192;
-
-  private final Cache<StatisticsKey, Long> fuzzyValues =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_FUZZY_KEY_COUNT).build();
   private final IndexId indexId;
   private final long number;
   private final CorpusSummary summary;
@@ -42,15 +39,15 @@ public final class StatisticsVersion {
   }
 
   /** Returns the value of {@code key}, or {@link CountTable#UNKNOWN}. */
-  long getValue(StatisticsKey key) {
+  long getValue(StatisticsKey key, CountCache fuzzyValues) {
     if (key.kind() != StatisticsKey.Kind.FUZZY_FREQUENCY) {
       return summary.counts().getValue(key);
     }
     // Not computed under the cache's lock, because this thread may have a low priority.
-    Long value = fuzzyValues.getIfPresent(key);
-    if (value == null) {
+    long value = fuzzyValues.getValue(indexId, number, key);
+    if (value == CountTable.UNKNOWN) {
       value = summary.counts().getValue(key);
-      fuzzyValues.put(key, value);
+      fuzzyValues.putValue(indexId, number, key, value);
     }
     return value;
   }
@@ -93,6 +90,11 @@ public final class StatisticsVersion {
   /** Returns the last result of {@link #assessFreshness}, which predicts the next. */
   boolean wasMisleading() {
     return wasMisleading;
+  }
+
+  /** Returns whether {@code index} is scored with versions, which ends with feature version 5. */
+  static boolean isUsedBy(@Nullable IndexMetadata index) {
+    return index != null && !index.schema().featureVersion().isAtLeast(FeatureVersion.V5);
   }
 
   IndexId getIndexId() {

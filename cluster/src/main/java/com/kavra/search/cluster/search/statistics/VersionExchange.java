@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Builds statistics versions and spreads them to every node.
+ * Builds statistics versions and spreads them to every node, until feature version 5.
  *
  * <p>The builder of an index is the first responsive replica of its first shard. That is a
  * convention to save work, not an election: two builders produce two versions, and the higher
@@ -127,7 +127,7 @@ final class VersionExchange {
 
   /** Completes, on any thread, when this node has a valid schedule of the index. */
   CompletableFuture<Void> awaitSchedule(IndexId indexId) {
-    if (store.needsFirstSchedule(indexId) && hasSchedules()) {
+    if (usesVersions(indexId) && store.needsFirstSchedule(indexId) && hasSchedules()) {
       fetchFirstSchedule(indexId);
     }
     return store.awaitSchedule(indexId);
@@ -199,7 +199,7 @@ final class VersionExchange {
           getBuilderCandidates(index.id()).stream()
               .filter(nodeId -> !nodeId.equals(transport.getLocalNodeId()))
               .toList();
-      if (!peers.isEmpty()) {
+      if (!peers.isEmpty() && StatisticsVersion.isUsedBy(index)) {
         announceVersion(index.id(), peers.get(random.nextInt(peers.size())));
       }
     }
@@ -212,7 +212,7 @@ final class VersionExchange {
 
   private void handleAnnouncement(NodeId sender, Announcement announcement) {
     IndexId indexId = announcement.indexId();
-    if (getMap().findIndex(indexId) == null) {
+    if (!usesVersions(indexId)) {
       return;
     }
     activateVersion(indexId, announcement.versionNumber());
@@ -231,7 +231,7 @@ final class VersionExchange {
 
   private CompletableFuture<Boolean> receiveVersion(
       StatisticsVersion version, Consumer<StatisticsVersion> consumer) {
-    boolean indexKnown = getMap().findIndex(version.getIndexId()) != null;
+    boolean indexKnown = usesVersions(version.getIndexId());
     if (indexKnown) {
       consumer.accept(version);
     }
@@ -350,6 +350,10 @@ final class VersionExchange {
   private boolean servesState(@Nullable StatisticsVersion version, CorpusState state) {
     return version != null
         && version.assessFreshness(state, hasSchedules()) != CorpusSummary.Freshness.MISLEADING;
+  }
+
+  private boolean usesVersions(IndexId indexId) {
+    return StatisticsVersion.isUsedBy(getMap().findIndex(indexId));
   }
 
   private List<NodeId> listPeers() {

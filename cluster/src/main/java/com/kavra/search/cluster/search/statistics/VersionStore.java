@@ -8,6 +8,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.scheduler.memory.HeapAccount;
 import java.util.List;
 import java.util.Map;
@@ -220,9 +221,17 @@ final class VersionStore {
     return installedCount.sum();
   }
 
-  /** Forgets the indices that have been deleted. */
+  /** Forgets the indices that have been deleted, and the versions that no search uses any more. */
   void retainIndices(ClusterMap map) {
-    entries.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
+    entries
+        .entrySet()
+        .removeIf(
+            entry -> {
+              IndexMetadata index = map.findIndex(entry.getKey());
+              return index == null
+                  || (!StatisticsVersion.isUsedBy(index)
+                      && streamVersions(entry.getValue()).findAny().isPresent());
+            });
   }
 
   private static Stream<StatisticsVersion> streamVersions(Entry entry) {

@@ -1,4 +1,4 @@
-/** Cluster-wide term statistics in versions that all coordinators share (I7). */
+/** Cluster-wide term statistics that are equal on all coordinators (I7). */
 @NullMarked
 package com.kavra.search.cluster.search.statistics;
 

@@ -9,9 +9,11 @@ import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.search.statistics.StatisticsVersion;
 import com.kavra.search.cluster.shard.protocol.EmptiedShard;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import java.time.Duration;
@@ -31,7 +33,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The replacement of the statistics of an index that is large enough for the old ones to serve. */
+/**
+ * The replacement of the statistics of an index that is large enough for the old ones to serve,
+ * under feature version 4.
+ */
 final class VersionSwitchTest {
   private final ReadCluster cluster = new ReadCluster(1);
   private final FakeSearcher searcher = new FakeSearcher();
@@ -40,6 +45,10 @@ final class VersionSwitchTest {
 
   @BeforeEach
   void buildFirstVersion() {
+    cluster.changeMap(
+        new MapChange.PutIndex(
+            cluster.map.getIndex(ReadCluster.INDEX_ID).withFeatureVersion(FeatureVersion.V4)));
+    cluster.nodes.forEach(ReadNode::receiveMap);
     cluster.shards.forEach(shard -> shard.documentCount = 100_000);
     cluster.nodes.forEach(this::startService);
     searcher.tokenCount = 100;
@@ -313,6 +322,20 @@ final class VersionSwitchTest {
       }
     }
     assertThat(distinctValues).hasSizeGreaterThan(30);
+  }
+
+  @Test
+  void finalizationEndsTheVersions() {
+    assertThat(resolveStatistics(lastNode).version()).isNotNull();
+
+    cluster.changeMap(
+        new MapChange.PutIndex(
+            cluster.map.getIndex(ReadCluster.INDEX_ID).withFeatureVersion(FeatureVersion.V5)));
+    cluster.nodes.forEach(ReadNode::receiveMap);
+    int scanCount = searcher.statisticsScanCount;
+
+    assertPagesAgree(600);
+    assertThat(searcher.statisticsScanCount).isEqualTo(scanCount);
   }
 
   private void assertPagesAgree(long firstPageValue) {

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.codec.Codec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ public record StatisticsKey(
                   reader.readString(),
                   reader.readNullable(PATTERN_CODEC::read)));
 
+  /** The number of live documents, which all have an id. Requires feature version 5. */
+  public static final StatisticsKey INDEX_SIZE = new StatisticsKey(Kind.DOCUMENT_COUNT, "_id", "");
+
   /** What is counted, in a text field or, for a suggestion, a keyword field. */
   public enum Kind {
     /** The documents that have a token in the field. */
@@ -47,6 +51,17 @@ public record StatisticsKey(
 
   public StatisticsKey(Kind kind, String field, String term) {
     this(kind, field, term, null);
+  }
+
+  /**
+   * Returns a hash of the terms of {@code keys}, which is the same on every node, or 0 for none.
+   */
+  public static int hashTexts(List<StatisticsKey> keys) {
+    int hash = 0;
+    for (StatisticsKey key : keys) {
+      hash = 31 * hash + key.getText().hashCode();
+    }
+    return hash;
   }
 
   /** Returns the term, or the text of the fuzzy pattern. */

@@ -8,11 +8,11 @@ import java.util.function.Supplier;
 
 /** The statistics of one index, for one search. */
 public interface CountSource {
-  /** Returns the number of live documents. */
-  long getDocumentCount();
+  /** The values of some keys, and the number of live documents in the index. */
+  record Counts(CountTable table, long documentCount) {}
 
-  /** Returns the values of {@code keys}, which may lag but usually cost only a lookup. */
-  CompletableFuture<long[]> lookUpKeys(List<StatisticsKey> keys);
+  /** Like {@link #countKeys}. The number of documents is an estimate before feature version 5. */
+  CompletableFuture<Counts> countKeysAndDocuments(List<StatisticsKey> keys);
 
   /** Counts {@code keys} on the shards. The table has every term of a fuzzy key. */
   CompletableFuture<CountTable> countKeys(List<StatisticsKey> keys);

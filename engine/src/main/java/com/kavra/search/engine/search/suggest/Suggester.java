@@ -14,14 +14,12 @@ import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.search.suggest.SuggestionEntry.Correction;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.Suggestion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -41,8 +39,10 @@ public final class Suggester {
   private final String field;
   private final List<Token> tokens;
   private final boolean hasShingles;
-  private final boolean isText;
   private final boolean hasIndexedTerms;
+
+  /** Set by the first step of {@link #findCorrections}. */
+  private long documentCount;
 
   /** Analyzes the text, or throws a 400. */
   public Suggester(Suggestion suggestion, IndexSchema schema, CountSource counts) {
@@ -60,7 +60,6 @@ public final class Suggester {
     this.counts = counts;
     options = suggestion.candidates();
     field = mapped.name();
-    isText = mapped.type() == FieldType.TEXT;
     hasIndexedTerms = mapped.isIndexed() && mapped.type().hasTerms();
     tokens = analyzer.listTokens(List.of(suggestion.text()));
     if (tokens.size() > MAX_TOKEN_COUNT) {
@@ -80,19 +79,16 @@ public final class Suggester {
     }
     List<Token> words = suggestion.phrase() == null ? tokens : listPhraseWords();
     List<String> terms = words.stream().map(Token::term).distinct().toList();
-    return lookUpFrequencies(Lists.transform(terms, this::createKey))
+    return counts
+        .countKeysAndDocuments(Lists.transform(terms, this::createKey))
         .thenCompose(
-            frequencies -> {
-              // A frequency of 1 also stands for 0.
-              List<String> suspects =
-                  IntStream.range(0, terms.size())
-                      .filter(
-                          i ->
-                              isCorrectable(terms.get(i), frequencies[i] == 1 ? 0 : frequencies[i]))
-                      .mapToObj(terms::get)
+            counted -> {
+              documentCount = counted.documentCount();
+              return findCandidates(
+                  terms.stream()
+                      .filter(term -> isCorrectable(term, getFrequency(counted.table(), term)))
                       .limit(MAX_CORRECTED_WORD_COUNT)
-                      .toList();
-              return findCandidates(suspects);
+                      .toList());
             })
         .thenCompose(
             candidates ->
@@ -107,13 +103,6 @@ public final class Suggester {
                             candidates)
                         .findCorrections(counts)
                         .thenApply(this::createPhraseEntries));
-  }
-
-  /** The statistics in a node's memory cover only text fields. */
-  private CompletableFuture<long[]> lookUpFrequencies(List<StatisticsKey> keys) {
-    return isText
-        ? counts.lookUpKeys(keys)
-        : counts.countKeys(keys).thenApply(table -> table.getValues(keys));
   }
 
   private List<SuggestionEntry> createPhraseEntries(List<Correction> corrections) {
@@ -199,12 +188,16 @@ public final class Suggester {
   }
 
   private float toDocumentCount(float countOrShare) {
-    return countOrShare >= 1 ? countOrShare : countOrShare * (float) counts.getDocumentCount();
+    return countOrShare >= 1 ? countOrShare : countOrShare * (float) documentCount;
   }
 
   private TermPattern.Fuzzy createPattern(String term, int maxEdits) {
     return new TermPattern.Fuzzy(
         term, maxEdits, options.prefixLength(), /* transpositions= */ true);
+  }
+
+  private long getFrequency(CountTable table, String term) {
+    return table.getValue(new StatisticsKey(StatisticsKey.Kind.EXACT_FREQUENCY, field, term));
   }
 
   private StatisticsKey createKey(String term) {

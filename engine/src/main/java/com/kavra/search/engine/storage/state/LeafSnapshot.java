@@ -32,7 +32,7 @@ public final class LeafSnapshot implements EngineSnapshot {
   private final Mapping mapping;
   private final EngineContext context;
   private final long version;
-  private final FieldTotals fieldTotals;
+  private final PublishedTotals fieldTotals;
   private final long textChangeCount;
   private final long liveDocumentCount;
   private final ReferenceCount references;
@@ -41,7 +41,7 @@ public final class LeafSnapshot implements EngineSnapshot {
       List<LeafView> views,
       Mapping mapping,
       EngineContext context,
-      FieldTotals fieldTotals,
+      PublishedTotals fieldTotals,
       long textChangeCount) {
     this.views = views;
     this.leaves = Collections.unmodifiableList(views);
@@ -188,7 +188,17 @@ public final class LeafSnapshot implements EngineSnapshot {
   @Override
   public FieldStatistics getFieldStatistics(String fieldName) {
     FieldMapping field = mapping.findField(fieldName);
-    return field == null ? new FieldStatistics(0, 0) : fieldTotals.get(field.ordinal());
+    return field == null
+        ? new FieldStatistics(0, 0)
+        : fieldTotals.shardTotals().get(field.ordinal());
+  }
+
+  @Override
+  public FieldStatistics findFieldStatistics(String fieldName, Predicate<PartitionId> partitions) {
+    FieldMapping field = mapping.findField(fieldName);
+    return field == null
+        ? new FieldStatistics(0, 0)
+        : fieldTotals.sumPartitions(field.ordinal(), partitions);
   }
 
   @Override

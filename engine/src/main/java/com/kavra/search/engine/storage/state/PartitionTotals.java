@@ -8,7 +8,11 @@ import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +29,9 @@ public final class PartitionTotals {
   private final Int2ObjectMap<PartitionCounters> countersByOrdinal = new Int2ObjectOpenHashMap<>();
   private final FieldTotals shardTotals = new FieldTotals();
   private final TokenPipeline tokenPipeline;
-  private @Nullable FieldTotals publishedTotals;
+  private final Map<Integer, FieldTotals> publishedTotalsByOrdinal = new HashMap<>();
+  private final IntSet changedOrdinals = new IntOpenHashSet();
+  private @Nullable PublishedTotals publishedTotals;
   private OmittedFields omittedFields = OmittedFields.NONE;
   private Mapping mapping = Mapping.EMPTY;
 
@@ -63,6 +69,7 @@ public final class PartitionTotals {
     counters.setMapping(mapping);
     countersByOrdinal.put(counters.getPartitionOrdinal(), counters);
     shardTotals.addAll(counters.getFieldTotals(), 1);
+    changedOrdinals.add(counters.getPartitionOrdinal());
     collectOmittedFields();
     publishedTotals = null;
   }
@@ -72,6 +79,7 @@ public final class PartitionTotals {
     PartitionCounters counters = countersByOrdinal.remove(partitionOrdinal);
     if (counters != null) {
       shardTotals.addAll(counters.getFieldTotals(), -1);
+      changedOrdinals.add(partitionOrdinal);
       collectOmittedFields();
       publishedTotals = null;
     }
@@ -83,6 +91,7 @@ public final class PartitionTotals {
     counters.addDocument(content.getSourceRecordLength(document), sign);
     tokenPipeline.runAfterTokens(
         () -> addTokenCounts(content, document, sign, counters.getFieldTotals()));
+    changedOrdinals.add(counters.getPartitionOrdinal());
     publishedTotals = null;
   }
 
@@ -147,9 +156,16 @@ public final class PartitionTotals {
   }
 
   /** Returns a copy of the shard's totals that is never modified. No task may be pending. */
-  public FieldTotals publishShardTotals() {
+  public PublishedTotals publishShardTotals() {
     if (publishedTotals == null) {
-      publishedTotals = shardTotals.copy();
+      for (int ordinal : changedOrdinals) {
+        PartitionCounters counters = find(ordinal);
+        publishedTotalsByOrdinal.compute(
+            ordinal, (_, _) -> counters == null ? null : counters.getFieldTotals().copy());
+      }
+      changedOrdinals.clear();
+      publishedTotals =
+          new PublishedTotals(shardTotals.copy(), Map.copyOf(publishedTotalsByOrdinal));
     }
     return publishedTotals;
   }
@@ -158,7 +174,8 @@ public final class PartitionTotals {
   public long getMemoryBytes() {
     long totalBytes = 0;
     for (PartitionCounters counters : countersByOrdinal.values()) {
-      totalBytes += counters.getFieldTotals().getMemoryBytes();
+      // Snapshots share one copy.
+      totalBytes += 2 * counters.getFieldTotals().getMemoryBytes();
     }
     return totalBytes;
   }

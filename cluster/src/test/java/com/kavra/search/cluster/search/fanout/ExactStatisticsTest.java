@@ -1,0 +1,131 @@
+package com.kavra.search.cluster.search.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.statistics.SearchStatistics;
+import com.kavra.search.cluster.search.statistics.ShardProgress;
+import com.kavra.search.cluster.search.statistics.StatisticsService;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every node uses the counts of the state that it reads, in an index of millions of documents. */
+final class ExactStatisticsTest {
+  private final ReadCluster cluster = new ReadCluster(1);
+  private final FakeSearcher searcher = new FakeSearcher();
+  private final Map<ReadNode, StatisticsService> services = new LinkedHashMap<>();
+
+  @BeforeEach
+  void startServices() {
+    cluster.shards.forEach(shard -> shard.documentCount = 1_000_000);
+    for (ReadNode node : cluster.nodes) {
+      services.put(
+          node,
+          new StatisticsService(node.createEnvironment(searcher), node.dispatcher, node.server));
+    }
+    searcher.tokenCount = 100;
+  }
+
+  /** The moves carry no counts of changes, so an emptied shard is like a retired one. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void statisticsDependOnlyOnTheDocuments(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int step = 0; step < 300; step++) {
+      for (int changeCount = random.nextInt(4); changeCount > 0; changeCount--) {
+        PartitionId partition = new PartitionId(0, random.nextInt(ReadCluster.SLOT_COUNT));
+        FakeShard owner = cluster.findOwner(partition);
+        FakeShard target = cluster.shards.get(random.nextInt(cluster.shards.size()));
+        if (random.nextBoolean()) {
+          int addedCount = random.nextBoolean() ? 0 : random.nextInt(200_000);
+          owner.documentCount += addedCount;
+          owner.textChangeCount += 1 + addedCount;
+          searcher.tokenCount++;
+        } else if (!owner.equals(target)) {
+          movePartition(partition, target);
+        }
+      }
+      for (int searchCount = random.nextInt(12); searchCount > 0; searchCount--) {
+        cluster.simulator.runFor(Duration.ofMillis(random.nextInt(300)));
+        assertThat(runSearch(cluster.nodes.get(random.nextInt(2) * 6)))
+            .as("step %d", step)
+            .isEqualTo(searcher.tokenCount * getOwningShards().size());
+      }
+    }
+  }
+
+  @Test
+  void writeOnAShardThatWasFilledAndEmptiedIsCounted() {
+    ReadNode node = cluster.nodes.getLast();
+    assertThat(List.of(runSearch(node), runSearch(node))).containsOnly(300L);
+
+    movePartition(new PartitionId(0, 0), cluster.shards.get(3));
+    cluster.shards.get(3).textChangeCount++;
+    searcher.tokenCount = 200;
+    movePartition(new PartitionId(0, 0), cluster.shards.getFirst());
+
+    assertThat(runSearch(node)).isEqualTo(600);
+  }
+
+  @Test
+  void countsAreCachedUntilTextChanges() {
+    ReadNode node = cluster.nodes.getLast();
+    for (int i = 0; i < 10; i++) {
+      assertThat(runSearch(node)).isEqualTo(300);
+    }
+    assertThat(services.get(node).getExactRoundCount()).isEqualTo(2);
+    assertThat(services.get(node).computeMemoryBytes()).isPositive();
+
+    cluster.shards.getFirst().textChangeCount++;
+    searcher.tokenCount = 200;
+
+    assertThat(runSearch(node)).isEqualTo(600);
+  }
+
+  private void movePartition(PartitionId partition, FakeShard target) {
+    cluster.startMove(partition, target).forEach(Runnable::run);
+    cluster.nodes.forEach(ReadNode::receiveMap);
+  }
+
+  private Set<ShardId> getOwningShards() {
+    return cluster.map.getRouting(ReadCluster.INDEX_ID).getPartitionsByShard().keySet();
+  }
+
+  /** Calls the service as a search does, and returns the token count of its response. */
+  private long runSearch(ReadNode node) {
+    StatisticsService service = services.get(node);
+    SearchStatistics statistics =
+        cluster.simulator.waitFor(
+            node.dispatcher.runRead(
+                ReadMessages.DEFAULT_TIMEOUT,
+                (scope, map) ->
+                    service.resolveKeys(
+                        scope,
+                        node.dispatcher.getPlan(map, map.getIndex(ReadCluster.INDEX_ID)),
+                        List.of(FakeSearcher.TOKEN_COUNT_KEY),
+                        /* mayUseVersion= */ true)));
+    List<ShardProgress> shards =
+        getOwningShards().stream()
+            .map(
+                shardId -> {
+                  FakeShard shard = cluster.shards.get(shardId.value());
+                  return new ShardProgress(
+                      shardId, shard.textChangeCount, shard.documentCount, /* wholeShard= */ true);
+                })
+            .toList();
+    service.recordProgress(ReadCluster.INDEX_ID, shards);
+    return service.isSuperseded(ReadCluster.INDEX_ID, statistics, shards)
+        ? runSearch(node)
+        : statistics.values()[0];
+  }
+}

@@ -1,0 +1,47 @@
+package com.kavra.search.engine.search.statistics;
+
+import com.kavra.search.engine.search.plan.FeatureStatistics;
+import com.kavra.search.engine.search.plan.StatisticsKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Rounds the statistics of large text fields. Cached rankings are keyed by their weights, so with
+ * exact counts nearly every write would invalidate all of them. The result is a function of the
+ * counts, and a BM25 score differs from the exact one by under 2%.
+ */
+public final class CountRounding {
+  private static final long MIN_DOCUMENT_COUNT = 100_000;
+  private static final int SIGNIFICANT_BIT_COUNT = 8;
+
+  private CountRounding() {}
+
+  /** Rounds {@code values}, which are parallel to {@code keys}, in place. */
+  public static void roundValues(List<StatisticsKey> keys, long[] values) {
+    Map<String, Long> documentCountsByField = new HashMap<>();
+    for (int i = 0; i < values.length; i++) {
+      StatisticsKey key = keys.get(i);
+      if (key.kind() == StatisticsKey.Kind.DOCUMENT_COUNT
+          && values[i] >= MIN_DOCUMENT_COUNT
+          && !FeatureStatistics.isFeature(key.field())) {
+        documentCountsByField.put(key.field(), values[i]);
+      }
+    }
+    for (int i = 0; i < values.length; i++) {
+      Long documentCount = documentCountsByField.get(keys.get(i).field());
+      if (documentCount != null) {
+        // The weight of a common term depends on the number of documents that lack it.
+        values[i] =
+            keys.get(i).kind() != StatisticsKey.Kind.TOKEN_COUNT && values[i] > documentCount / 2
+                ? roundCount(documentCount) - roundCount(documentCount - values[i])
+                : roundCount(values[i]);
+      }
+    }
+  }
+
+  private static long roundCount(long count) {
+    long step = Math.max(1, Long.highestOneBit(count) >> (SIGNIFICANT_BIT_COUNT - 1));
+    return (count + step / 2) / step * step;
+  }
+}

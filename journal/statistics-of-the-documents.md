@@ -1,0 +1,29 @@
+# Statistics as a function of the documents
+
+## Problem
+
+A [statistics version](statistics.md) lagged behind writes. Scores thus depended on when it was built, on which nodes had it, and on the
+counters that judged its age. Two rounds of fixes left eight ways to a wrong ranking, or to a score that changed without a write.
+
+## Options
+
+Only the last was built; the others were rejected by analysis.
+
+| Option | Verdict |
+|---|---|
+| Store versions, carry counts through retirements, and judge each field's age | Three new mechanisms. A node that is cut from the builder can only refuse, since exact counts differ from its peers' version. No term has an error bound: one that is new in half of the titles still counts as 1. |
+| Exact counts below a million documents, and versions above | Passes the reported cases, and keeps each bug for large indices. |
+| Exact counts | Cached rankings are keyed by their weights, so each change of text invalidates all of them. |
+| Guess rounded counts, and let each search reply carry the true ones | The same scores as the next option, in one round when the guess is right. It needs new query messages and a repeat for each wrong guess, and 30% of the main job's texts are new. It is the next step for speed, and changes no score. |
+| **Exact counts, rounded in large fields, and cached while no text changes** | Chosen. |
+
+## Design
+
+From feature version 5 on, `ExactStatistics` counts a search's keys in a round before the query. `CountRounding` keeps 8 significant bits
+in fields of at least 100,000 documents. For a term in most documents it rounds the number of those that lack it. A count is off by at
+most 0.4%, a weight by about 1.1%, and a term's score by under 2% (`CountRoundingTest`). The difference from a freshly loaded index is 0.
+
+The cache never decides a value. It is valid for one map version and one count of text changes for each shard, and a search that reads
+another state runs again. Counts enter it only if the previous search saw the same state, so under steady writes no search runs twice.
+
+The code of versions remains for clusters that are not finalized, whose older nodes need it.
