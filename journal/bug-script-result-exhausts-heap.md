@@ -8,8 +8,12 @@
 
 **Fix.** `ScriptJsonWriter` encodes in chunks and keeps none past the size of a document. It counts on, so the work units, the error and the deferred
 writes are those of a 0.4.0 replica with a large heap. Throwing early, or a 429 from the local heap, would make replicas differ. A list or map is charged before its text is joined.
-From feature version 5 on, the work limit is also bounded by the entry's document memory, at 2 bytes a unit, which bounds concatenation and `replace`.
+From feature version 5 on, the work limit is also bounded by the entry's document memory, at 2 bytes a unit, which bounds every string that a script creates.
+In entries of any version, a concatenation that no document can hold stays a `LongConcatenation`, and is not copied.
+
+**Still open.** In an entry of version 4, `replace` or many shorter strings can take 2 bytes for each unit of work, at most about 250 MB. A limit would change the entry's outcome,
+and every function would need a lazy form. Such a log replays with a larger heap (`ScriptMemoryTest.longResultOfAFunctionFitsTheHeap`).
 
 **Cost.** From version 5 on, with heaps under 720 MB, a script that creates many copies of a long string can get 413.
 
-**Test.** `ScriptedUpdateTest.oversizedResultIsCountedButNotKept` and `longStringsAreLimitedByTheHeapFromVersion5On`; `CrashedLogIT` replays such entries of 0.4.0.
+**Test.** `ScriptMemoryTest`, `ScriptedUpdateTest.oversizedResultIsRefusedWithItsSize` and `longStringsAreLimitedByTheHeapFromVersion5On`; `CrashedLogIT` replays such entries of 0.4.0.

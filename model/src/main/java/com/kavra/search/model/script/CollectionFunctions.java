@@ -104,7 +104,7 @@ final class CollectionFunctions {
 
   /** Returns null, which no map has as a key, for any value but a string. */
   private static @Nullable String getLookupKey(Invocation call) {
-    return call.getValue(1) instanceof String ? call.getString(1) : null;
+    return call.getValue(1) instanceof CharSequence ? call.getString(1) : null;
   }
 
   private static List<@Nullable Object> copyList(Invocation call, int argumentIndex) {

@@ -155,18 +155,22 @@ final class Interpreter {
     if (access.opcode() != Opcode.ELEMENT
         && "empty".equals(key)
         && meter.hasVersion5Rules()
-        && (container instanceof Map || container instanceof List || container instanceof String)) {
+        && (container instanceof Map
+            || container instanceof List
+            || container instanceof CharSequence)) {
       return callFunction("isEmpty/0", List.of(container));
     }
     if (container instanceof Map<?, ?> map) {
-      return key instanceof String ? unwrapValue(map.get(ScriptValues.toKey(key, meter))) : null;
+      return key instanceof CharSequence
+          ? unwrapValue(map.get(ScriptValues.toKey(key, meter)))
+          : null;
     }
     if (container instanceof List<?> list && access.opcode() == Opcode.ELEMENT) {
       return unwrapValue(list.get(resolveIndex(list, key)));
     }
     if ((container instanceof DocumentValues || ScriptType.DATE.isInstance(container))
-        && key instanceof String name) {
-      return DocumentValues.getProperty(requireNonNull(container), name);
+        && key instanceof CharSequence name) {
+      return DocumentValues.getProperty(requireNonNull(container), name.toString());
     }
     if (container instanceof List<?> list && "length".equals(key)) {
       return list.size();
@@ -205,8 +209,10 @@ final class Interpreter {
 
   private Object applyOperator(Opcode opcode, @Nullable Object left, @Nullable Object right) {
     if (opcode == Opcode.CONCATENATE
-        || (opcode == Opcode.ADD && (left instanceof String || right instanceof String))) {
-      return ScriptValues.formatValue(left, meter) + ScriptValues.formatValue(right, meter);
+        || (opcode == Opcode.ADD
+            && (left instanceof CharSequence || right instanceof CharSequence))) {
+      return LongConcatenation.concatenateText(
+          ScriptValues.formatOperand(left, meter), ScriptValues.formatOperand(right, meter));
     }
     if (left instanceof Boolean first && opcode.isBitwiseLogical() && meter.hasVersion5Rules()) {
       boolean second = ScriptValues.asBoolean(right);

@@ -72,7 +72,7 @@ public final class ScriptJsonWriter {
         }
         json.append(']');
       }
-      case String text -> appendString(text);
+      case CharSequence text -> appendString(text);
       case Number number when !Double.isFinite(number.doubleValue()) ->
           throw new ScriptException(
               "the script stores [" + number + "], which is not a JSON number");
@@ -84,11 +84,11 @@ public final class ScriptJsonWriter {
     }
   }
 
-  private void appendString(String text) {
+  private void appendString(CharSequence text) {
     meter.chargeUnits(text.length());
     json.append('"');
     for (int index = 0; index < text.length(); ) {
-      int codePoint = text.codePointAt(index);
+      int codePoint = Character.codePointAt(text, index);
       index += Character.charCount(codePoint);
       if (codePoint == '"' || codePoint == '\\') {
         json.append('\\').appendCodePoint(codePoint);

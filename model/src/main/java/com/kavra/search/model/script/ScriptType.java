@@ -67,7 +67,7 @@ enum ScriptType {
       case Long _ -> LONG;
       case Double _ -> DOUBLE;
       case Float _ -> FLOAT;
-      case String _ -> STRING;
+      case CharSequence _ -> STRING;
       case Boolean _ -> BOOLEAN;
       case List<?> _ -> LIST;
       case Map<?, ?> _ -> MAP;

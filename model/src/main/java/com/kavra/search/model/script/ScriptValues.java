@@ -26,7 +26,11 @@ final class ScriptValues {
   }
 
   static String asString(@Nullable Object value) {
-    return (String) checkType(value, ScriptType.STRING);
+    return asText(value).toString();
+  }
+
+  static CharSequence asText(@Nullable Object value) {
+    return (CharSequence) checkType(value, ScriptType.STRING);
   }
 
   @SuppressWarnings("unchecked") // Every list of a script has this type.
@@ -50,9 +54,9 @@ final class ScriptValues {
 
   /** Returns a key for a map, whose hashing and comparison it charges. */
   static String toKey(@Nullable Object value, WorkMeter meter) {
-    String key = asString(value);
+    CharSequence key = asText(value);
     meter.chargeUnits(key.length());
-    return key;
+    return key.toString();
   }
 
   static boolean areEqual(@Nullable Object left, @Nullable Object right, WorkMeter meter) {
@@ -86,19 +90,26 @@ final class ScriptValues {
       }
       return true;
     }
-    if (left instanceof String text
-        && right instanceof String other
-        && text.length() == other.length()) {
+    if (left instanceof CharSequence text && right instanceof CharSequence other) {
+      if (text.length() != other.length()) {
+        return false;
+      }
       meter.chargeUnits(text.length());
+      return CharSequence.compare(text, other) == 0;
     }
     return Objects.equals(unwrapElement(left, meter), unwrapElement(right, meter));
   }
 
   static String formatValue(@Nullable Object value, WorkMeter meter) {
+    return formatOperand(value, meter).toString();
+  }
+
+  /** Like {@link #formatValue}, but leaves a {@link LongConcatenation} as it is. */
+  static CharSequence formatOperand(@Nullable Object value, WorkMeter meter) {
     return formatValue(value, meter, 0);
   }
 
-  private static String formatValue(@Nullable Object value, WorkMeter meter, int depth) {
+  private static CharSequence formatValue(@Nullable Object value, WorkMeter meter, int depth) {
     meter.chargeVisit(depth);
     StringJoiner joiner;
     if (value instanceof List<?> list) {
@@ -110,7 +121,10 @@ final class ScriptValues {
           (key, element) ->
               joiner.add(toKey(key, meter) + "=" + formatValue(element, meter, depth + 1)));
     } else {
-      String text = String.valueOf(unwrapElement(value, meter));
+      CharSequence text =
+          value instanceof CharSequence sequence
+              ? sequence
+              : String.valueOf(unwrapElement(value, meter));
       meter.chargeUnits(text.length());
       return text;
     }

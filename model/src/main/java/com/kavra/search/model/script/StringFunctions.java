@@ -32,7 +32,7 @@ final class StringFunctions {
         "String.valueOf/1",
         STRING,
         call -> ScriptValues.formatValue(call.getValue(0), call.meter()));
-    builtins.addFunction("length/0", INT, call -> ScriptValues.asString(call.getValue(0)).length());
+    builtins.addFunction("length/0", INT, call -> ScriptValues.asText(call.getValue(0)).length());
     builtins.addOverload("isEmpty/0", STRING, call -> "".equals(call.getValue(0)));
     builtins.addOverload("indexOf/1", STRING, StringFunctions::findSubstring);
     builtins.addOverload("contains/1", STRING, call -> findSubstring(call) >= 0);
