@@ -361,7 +361,8 @@ final class JobsIT {
     fillIndex("term", 1);
     runLiveReindex("/_kavra/term/reindex/term-1");
 
-    assertThat(post("/term/_doc/0?if_seq_no=99&if_primary_term=2", "{}").body())
+    JsonNode primaryTerm = get("/term/_doc/0").get("_primary_term");
+    assertThat(post("/term/_doc/0?if_seq_no=99&if_primary_term=" + primaryTerm, "{}").body())
         .contains("version_conflict")
         .doesNotContain("term [1]");
   }

@@ -116,6 +116,11 @@ final class LeafShardEngine implements ShardEngine {
   public void setSchema(IndexSchema schema) {
     context.featureVersion().set(schema.featureVersion());
     List<Integer> widenedOrdinals = LongWidening.listWidenedOrdinals(store.getMapping());
+    try {
+      store.omitUnsafeIntegers(schema);
+    } finally {
+      DocumentMemory.unlockLargeDocument();
+    }
     store.setSchema(schema);
     if (reencodeColumns(leaves.getLeaves(), widenedOrdinals)) {
       onLayoutChange();

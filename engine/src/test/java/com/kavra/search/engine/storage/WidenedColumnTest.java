@@ -2,6 +2,7 @@ package com.kavra.search.engine.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
@@ -101,6 +102,40 @@ final class WidenedColumnTest {
       harness.attach(export);
       assertPrices();
     }
+  }
+
+  /** A recovery can revive a document that the coordinator's search did not find. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unsafeIntegerKeepsItsSourceAndIsNotSearched(boolean isUpdatedInPlace) throws IOException {
+    String source = "{\"price\":1152921504606846979}";
+    if (isUpdatedInPlace) {
+      harness.update("e", source);
+    } else {
+      harness.apply(EngineHarness.createDelete("e"));
+      harness.index("e", source);
+    }
+
+    widenField();
+    harness.reopen(harness.writeCheckpoint());
+
+    assertThat(harness.getSource("e")).isEqualTo(source);
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    assertThatThrownBy(() -> readPrices(snapshot, doubleMapping))
+        .hasMessageContaining("document [e]");
+    snapshot.release();
+    harness.update("e", "{\"price\":0}");
+    assertPrices();
+  }
+
+  @Test
+  void replacedUnsafeIntegerStopsNoSearch() {
+    harness.index("other", "{\"price\":[1,-1152921504606846979]}");
+    harness.apply(EngineHarness.createDelete("other"));
+
+    widenField();
+
+    assertPrices();
   }
 
   private void widenField() {

@@ -115,7 +115,7 @@ public final class LongWidening {
                     != current.options().requiresSafeIntegers()));
   }
 
-  private static boolean isSafe(long integer) {
+  public static boolean isSafe(long integer) {
     return integer >= -MAX_SAFE_INTEGER && integer <= MAX_SAFE_INTEGER;
   }
 

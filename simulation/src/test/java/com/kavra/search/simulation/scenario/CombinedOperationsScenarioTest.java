@@ -60,9 +60,12 @@ final class CombinedOperationsScenarioTest {
   private SplittableRandom random;
   private long nextNumber;
 
+  /** Keeps live reindexes following their sources, where a lost update changes no count. */
+  private boolean areCutoversRefused;
+
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("kavra.first.seed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seed.count", 6));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("kavra.seed.count", 8));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -72,6 +75,21 @@ final class CombinedOperationsScenarioTest {
     shop = ShopFixture.start(seed, NODE_COUNT);
     shop.createIndex("first", /* shardCount= */ 2, /* replicaCount= */ 4, ALIAS);
     shop.cluster.waitUntilSettled();
+    shop.cluster
+        .getNetwork()
+        .refuseRequests(
+            message ->
+                areCutoversRefused
+                    && message.typeName().equals("controller.request")
+                    && message.body().toString().contains("FenceSource"));
+    // The network cannot refuse a request from the controller's node to itself.
+    shop.client =
+        new NodeClient(
+            shop.cluster,
+            shop.cluster.getNodes().stream()
+                .filter(node -> !node.equals(shop.client.node()))
+                .findFirst()
+                .orElseThrow());
     ShopFixture.writeAll(shop.client, ALIAS, -1);
     shop.readValues(ALIAS).forEach(possibleValues::put);
 
@@ -90,8 +108,6 @@ final class CombinedOperationsScenarioTest {
       checkValues(possibleValues);
     }
 
-    shop.waitUntilTasksEnd();
-    checkValues(possibleValues);
     restoreSnapshot();
   }
 
@@ -127,7 +143,9 @@ final class CombinedOperationsScenarioTest {
       String destination = "index-" + nextNumber++;
       shop.createIndex(
           destination, /* shardCount= */ 2, /* replicaCount= */ random.nextBoolean() ? 2 : 4);
-      double requestsPerSecond = random.nextInt(4) == 0 ? JobState.UNTHROTTLED : 0.7;
+      areCutoversRefused = random.nextBoolean();
+      double requestsPerSecond =
+          areCutoversRefused || random.nextBoolean() ? JobState.UNTHROTTLED : 0.7;
       shop.simulator.waitFor(
           shop.startLiveReindex(destination, random.nextBoolean(), requestsPerSecond));
     }
@@ -149,7 +167,9 @@ final class CombinedOperationsScenarioTest {
   }
 
   private void restoreSnapshot() {
+    areCutoversRefused = false;
     shop.waitUntilTasksEnd();
+    checkValues(possibleValues);
     List<SnapshotInfo> snapshots = shop.awaitSnapshots();
     if (snapshots.isEmpty()) {
       startSnapshot();
@@ -160,7 +180,7 @@ final class CombinedOperationsScenarioTest {
         shop.cluster.getNewestMap().getIndices().stream()
             .map(IndexMetadata::name)
             .collect(Collectors.joining(",")));
-    shop.restoreSnapshot(snapshot, "restored");
+    shop.restoreSnapshot(snapshot, "restored-" + nextNumber++);
     checkValues(possibleValuesBySnapshot.get(snapshot.summary().name()));
     assertThat(shop.client.getIndex(ALIAS).settings().isWriteBlocked()).isFalse();
     possibleValues.clear();
@@ -174,8 +194,9 @@ final class CombinedOperationsScenarioTest {
     Collections.shuffle(nodes, random);
     nodes.getFirst().crash();
     writeDocuments(Duration.ofSeconds(4));
-    shop.simulator.runFor(Duration.ofSeconds(10));
+    shop.simulator.runFor(Duration.ofSeconds(random.nextInt(1, 10)));
     nodes.subList(1, 3).forEach(SimulatedNode::crash);
+    areCutoversRefused = false;
     nodes.getFirst().ensureRunning();
     shop.simulator.runFor(Duration.ofSeconds(15));
     RecoveryPlan plan = shop.client.planRecovery();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.job.Job;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
@@ -52,7 +53,11 @@ final class RecoveryOverlapScenarioTest {
     shop.simulator.waitFor(
         shop.startLiveReindex(
             "destination", /* deletesSource= */ true, /* requestsPerSecond= */ 1));
-    shop.simulator.runFor(Duration.ofSeconds(8));
+    while (shop.client.countDocuments("destination") < ShopFixture.DOCUMENT_COUNT) {
+      assertThat(shop.cluster.getNewestMap().getJobs()).allMatch(Job::isActive);
+      shop.simulator.runFor(Duration.ofMillis(500));
+    }
+    shop.simulator.runFor(Duration.ofMillis(500));
     survivor.crash();
     ShopFixture.writeAll(shop.client, ALIAS, 2);
     shop.simulator.runFor(Duration.ofSeconds(8));

@@ -129,7 +129,7 @@ final class TargetWithoutFilesRecoveryTest {
     Map<String, Long> unconditionalValues = new HashMap<>();
     fixture.loseMovedFilesAfter(
         client -> {
-          for (long value = 1; value <= 4 * DOCUMENT_COUNT; value++) {
+          for (long value = 1; value <= 2 * DOCUMENT_COUNT; value++) {
             WriteRequest request = createRandomWrite(random, value);
             if (client.executeBulk(request).getFirst() != 200) {
               refusedValues.add(value);

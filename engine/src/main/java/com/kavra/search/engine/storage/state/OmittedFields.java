@@ -44,6 +44,13 @@ public record OmittedFields(ImmutableListMultimap<Integer, String> idsByFieldOrd
             Multimaps.filterValues(idsByFieldOrdinal, other -> !other.equals(id))));
   }
 
+  OmittedFields withoutValue(int fieldOrdinal, String id) {
+    return new OmittedFields(
+        ImmutableListMultimap.copyOf(
+            Multimaps.filterEntries(
+                idsByFieldOrdinal, entry -> !entry.equals(Map.entry(fieldOrdinal, id)))));
+  }
+
   /** Throws a 503, on which the coordinator asks another replica, if {@code field} lacks values. */
   void checkComplete(FieldMapping field) {
     if (!isEmpty() && idsByFieldOrdinal.containsKey(field.ordinal())) {

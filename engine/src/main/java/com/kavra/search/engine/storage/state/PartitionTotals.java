@@ -129,6 +129,23 @@ public final class PartitionTotals {
         fields -> fields.withAll(OmittedFields.createForDocument(id, fieldOrdinals)));
   }
 
+  /** Records fields of stored documents of one partition that searches must not read. */
+  public void addOmittedFields(int partitionOrdinal, OmittedFields addedFields) {
+    updateOmittedFields(partitionOrdinal, fields -> fields.withAll(addedFields));
+  }
+
+  /** Forgets the omission, if any, of a field whose value was replaced in place. */
+  public void removeOmittedField(CurrentDocument current, int fieldOrdinal) {
+    if (omittedFields.isEmpty() || !omittedFields.idsByFieldOrdinal().containsKey(fieldOrdinal)) {
+      return;
+    }
+    String id = new String(current.leaf().getContent().getId(current.document()), UTF_8);
+    if (omittedFields.idsByFieldOrdinal().containsEntry(fieldOrdinal, id)) {
+      updateOmittedFields(
+          current.getPartitionOrdinal(), fields -> fields.withoutValue(fieldOrdinal, id));
+    }
+  }
+
   /** Forgets the omitted fields, if any, of a document that is no longer live. */
   public void removeOmittedFields(LeafContent content, int document) {
     if (omittedFields.isEmpty()) {

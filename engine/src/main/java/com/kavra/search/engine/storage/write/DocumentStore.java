@@ -4,6 +4,9 @@ import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.kavra.search.engine.ColumnValue;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.WriteBudget;
@@ -19,6 +22,7 @@ import com.kavra.search.engine.source.SourceDifference;
 import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.OmittedFields;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.state.PartitionTotals;
@@ -29,6 +33,8 @@ import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -227,6 +233,7 @@ public final class DocumentStore {
     for (ColumnValue value : values) {
       requireNonNull(columns.getColumn(value.fieldOrdinal()))
           .update(current.document(), value.value(), value.literalFormat());
+      totals.removeOmittedField(current, value.fieldOrdinal());
     }
     columns.setRevision(current.document(), version, seqNo);
     current.leaf().recordChange(current.document());
@@ -290,6 +297,41 @@ public final class DocumentStore {
               addDocument(
                   key, partitionOrdinal, prepared, state.version(), state.sequenceNumber()));
     }
+  }
+
+  /**
+   * Keeps searches from reading the values that {@code next} would round, and keeps those in their
+   * sources. Call it before {@link #setSchema}.
+   */
+  public void omitUnsafeIntegers(IndexSchema next) {
+    Map<Integer, ListMultimap<Integer, String>> idsByPartition = new TreeMap<>();
+    for (UnsafeInteger integer :
+        UnsafeInteger.findAll(leaves.getLeaves(), getMapping(), next.mapping())) {
+      if (integer.isUpdatedInPlace() && next.featureVersion().isAtLeast(FeatureVersion.V5)) {
+        rewriteDocument(integer.partitionOrdinal(), integer.id(), next.featureVersion());
+      }
+      idsByPartition
+          .computeIfAbsent(integer.partitionOrdinal(), _ -> ArrayListMultimap.create())
+          .put(integer.fieldOrdinal(), integer.id());
+    }
+    idsByPartition.forEach(
+        (partitionOrdinal, ids) ->
+            totals.addOmittedFields(
+                partitionOrdinal, new OmittedFields(ImmutableListMultimap.copyOf(ids))));
+  }
+
+  /** Moves the values that were updated in place into the document's source. */
+  private void rewriteDocument(int partitionOrdinal, String id, FeatureVersion version) {
+    CurrentDocument current = requireNonNull(find(DocumentKey.of(id), partitionOrdinal));
+    DocumentState state =
+        new DocumentState(
+            id,
+            current.getVersion(),
+            current.getSequenceNumber(),
+            current.readSource(getMapping()),
+            0);
+    remove(current);
+    putState(partitionOrdinal, state, version);
   }
 
   public void expireTombstones(Predicate<CurrentDocument> isExpired) {
