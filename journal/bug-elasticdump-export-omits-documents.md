@@ -32,7 +32,7 @@ at the limit of points in time, and before finalization. Failing it instead woul
 ## Cost
 
 The first page takes two searches and a creation, and a later one two or three searches. An abandoned scroll retains overwritten values for its
-keep-alive. A page waits once for an unreachable node of its point in time.
+keep-alive. One page waits for a failed node of its point in time: in one run, 5.3 s for a paused node and 0.4 s for a killed one.
 
 ## Test
 
