@@ -19,8 +19,8 @@ public interface ClusterMapSource {
 
   /**
    * Like {@link #refreshMap}, but fails with a 503 unless a majority of the metadata group
-   * confirmed that the result has every change acknowledged before this call. Precedes every 404
-   * for an index.
+   * confirmed that the result has every change acknowledged before this call. Precedes every 4xx
+   * that depends on the map.
    */
   CompletableFuture<ClusterMap> confirmLatestMap();
 

@@ -134,11 +134,18 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> autoCreateIndex(String name) {
     return sendChange(
-        () -> {
-          ControllerRequest.CreateIndex create = defineIndex(name, IndexDefinition.EMPTY);
-          return new ControllerRequest.AutoCreateIndex(
-              create.index(), create.aliases(), create.templateHash());
-        });
+            () -> {
+              ControllerRequest.CreateIndex create = defineIndex(name, IndexDefinition.EMPTY);
+              return new ControllerRequest.AutoCreateIndex(
+                  create.index(), create.aliases(), create.templateHash());
+            })
+        // The name of an existing alias need not be valid for an index.
+        .exceptionallyCompose(
+            failure ->
+                KavraException.from(failure).getType() == ErrorType.INVALID_INDEX_NAME
+                        && !mapSource.getMap().getNameResolver().findIndices(name).isEmpty()
+                    ? completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   @Override
@@ -153,9 +160,7 @@ public final class ControllerClient implements ClusterAdmin {
 
   @Override
   public CompletableFuture<Void> deleteIndices(String expression) {
-    return awaitUntilDeadline(
-            mapSource.confirmLatestMap(),
-            () -> "the metadata group did not confirm the cluster map")
+    return confirmLatestMap()
         .thenCompose(
             map ->
                 sendChange(
@@ -360,11 +365,36 @@ public final class ControllerClient implements ClusterAdmin {
       Supplier<ControllerRequest> createRequest, @Nullable RequestId id) {
     return executor.submit(
         () -> {
-          Call call = new Call(createRequest);
-          call.id = id;
-          call.sendTo(mapSource.getMap().getMetadataGroup().leader());
-          return awaitUntilDeadline(call.result, () -> call.delayReason);
+          try {
+            return startCall(createRequest, id);
+          } catch (KavraException e) {
+            if (e.getType().getHttpStatus() != 400) {
+              throw e;
+            }
+            // The cause may be an outdated template or feature version in this node's map.
+            long mapVersion = mapSource.getMap().getVersion();
+            return confirmLatestMap()
+                .thenComposeAsync(
+                    map ->
+                        map.getVersion() > mapVersion
+                            ? startCall(createRequest, id)
+                            : CompletableFuture.failedFuture(e),
+                    executor);
+          }
         });
+  }
+
+  private CompletableFuture<ControllerReply.Accepted> startCall(
+      Supplier<ControllerRequest> createRequest, @Nullable RequestId id) {
+    Call call = new Call(createRequest);
+    call.id = id;
+    call.sendTo(mapSource.getMap().getMetadataGroup().leader());
+    return awaitUntilDeadline(call.result, () -> call.delayReason);
+  }
+
+  private CompletableFuture<ClusterMap> confirmLatestMap() {
+    return awaitUntilDeadline(
+        mapSource.confirmLatestMap(), () -> "the metadata group did not confirm the cluster map");
   }
 
   /** Returns zero once the deadline has passed, and null without one. */

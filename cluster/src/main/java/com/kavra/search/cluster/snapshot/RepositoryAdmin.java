@@ -51,10 +51,17 @@ public final class RepositoryAdmin {
           "a repository name must match %s, got [%s]", NAME_SYNTAX, info.name());
     }
     info.validateSettings();
-    if (info.getType() == RepositoryType.S3) {
-      context.getMap().getFeatureVersion().checkSupports(FeatureVersion.V4, "repository type [s3]");
-    }
-    return verifyRepository(info).thenCompose(_ -> admin.putRepository(info));
+    return context
+        .mapSource()
+        .confirmLatestMap()
+        .thenCompose(
+            map -> {
+              if (info.getType() == RepositoryType.S3) {
+                map.getFeatureVersion().checkSupports(FeatureVersion.V4, "repository type [s3]");
+              }
+              return verifyRepository(info);
+            })
+        .thenCompose(_ -> admin.putRepository(info));
   }
 
   public CompletableFuture<Void> deleteRepository(String name) {

@@ -152,8 +152,10 @@ final class SchemaResolver {
       if (waiting.stream().anyMatch(write -> write.refusal != null)) {
         return confirmMap();
       }
-      if (!isMapConfirmed && !waiting.getFirst().indexScope.equals(IndexScope.ALL)) {
-        // Unlike a shard, the controller accepts a stale epoch, whose aliases may allow more.
+      if (!isMapConfirmed) {
+        // Unlike a shard, the controller accepts a stale epoch, which may lack a write block or
+        // have
+        // other aliases or another feature version.
         return awaitChange(
             mapSource.confirmLatestMap().thenRunAsync(() -> isMapConfirmed = true, executor),
             error -> PendingWrite.failUnfinished(waiting, error));

@@ -2,13 +2,16 @@ package com.kavra.search.simulation.scenario;
 
 import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
@@ -50,6 +53,75 @@ final class StaleDefinitionScenarioTest {
     setWriteIndex(false);
 
     assertThat(client.executeBulk(createIndexRequest("live", "a", "{}"))).containsExactly(400);
+  }
+
+  @Test
+  void cutOffNodeDoesNotRefuseASearchByItsOwnMap() {
+    cluster.createIndex(2, 2);
+    cluster.getSimulator().runFor(Duration.ofSeconds(1));
+    ParsedSearch deepPage = ParsedSearch.parse("{\"from\": 20000}".getBytes(UTF_8));
+    assertThat(client.awaitStatus(client.getSearchService().search(INDEX, deepPage)))
+        .isEqualTo(400);
+
+    cluster.isolateNode(client.node());
+
+    assertThat(client.awaitStatus(client.getSearchService().search(INDEX, deepPage)))
+        .isEqualTo(503);
+  }
+
+  @Test
+  void writeAddsNoFieldToAnIndexWhoseBlockItsNodeMissed() {
+    cluster.createIndex(2, 2);
+    cluster.getSimulator().runFor(Duration.ofSeconds(1));
+    client.holdPolls();
+    controller.getAdmin().updateSettings(INDEX, parseJson("{'index.blocks.write': true}"));
+    cluster.getSimulator().waitUntil(() -> cluster.getIndex().settings().isWriteBlocked());
+
+    assertThat(client.executeBulk(createIndexRequest(INDEX, "a", "{'color': 1}")))
+        .containsExactly(403);
+    assertThat(cluster.getIndex().schema().mapping().findField("color")).isNull();
+  }
+
+  @Test
+  void writeAddsNoFieldToTheFormerIndexOfItsAlias() {
+    cluster.createIndex(2, 2);
+    setWriteIndex(true);
+    cluster.getSimulator().runFor(Duration.ofSeconds(1));
+    client.holdPolls();
+    setWriteIndex(false);
+
+    assertThat(client.executeBulk(createIndexRequest("live", "a", "{'color': 1}")))
+        .containsExactly(400);
+    assertThat(cluster.getIndex().schema().mapping().findField("color")).isNull();
+  }
+
+  @Test
+  void aliasWithACapitalLetterNeedsNoCreation() {
+    cluster.createIndex(2, 2);
+    client.holdPolls();
+    controller
+        .getAdmin()
+        .updateAliases(List.of(new AliasAction(AliasAction.Type.ADD, INDEX, "Live", null, false)));
+    cluster.getSimulator().waitUntil(() -> cluster.getIndex().aliases().contains("Live"));
+
+    assertThat(client.awaitStatus(client.getAdmin().autoCreateIndex("Live"))).isEqualTo(200);
+    assertThat(client.awaitStatus(client.getAdmin().autoCreateIndex("Other"))).isEqualTo(400);
+  }
+
+  @Test
+  void nodeThatMissedTheLastStepOfAFinalizationAcceptsNewFeatures() {
+    SimulatedCluster upgraded =
+        SimulatedCluster.start(
+            1, 6, SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V3));
+    NodeClient delayed = NodeClient.connectOutsideMetadataGroup(upgraded);
+    delayed.holdPolls();
+    upgraded
+        .getSimulator()
+        .waitFor(NodeClient.connectToController(upgraded).getAdmin().finalizeUpgrade());
+
+    assertThat(
+            delayed.awaitStatus(delayed.getAdmin().deleteTemplates(IndexTemplate.Kind.LEGACY, "*")))
+        .isEqualTo(200);
   }
 
   private void setWriteIndex(boolean isWriteIndex) {

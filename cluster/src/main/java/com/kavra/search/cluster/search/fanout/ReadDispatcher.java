@@ -214,17 +214,18 @@ public final class ReadDispatcher {
       if (failure instanceof StaleSchemaException
           || failure instanceof RetentionCheck.RetentionExceededException) {
         retryAfterSchemaChange(failure);
-      } else if (failure.getType() == ErrorType.INDEX_NOT_FOUND && !mapRefreshed) {
-        // The index may have been created through a node that has a newer map.
+      } else if (mayDependOnMap(failure.getType()) && !mapRefreshed) {
         retryIfMapChanges(scope.confirmLatestMap(), usedMap, failure);
-      } else if ((failure.getType().getHttpStatus() == 400
-              || failure.getType() == ErrorType.FORBIDDEN)
-          && !mapRefreshed) {
-        // So may a field that the request needs, or an alias that allows its API key.
-        retryIfMapChanges(mapSource.refreshMap(), usedMap, failure);
       } else {
         result.completeExceptionally(failure);
       }
+    }
+
+    /** A newer map may have the index, a field, a higher limit, or an alias that allows the key. */
+    private static boolean mayDependOnMap(ErrorType type) {
+      return type == ErrorType.INDEX_NOT_FOUND
+          || type == ErrorType.FORBIDDEN
+          || type.getHttpStatus() == 400;
     }
 
     private void retryIfMapChanges(
