@@ -103,11 +103,12 @@ public final class CurrentTask {
     return account.equals(findMemoryAccount());
   }
 
-  /** Ends the task with a 429 if the heap is full, whatever the task has reserved. */
+  /** Ends the task as {@link MemoryAccount#checkHeap} does, whatever the task has reserved. */
   public static void checkHeap() {
     MemoryAccount account = findMemoryAccount();
-    if (account != null) {
-      account.getBudget().checkHeap();
+    if (account != null && Thread.currentThread() instanceof WorkerThread thread) {
+      thread.recordAllocation();
+      account.checkHeap();
     }
   }
 

@@ -2,6 +2,8 @@ package com.kavra.search.scheduler;
 
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.memory.MemoryAccount;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerThread extends Thread {
   private static final long DETACHED = -2;
+  private static final long UNMEASURED = -1;
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
   /** Finite, because a running thread may wait for a class that a suspended one initializes. */
   private static final long SUSPENSION_NANOS = Duration.ofMillis(100).toNanos();
@@ -48,6 +53,9 @@ public final class WorkerThread extends Thread {
 
   /** Set during {@link CurrentTask#callAsSharedWork}. Confined to this thread. */
   private @Nullable MemoryAccount sharedWorkAccount;
+
+  /** What the thread had allocated at the last check of this slice. Confined to this thread. */
+  private long lastAllocatedBytes = UNMEASURED;
 
   public WorkerThread(String name, KernelPriority priority, Consumer<WorkerThread> body) {
     super(name);
@@ -176,6 +184,16 @@ public final class WorkerThread extends Thread {
         : runningTask.getMemoryAccount();
   }
 
+  /** Charges the running task for the allocation since the previous call in this slice. */
+  void recordAllocation() {
+    long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+    MemoryAccount account = findMemoryAccount();
+    if (account != null && lastAllocatedBytes != UNMEASURED) {
+      account.recordAllocation(allocatedBytes - lastAllocatedBytes);
+    }
+    lastAllocatedBytes = allocatedBytes;
+  }
+
   boolean isInSharedWork() {
     return sharedWorkAccount != null;
   }
@@ -187,6 +205,10 @@ public final class WorkerThread extends Thread {
   /** Makes {@code task} the {@link CurrentTask} of the calling thread, if that is a worker. */
   public static void setRunningTask(@Nullable SearchTask task) {
     if (Thread.currentThread() instanceof WorkerThread thread) {
+      if (thread.lastAllocatedBytes != UNMEASURED) {
+        thread.recordAllocation();
+        thread.lastAllocatedBytes = UNMEASURED;
+      }
       thread.runningTask = task;
     }
   }

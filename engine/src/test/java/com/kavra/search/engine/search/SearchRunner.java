@@ -18,7 +18,11 @@ final class SearchRunner implements AutoCloseable {
   private final MemoryBudget budget;
 
   SearchRunner(long maxRequestBytes) {
-    budget = new MemoryBudget(2 * maxRequestBytes);
+    this(new MemoryBudget(2 * maxRequestBytes));
+  }
+
+  SearchRunner(MemoryBudget budget) {
+    this.budget = budget;
   }
 
   <T> CompletableFuture<T> startStep(Supplier<T> step) {

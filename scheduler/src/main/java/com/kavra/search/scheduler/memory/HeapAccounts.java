@@ -216,6 +216,11 @@ public final class HeapAccounts {
     return root.computeFreeBytes(CACHE);
   }
 
+  /** Returns the sum of all accounts. */
+  long getUsedBytes() {
+    return root.getUsedBytes() - searchCache.getUsedBytes() + cache.usedBytes.getAsLong();
+  }
+
   long getCapacityBytes() {
     return root.getMaxBytes();
   }

@@ -25,11 +25,22 @@ final class HeapPressure {
   private static final Set<String> FULL_COLLECTOR_NAMES =
       Set.of("G1 Old Generation", "MarkSweepCompact", "PS MarkSweep", "ZGC Major Cycles");
 
+  static final HeapPressure PROCESS = new HeapPressure();
+
   /** The old generation. Only pools that are not emptied by each collection have thresholds. */
   private final List<MemoryPoolMXBean> pools =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList();
+
+  private final long maxOldBytes =
+      pools.stream()
+          .mapToLong(pool -> pool.getUsage().getMax())
+          .filter(maxBytes -> maxBytes > 0)
+          .max()
+          .orElse(Runtime.getRuntime().maxMemory());
+
+  private HeapPressure() {}
 
   /** Returns whether a recent full collection left the old generation full. Takes microseconds. */
   boolean isHeapFull() {
@@ -39,6 +50,15 @@ final class HeapPressure {
       }
     }
     return false;
+  }
+
+  /** Returns the use of the old generation, which includes garbage. */
+  long readOldBytes() {
+    return pools.stream().mapToLong(pool -> pool.getUsage().getUsed()).max().orElse(0);
+  }
+
+  long getMaxOldBytes() {
+    return maxOldBytes;
   }
 
   private static boolean wasFullAfterRecentCollection(MemoryPoolMXBean pool) {

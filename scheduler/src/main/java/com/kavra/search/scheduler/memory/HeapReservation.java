@@ -134,6 +134,13 @@ public final class HeapReservation implements AutoCloseable {
         || measureLiveBytes() <= maxLiveBytes;
   }
 
+  /** Collects the garbage of a small heap, unless that was done recently. */
+  static void collectSmallHeap() {
+    if (Runtime.getRuntime().maxMemory() <= MAX_COLLECTED_HEAP_BYTES) {
+      measureLiveBytes();
+    }
+  }
+
   private static synchronized long measureLiveBytes() {
     long startNanos = System.nanoTime();
     if (startNanos - nextCollectionNanos >= 0) {

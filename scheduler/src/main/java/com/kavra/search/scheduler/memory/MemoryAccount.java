@@ -33,6 +33,10 @@ public final class MemoryAccount implements AutoCloseable {
   @GuardedBy("this")
   private @Nullable MemoryAccount sharedResultAccount;
 
+  /** Created on first use, since most requests end before their first check. */
+  @GuardedBy("this")
+  private @Nullable AllocationGuard allocationGuard;
+
   MemoryAccount(MemoryBudget budget) {
     this(budget, null);
   }
@@ -88,6 +92,30 @@ public final class MemoryAccount implements AutoCloseable {
       sharedResultAccount = budget.openSharedWorkAccount(this);
     }
     sharedResultAccount.reserveUnconditionally(byteCount);
+  }
+
+  /** Records that a thread has allocated {@code byteCount} for the request, garbage included. */
+  public void recordAllocation(long byteCount) {
+    AllocationGuard guard = findAllocationGuard();
+    if (guard != null) {
+      guard.recordAllocation(byteCount);
+    }
+  }
+
+  /** Throws a 429 if the heap is full, or if the request fills it without reserving. */
+  public void checkHeap() {
+    budget.checkHeap();
+    AllocationGuard guard = findAllocationGuard();
+    if (guard != null) {
+      guard.checkGrowth(getReservedBytes() + sharedWorkBytes.get());
+    }
+  }
+
+  private synchronized @Nullable AllocationGuard findAllocationGuard() {
+    if (allocationGuard == null) {
+      allocationGuard = budget.createAllocationGuard();
+    }
+    return allocationGuard;
   }
 
   private void recordGrowth(long byteCount) {

@@ -65,7 +65,10 @@ public final class MemoryBudget {
   /** Returns the budget of the node that has the accounts {@code heap}. */
   public static MemoryBudget createForHeap(HeapAccounts heap) {
     return new MemoryBudget(
-        heap.ordinaryRequests, new HeapPressure()::isHeapFull, heap, /* isForSharedWork= */ false);
+        heap.ordinaryRequests,
+        HeapPressure.PROCESS::isHeapFull,
+        heap,
+        /* isForSharedWork= */ false);
   }
 
   /** Returns a budget that refuses nothing. */
@@ -176,6 +179,11 @@ public final class MemoryBudget {
           ErrorType.BUSY,
           "the node has reached the limit of its heap, and serves only small requests; retry later");
     }
+  }
+
+  /** Returns null if this budget is not that of a node's heap. */
+  @Nullable AllocationGuard createAllocationGuard() {
+    return heap == null ? null : new AllocationGuard(heap, HeapPressure.PROCESS);
   }
 
   /** Adds {@code byteCount}, which may be negative, whatever the limit. */

@@ -3,6 +3,7 @@ package com.kavra.search.engine.postings.cooccurrence;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.batch.WordExtractor;
 import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -50,6 +51,7 @@ public final class TermIntersection {
   /** Returns all matches, in the order of the index. */
   public int[] listDocuments(Scratch scratch) {
     readMatches(Integer.MAX_VALUE, scratch);
+    CurrentTask.reserveMemory((long) Integer.BYTES * documents.size());
     return documents.toIntArray();
   }
 
@@ -76,6 +78,16 @@ public final class TermIntersection {
     }
   }
 
+  /** A search keeps one list for each clause. */
+  private void ensureCapacity(int count) {
+    int capacity = documents.elements().length;
+    if (count > capacity) {
+      int newCapacity = Math.max(count, capacity + capacity / 2);
+      CurrentTask.reserveMemory((long) Integer.BYTES * (newCapacity - capacity));
+      documents.ensureCapacity(newCapacity);
+    }
+  }
+
   private void readRange(int rangeSize, Scratch scratch) {
     int start = nextPosition;
     nextPosition += rangeSize;
@@ -99,6 +111,7 @@ public final class TermIntersection {
             batch[i] += start;
           }
           index.getDocuments().gather(batch, count, batch, scratch);
+          ensureCapacity(documents.size() + count);
           documents.addElements(documents.size(), batch, 0, count);
         });
     scratch.release(termWords);

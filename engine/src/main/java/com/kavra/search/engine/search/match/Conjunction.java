@@ -6,6 +6,7 @@ import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.Window;
 import com.kavra.search.engine.search.terms.SegmentTerm;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -59,6 +60,7 @@ public final class Conjunction extends Matcher {
     if (operandCount <= 1) {
       return onlyOperand;
     }
+    CurrentTask.pollPreemption();
     Matcher[] clauses = new Matcher[clauseCount];
     int size = 0;
     for (Matcher matcher : matchers) {

@@ -62,6 +62,9 @@ public final class LeafBinder {
   /** The results of {@link #bindSharedScorer}, in this binder and all that are derived from it. */
   private final IdentityHashMap<QueryPlan, Scorer> sharedScorers;
 
+  /** The queries with {@code min_score} that have been bound. */
+  private int minScoreCount;
+
   /**
    * Creates a binder.
    *
@@ -337,8 +340,13 @@ public final class LeafBinder {
               function.computed() == null ? null : function.computed().openLeaf(context)));
     }
     FunctionSet functionSet = new FunctionSet(functions, plan.definition());
+    int outerMinScoreCount = minScoreCount;
+    Scorer inner = bindScorer(plan.query(), outerFilter);
+    boolean hasInnerMinScore = minScoreCount > outerMinScoreCount;
+    minScoreCount += plan.definition().minScore() == null ? 0 : 1;
     return FunctionScorer.create(
-        bindScorer(plan.query(), outerFilter),
+        inner,
+        hasInnerMinScore,
         functionSet,
         Conjunction.intersect(
             ParentMatcher.matchInLevel(visibleDocuments, context.getLeaf()),

@@ -2,6 +2,8 @@ package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.engine.search.postings.Glob;
+import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.script.ComputedFunction;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
@@ -19,6 +21,7 @@ import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.query.ValueFunction;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -151,6 +154,7 @@ public final class QueryCompiler {
   }
 
   QueryPlan compile(SearchQuery query, Boost outerBoost) {
+    CurrentTask.pollPreemption();
     Boost boost = outerBoost.multiply(query.boost());
     return switch (query) {
       case SearchQuery.MatchAll _ -> boost.scoreConstantly(new QueryPlan.All());
@@ -166,7 +170,7 @@ public final class QueryCompiler {
       case SearchQuery.Regexp regexp -> boost.scoreConstantly(values.compileRegexp(regexp));
       case SearchQuery.Fuzzy fuzzy -> texts.compileFuzzy(fuzzy, boost);
       case SearchQuery.Term term -> values.compileTerm(term, boost);
-      case SearchQuery.Terms terms -> boost.scoreConstantly(values.compileTerms(terms));
+      case SearchQuery.Terms terms -> boost.scoreConstantly(compileTerms(terms));
       case SearchQuery.Range range -> boost.scoreConstantly(values.compileRange(range));
       case SearchQuery.Exists exists -> boost.scoreConstantly(values.compileExists(exists));
       case SearchQuery.InRegion inRegion -> boost.scoreConstantly(compileRegion(inRegion));
@@ -206,6 +210,16 @@ public final class QueryCompiler {
           "Cannot search on field [%s] since it is not indexed", name);
     }
     return field;
+  }
+
+  /** Reserves the compiled list, of which each named query and inner_hits has another copy. */
+  private QueryPlan compileTerms(SearchQuery.Terms query) {
+    QueryPlan plan = values.compileTerms(query);
+    CurrentTask.reserveMemory(
+        plan instanceof QueryPlan.InPostings(PostingsKey.TermUnion(_, TermPattern pattern))
+            ? pattern.getMemoryBytes()
+            : (long) Long.BYTES * query.values().size());
+    return plan;
   }
 
   private QueryPlan compileRegion(SearchQuery.InRegion query) {

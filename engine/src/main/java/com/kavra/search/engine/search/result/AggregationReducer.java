@@ -32,12 +32,19 @@ import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns fully merged partial aggregations into results: orders and cuts buckets, and adds the empty
  * ones. An instance serves one response, whose buckets it counts.
  */
 final class AggregationReducer {
+  /** A boxed double and its reference. */
+  private static final long PERCENTILE_BYTES = 24;
+
+  /** A string and its array, without the characters. */
+  private static final long TEXT_BYTES = 40;
+
   private final long nowMillis;
   private long bucketCount;
 
@@ -66,6 +73,7 @@ final class AggregationReducer {
       List<Aggregation> aggregations, List<PartialAggregation> partials) {
     List<AggregationResult> results = new ArrayList<>(aggregations.size());
     for (int i = 0; i < aggregations.size(); i++) {
+      CurrentTask.pollPreemption();
       results.add(reduce(aggregations.get(i), partials.get(i)));
     }
     return results;
@@ -75,12 +83,14 @@ final class AggregationReducer {
     return switch (aggregation) {
       case Aggregation.Metric metric ->
           new MetricResult(metric.name(), metric.type(), partial.format(), getSummary(partial));
-      case Aggregation.Percentiles percentiles ->
-          new AggregationResult.PercentilesResult(
-              percentiles,
-              partial.format(),
-              ((ValueDistribution) partial)
-                  .computePercentiles(percentiles.percents(), percentiles.usesNearestRank()));
+      case Aggregation.Percentiles percentiles -> {
+        CurrentTask.reserveMemory(PERCENTILE_BYTES * percentiles.percents().size());
+        yield new AggregationResult.PercentilesResult(
+            percentiles,
+            partial.format(),
+            ((ValueDistribution) partial)
+                .computePercentiles(percentiles.percents(), percentiles.usesNearestRank()));
+      }
       case Aggregation.Composite composite -> reduceComposite(composite, (Buckets) partial);
       case Aggregation.Terms terms -> reduceTerms(terms, (Buckets) partial);
       case Aggregation.Histogram histogram -> reduceHistogram(histogram, (Buckets) partial);
@@ -165,6 +175,7 @@ final class AggregationReducer {
     addBuckets(composite, page.size());
     List<Bucket> buckets = new ArrayList<>(page.size());
     for (PartialBucket bucket : page) {
+      CurrentTask.reserveMemory(BucketLimits.RESULT_BYTES + (long) Long.BYTES * sources.size());
       List<SortValue> key =
           Streams.zip(
                   sources.stream(),
@@ -208,7 +219,9 @@ final class AggregationReducer {
             && dates.format() != null
             && key instanceof SortValue.OfLong(long millis)
         ? new SortValue.OfString(
-            DateFormat.forPattern(dates.format()).formatMillis(millis, dates.rounding().zone()))
+            reserveText(
+                DateFormat.forPattern(dates.format())
+                    .formatMillis(millis, dates.rounding().zone())))
         : key;
   }
 
@@ -258,7 +271,11 @@ final class AggregationReducer {
           DateFormat.forPattern(partial.format().datePattern())
               .formatMillis(getMillis(bucket), histogram.rounding().zone());
       buckets.add(
-          new Bucket(bucket.key(), key, bucket.docCount(), reduceChildren(histogram, bucket)));
+          new Bucket(
+              bucket.key(),
+              reserveText(key),
+              bucket.docCount(),
+              reduceChildren(histogram, bucket)));
     }
     return new HistogramResult(histogram.name(), "date_histogram", histogram.keyed(), buckets);
   }
@@ -350,15 +367,15 @@ final class AggregationReducer {
       double to = format.parseBound(range, interval.to(), nowMillis);
       String key = interval.key();
       if (key == null) {
-        key = formatBound(format, from, zone) + "-" + formatBound(format, to, zone);
+        key = reserveText(formatBound(format, from, zone) + "-" + formatBound(format, to, zone));
       }
       buckets.add(
           new RangeBucket(
               key,
               from,
-              format.formatValue(from, zone),
+              reserveOptionalText(format.formatValue(from, zone)),
               to,
-              format.formatValue(to, zone),
+              reserveOptionalText(format.formatValue(to, zone)),
               partialBuckets.get(i).docCount(),
               reduceChildren(range, partialBuckets.get(i))));
     }
@@ -390,7 +407,7 @@ final class AggregationReducer {
       Aggregation aggregation, ValueFormat format, SortValue key, PartialBucket bucket) {
     return new Bucket(
         key,
-        format.formatValue(key.toDouble()),
+        reserveOptionalText(format.formatValue(key.toDouble())),
         bucket.docCount(),
         reduceChildren(aggregation, bucket));
   }
@@ -403,6 +420,17 @@ final class AggregationReducer {
     bucketCount += count;
     BucketLimits.checkResponseCount((double) bucketCount);
     BucketLimits.reserveResultBuckets(aggregation, count);
+  }
+
+  /** Reserves and returns formatted {@code text}, whose length depends on the request. */
+  private static String reserveText(String text) {
+    CurrentTask.pollPreemption();
+    CurrentTask.reserveMemory(TEXT_BYTES + (long) Character.BYTES * text.length());
+    return text;
+  }
+
+  private static @Nullable String reserveOptionalText(@Nullable String text) {
+    return text == null ? null : reserveText(text);
   }
 
   private static ValueSummary getSummary(PartialAggregation partial) {

@@ -6,7 +6,6 @@ import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.match.ColumnMatcher;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
-import com.kavra.search.engine.search.match.ProbeMatcher;
 import com.kavra.search.model.mapping.EncodedRange;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -42,10 +41,16 @@ public final class FunctionScorer extends Scorer {
   /**
    * Returns the scorer.
    *
+   * @param hasInnerMinScore whether the query of {@code scorer} contains a {@code min_score}
    * @param hitFilter a superset of the search's hits. Other documents, deleted ones for example,
    *     are not evaluated, so that their values cannot fail the search.
    */
-  public static Scorer create(Scorer scorer, FunctionSet functions, Matcher hitFilter, Leaf leaf) {
+  public static Scorer create(
+      Scorer scorer,
+      boolean hasInnerMinScore,
+      FunctionSet functions,
+      Matcher hitFilter,
+      Leaf leaf) {
     if (scorer.getMatcher() == Matcher.NONE) {
       return ConstantScorer.EMPTY;
     }
@@ -55,12 +60,7 @@ public final class FunctionScorer extends Scorer {
         isBounded ? functions.computeMaxResult(null, Long.MAX_VALUE) : Double.POSITIVE_INFINITY;
     Scorer result = new FunctionScorer(scorer, functions, hitFilter, leaf, maxResult);
     Float minScore = functions.definition().minScore();
-    return minScore == null
-        ? result
-        : new FilteredScorer(
-            result,
-            Conjunction.intersect(
-                result.matchCompetitive(minScore), matchAtLeast(result, minScore)));
+    return minScore == null ? result : new MinScoreScorer(result, minScore, hasInnerMinScore);
   }
 
   @Override
@@ -163,23 +163,5 @@ public final class FunctionScorer extends Scorer {
       }
     }
     return first;
-  }
-
-  private static Matcher matchAtLeast(Scorer scorer, float minScore) {
-    return new ProbeMatcher(0.5f, 50) {
-      @Override
-      public int retain(int[] documents, int count, Scratch scratch) {
-        float[] scores = scratch.borrowFloats();
-        scorer.score(documents, count, scores, scratch);
-        int keptCount = 0;
-        for (int i = 0; i < count; i++) {
-          if (scores[i] >= minScore && scores[i] != NO_MATCH) {
-            documents[keptCount++] = documents[i];
-          }
-        }
-        scratch.release(scores);
-        return keptCount;
-      }
-    };
   }
 }

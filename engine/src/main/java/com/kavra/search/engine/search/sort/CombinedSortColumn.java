@@ -18,7 +18,6 @@ import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SortKey;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.Reader;
 import java.util.ArrayList;
@@ -149,7 +148,7 @@ public record CombinedSortColumn(
     private final Matcher selected;
 
     // The values of one document, its index in the batch, and the elements that they come from.
-    private final LongArrayList values = new LongArrayList();
+    private final ReservedLongList values = new ReservedLongList();
     private int batchIndex;
     private int elementCount;
 
@@ -180,6 +179,7 @@ public record CombinedSortColumn(
             }
           });
       finishDocument(keys);
+      values.releaseArray();
       scratch.release(matchIndexes);
     }
 
