@@ -26,6 +26,7 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | Inferred numbers | An integer beside a fraction in one request gives `double`. A later fraction changes an inferred `long` to `double`, where OpenSearch truncates it. |
 | `histogram` of a `scaled_float` | Bounds are rounded as in `range`, unless the interval is under one unit of the field. With an interval of 0.05, OpenSearch counts 0.15 in bucket 0.1. |
 | Inferred dates | A month such as `2026-01` gives a date only in the years 1900 to 2099. OpenSearch also infers one from the part number `1001-12`, and then refuses `1001-14`. |
+| Named date formats | A year has four digits. OpenSearch also reads `0`, `26` or `12026` as a year under `date`, before it tries an epoch format, and reads 30 February. `date_time` also accepts a missing time, fraction or zone, and so a year. |
 | `upsert` | Validated, and its new fields mapped, even if the document exists. |
 | `dynamic_templates` | If a template disables an object, a dotted name below it adds no field either. OpenSearch lists a field that later documents do not fill, or refuses it under `strict_allow_templates`. |
 | Phrases | The gap of a stop word inside a synonym or a split word stays where it is. OpenSearch moves it, so that `3-in-1 printer` can miss its own text. |

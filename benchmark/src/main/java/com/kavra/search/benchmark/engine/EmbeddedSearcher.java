@@ -16,6 +16,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
@@ -96,7 +97,7 @@ final class EmbeddedSearcher {
     }
     ResultMerger merger = new ResultMerger(request);
     List<AggregationResult> aggregations =
-        shardCount == 1 ? merger.reduceAggregations(result, 0) : List.of();
+        shardCount == 1 ? merger.reduceAggregations(result, 0, FeatureVersion.LATEST) : List.of();
     long queriedNanos = THREADS.getCurrentThreadCpuTime();
     List<RankedHit> page =
         shardCount == 1

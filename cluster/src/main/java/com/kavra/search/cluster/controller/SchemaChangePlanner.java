@@ -119,7 +119,7 @@ final class SchemaChangePlanner {
     checkNewIndexName(index);
     checkAliasCount(index, aliases);
     new MappingBuilder(index.schema().mapping()).checkFieldLimit(getFieldLimit(index));
-    addIndex(index.withFeatureVersion(map.getFeatureVersion()), aliases);
+    addIndex(index.withSchema(index.schema().toInitialSchema(map.getFeatureVersion())), aliases);
   }
 
   /** Like {@link #createIndex}, for a stored mapping, which may exceed a lowered field limit. */
@@ -479,7 +479,11 @@ final class SchemaChangePlanner {
       IndexMetadata successor =
           index
               .withAliasOptions(updatedIndices.getOrDefault(index.id(), index).aliasOptions())
-              .createSuccessor(settings, analysis, mapping, aliases);
+              .createSuccessor(
+                  settings,
+                  analysis,
+                  mapping.applyDateRules(index.schema().mapping(), map.getFeatureVersion()),
+                  aliases);
       putIndex(
           map.needsUpgrade(index)
               ? successor.withFeatureVersion(map.getFeatureVersion())

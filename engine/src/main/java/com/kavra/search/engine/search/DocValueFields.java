@@ -84,7 +84,11 @@ final class DocValueFields {
         FieldMapping field = mapping.getLevels().findField(level, named.name());
         if (field != null) {
           targetOrdinals.set(field.ordinal());
-          targets.add(new Target(named.name(), field, resolveFormat(named, entry.format())));
+          targets.add(
+              new Target(
+                  named.name(),
+                  field,
+                  resolveFormat(named, entry.format(), schema.featureVersion())));
         }
       }
       if (targets.size() > HitFields.MAX_FIELD_COUNT) {
@@ -186,13 +190,15 @@ final class DocValueFields {
                 });
   }
 
-  private static DateFormat resolveFormat(FieldMapping field, @Nullable String format) {
+  private static DateFormat resolveFormat(
+      FieldMapping field, @Nullable String format, FeatureVersion version) {
     try {
       checkArgument(
           format == null || field.type() == FieldType.DATE, "only a date field takes one");
       return format == null
           ? field.getDateFormat()
-          : DateFormat.forPattern(DateFormat.checkSearchPattern(format));
+          : DateFormat.forPattern(
+              DateFormat.selectRules(DateFormat.checkSearchPattern(format), version));
     } catch (IllegalArgumentException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "invalid [format] for [%s] in [docvalue_fields]: %s", field.name(), e.getMessage());

@@ -205,7 +205,7 @@ final class SearchFixture implements AutoCloseable {
       return new Response(
           page,
           searcher.startHitDetails(search, statistics, snapshot, page, documents).runToCompletion(),
-          merger.reduceAggregations(result, 0),
+          merger.reduceAggregations(result, 0, FeatureVersion.LATEST),
           merger.getTotalHits(result),
           sliceCount);
     } finally {

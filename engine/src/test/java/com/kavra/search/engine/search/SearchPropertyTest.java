@@ -23,6 +23,7 @@ import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.storage.EngineHarness;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.DocumentIds;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Json;
@@ -272,7 +273,8 @@ class SearchPropertyTest {
         merger.getTotalHits(merged),
         merged.maxScore(),
         hits,
-        NaiveAggregations.describeResults(merger.reduceAggregations(merged, 0)));
+        NaiveAggregations.describeResults(
+            merger.reduceAggregations(merged, 0, FeatureVersion.LATEST)));
   }
 
   /** A lower hit limit and a threshold leave a prefix of the hits, and the same total. */

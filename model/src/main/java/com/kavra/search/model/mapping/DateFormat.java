@@ -15,6 +15,7 @@ import com.google.common.base.Splitter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Longs;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.text.ParsePosition;
@@ -35,12 +36,23 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A date field's {@code format}: alternatives separated by {@code ||}, tried in order. */
+/**
+ * A date field's {@code format}: alternatives separated by {@code ||}, tried in order. A pattern
+ * has the rules of feature version 4 unless it comes from {@link #selectRules}.
+ */
 public final class DateFormat {
   public static final String DEFAULT_PATTERN = "strict_date_optional_time||epoch_millis";
+
+  /** Starts a pattern with the rules of version 5. No valid pattern of a user starts with it. */
+  private static final String VERSION_5_MARKER = "#";
+
+  /** Selected {@code java.time} in Elasticsearch 6, and has no effect in OpenSearch. */
+  private static final String JAVA_TIME_PREFIX = "8";
 
   private static final int MAX_SEARCH_PATTERN_LENGTH = 1000;
 
@@ -56,17 +68,55 @@ public final class DateFormat {
   private static final Locale ISO_WEEK_LOCALE = Locale.forLanguageTag("und-DE");
 
   private final String pattern;
+  private final boolean hasVersion5Rules;
   private final List<Alternative> alternatives;
 
   private record Key(String pattern, boolean readsWeekDates) {}
 
   private DateFormat(Key key) {
-    this.pattern = key.pattern();
+    this.hasVersion5Rules = key.pattern().startsWith(VERSION_5_MARKER);
+    this.pattern = key.pattern().substring(hasVersion5Rules ? VERSION_5_MARKER.length() : 0);
     this.alternatives =
         Splitter.on("||")
             .splitToStream(pattern)
-            .map(name -> compileAlternative(name, key.readsWeekDates()))
+            .flatMap(
+                name ->
+                    Stream.concat(
+                        hasVersion5Rules
+                            ? findVersion5Alternative(name, key.readsWeekDates()).stream()
+                            : Stream.empty(),
+                        Stream.of(compileAlternative(name, key.readsWeekDates()))))
             .toList();
+  }
+
+  /**
+   * Returns a user's {@code pattern} in a form that carries the rules of {@code version}, also to
+   * another node. Version 5 reads every text that version 4 reads, and some more.
+   */
+  public static String selectRules(String pattern, FeatureVersion version) {
+    return version.isAtLeast(FeatureVersion.V5) && !pattern.startsWith(VERSION_5_MARKER)
+        ? VERSION_5_MARKER + pattern
+        : pattern;
+  }
+
+  /** Returns whether version 5 reads other texts under {@code pattern} than version 4. */
+  static boolean dependsOnRules(String pattern) {
+    return Splitter.on("||")
+        .splitToStream(pattern)
+        .anyMatch(name -> findVersion5Alternative(name, /* readsWeekDates= */ false).isPresent());
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless a user's {@code pattern} compiles. */
+  public static void checkSyntax(String pattern) {
+    checkArgument(
+        !pattern.startsWith(VERSION_5_MARKER),
+        "a date format must not start with [%s]",
+        VERSION_5_MARKER);
+    forPattern(pattern);
+  }
+
+  boolean hasVersion5Rules() {
+    return hasVersion5Rules;
   }
 
   /**
@@ -118,7 +168,7 @@ public final class DateFormat {
    * @throws IllegalArgumentException if the pattern is invalid, or would ignore a part of a value
    */
   public static String checkPattern(String pattern) {
-    forPattern(pattern);
+    checkSyntax(pattern);
     for (String name : Splitter.on("||").split(pattern)) {
       if (findNamedAlternative(name) == null) {
         DatePatternChecker.checkPattern(name);
@@ -179,6 +229,16 @@ public final class DateFormat {
       }
     }
     return null;
+  }
+
+  private static Optional<Alternative> findVersion5Alternative(
+      String name, boolean readsWeekDates) {
+    return name.startsWith(JAVA_TIME_PREFIX)
+        ? Optional.of(compileAlternative(name.substring(JAVA_TIME_PREFIX.length()), readsWeekDates))
+        : Optional.ofNullable(NamedDateFormats.findVersion5Formatters(name))
+            .map(
+                named ->
+                    new CalendarText(named.parser(), named.printer(), /* isWeekDate= */ false));
   }
 
   private static Alternative compileAlternative(String name, boolean readsWeekDates) {

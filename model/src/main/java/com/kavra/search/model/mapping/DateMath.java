@@ -23,7 +23,7 @@ public final class DateMath {
   public static long evaluate(
       String text, DateFormat format, boolean roundUp, long nowMillis, ZoneId zone) {
     if (text.startsWith(NOW)) {
-      return applyOperations(nowMillis, text.substring(NOW.length()), roundUp, zone);
+      return applyOperations(nowMillis, text.substring(NOW.length()), format, roundUp, zone);
     }
     int separatorIndex = text.indexOf(ANCHOR_SEPARATOR);
     if (separatorIndex < 0) {
@@ -32,12 +32,13 @@ public final class DateMath {
     return applyOperations(
         format.parseMillis(text.substring(0, separatorIndex), /* roundUp= */ false, zone),
         text.substring(separatorIndex + ANCHOR_SEPARATOR.length()),
+        format,
         roundUp,
         zone);
   }
 
   private static long applyOperations(
-      long anchorMillis, String operations, boolean roundUp, ZoneId zone) {
+      long anchorMillis, String operations, DateFormat format, boolean roundUp, ZoneId zone) {
     ZonedDateTime time = Instant.ofEpochMilli(anchorMillis).atZone(zone);
     Matcher matcher = OPERATION.matcher(operations);
     try {
@@ -52,6 +53,8 @@ public final class DateMath {
           time = time.plus(Long.parseLong(amount.length() == 1 ? amount + "1" : amount), unit);
         } else {
           time = truncate(time, unit);
+          // A day that starts with a clock change has no midnight, and passes its 01:00 on.
+          time = format.hasVersion5Rules() ? truncate(time, unit) : time;
           time = roundUp ? time.plus(1, unit).minus(1, ChronoUnit.MILLIS) : time;
         }
       }

@@ -2,6 +2,7 @@ package com.kavra.search.model.mapping;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.kavra.search.model.FeatureVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +52,16 @@ public record FieldMapping(
     return requireNonNullElse(options.getScalingFactor(), 1.0);
   }
 
+  /** See {@link FieldOptions#withDateRules}. */
+  public FieldMapping withDateRules(FeatureVersion version) {
+    FieldOptions versioned = options.withDateRules(version);
+    return versioned == options
+        ? this
+        : new FieldMapping(ordinal, name, type, versioned, parentName);
+  }
+
   public DateFormat getDateFormat() {
-    String pattern = options.getFormat();
+    String pattern = options.getVersionedFormat();
     if (pattern == null) {
       return DateFormat.DEFAULT;
     }

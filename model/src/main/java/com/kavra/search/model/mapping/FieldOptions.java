@@ -3,6 +3,7 @@ package com.kavra.search.model.mapping;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.CaseFormat;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import java.util.List;
 import java.util.function.Function;
@@ -29,6 +30,9 @@ public final class FieldOptions {
 
   /** Hidden likewise. A week date format from release 0.1.0 lacks it, and keeps its values. */
   private static final String WEEK_DATES = "week_dates";
+
+  /** Hidden likewise. A date field without it reads its values as feature version 4 does. */
+  private static final String VERSION_5_DATES = "version_5_dates";
 
   /** Hidden likewise. See {@link LongWidening}. */
   private static final String SAFE_INTEGERS = "safe_integers";
@@ -59,6 +63,7 @@ public final class FieldOptions {
   private final @Nullable Integer ignoreAbove;
   private final @Nullable Double scalingFactor;
   private final @Nullable String format;
+  private final @Nullable String versionedFormat;
   private final @Nullable String normalizer;
   private final List<String> copyTargets;
   private final int positionGap;
@@ -73,6 +78,10 @@ public final class FieldOptions {
     ignoreAbove = findParameter("ignore_above", JsonNode::asInt);
     scalingFactor = findParameter("scaling_factor", JsonNode::asDouble);
     format = findParameter("format", JsonNode::asString);
+    versionedFormat =
+        format != null && parameters.has(VERSION_5_DATES)
+            ? DateFormat.selectRules(format, FeatureVersion.V5)
+            : format;
     normalizer = findParameter("normalizer", JsonNode::asString);
     copyTargets = parameters.path("copy_to").valueStream().map(JsonNode::asString).toList();
     positionGap = parameters.path("position_increment_gap").asInt(DEFAULT_POSITION_GAP);
@@ -101,7 +110,7 @@ public final class FieldOptions {
   ObjectNode toJson() {
     return parameters
         .deepCopy()
-        .without(List.of(INFERRED, WEEK_DATES, SAFE_INTEGERS, FORMERLY_COERCED));
+        .without(List.of(INFERRED, WEEK_DATES, VERSION_5_DATES, SAFE_INTEGERS, FORMERLY_COERCED));
   }
 
   /** For text, the analyzer at index time. */
@@ -231,6 +240,20 @@ public final class FieldOptions {
     return format != null && DateFormat.hasWeekDate(format)
         ? new FieldOptions(parameters.deepCopy().put(WEEK_DATES, true))
         : this;
+  }
+
+  /** Returns these options for a new field or a search of feature version {@code version}. */
+  public FieldOptions withDateRules(FeatureVersion version) {
+    return format != null
+            && version.isAtLeast(FeatureVersion.V5)
+            && DateFormat.dependsOnRules(format)
+        ? new FieldOptions(parameters.deepCopy().put(VERSION_5_DATES, true))
+        : this;
+  }
+
+  /** Returns {@link #getFormat} after {@link DateFormat#selectRules}. */
+  public @Nullable String getVersionedFormat() {
+    return versionedFormat;
   }
 
   boolean readsWeekDates() {

@@ -98,6 +98,17 @@ public record IndexSchema(
         && analysis.equals(previous.analysis);
   }
 
+  /** Returns the schema of a new index. Keeps the epoch, as {@link #withFeatureVersion} does. */
+  public IndexSchema toInitialSchema(FeatureVersion version) {
+    return new IndexSchema(
+        epoch,
+        mapping.applyDateRules(Mapping.EMPTY, version),
+        analysis,
+        maxResultWindow,
+        previousSize,
+        version);
+  }
+
   public IndexSchema withPreviousSize(Mapping.@Nullable Size newPreviousSize) {
     return new IndexSchema(
         epoch, mapping, analysis, maxResultWindow, newPreviousSize, featureVersion);

@@ -209,6 +209,22 @@ public final class Mapping {
             .allMatch(field -> isUnmapped(field.name()) || hasEqualDefinition(field));
   }
 
+  /** Gives the fields that {@code previous} lacks the date rules of {@code version}. */
+  public Mapping applyDateRules(Mapping previous, FeatureVersion version) {
+    List<FieldMapping> changed =
+        visibleFields.stream()
+            .filter(field -> previous.findField(field.name()) == null)
+            .map(field -> field.withDateRules(version))
+            .filter(field -> !hasEqualDefinition(field))
+            .toList();
+    if (changed.isEmpty()) {
+      return this;
+    }
+    MappingBuilder builder = new MappingBuilder(this);
+    changed.forEach(builder::replaceField);
+    return builder.build();
+  }
+
   private boolean hasEqualDefinition(FieldMapping field) {
     FieldMapping own = fieldsByName.get(field.name());
     return own != null && own.type() == field.type() && own.options().equals(field.options());

@@ -1,5 +1,7 @@
 package com.kavra.search.model.mapping;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** OpenSearch's named date formats. Without {@code strict_}, leading zeros may be left out. */
 final class NamedDateFormats {
   private static final String STRICT_PREFIX = "strict_";
+  private static final String OPTIONAL_ZONE = "[XXX][X][VV]";
   private static final String DATE = "uuuu-MM-dd";
   private static final String DATE_TIME = DATE + "'T'HH:mm:ss.SSSXXX";
 
@@ -60,6 +63,39 @@ final class NamedDateFormats {
         compilePattern(parsed.replace("XXX", "[XXX][X]")), compilePattern(pattern));
   }
 
+  /**
+   * Returns a parser of the texts that feature version 5 adds to the format called {@code name},
+   * and its printer, or null if it adds none. A year has four digits, so that other numbers stay
+   * epoch times.
+   */
+  static @Nullable Formatters findVersion5Formatters(String name) {
+    boolean isStrict = name.startsWith(STRICT_PREFIX);
+    UnaryOperator<String> padding = isStrict ? pattern -> pattern : NamedDateFormats::removePadding;
+    var parser = new DateTimeFormatterBuilder().appendValue(ChronoField.YEAR, 4);
+    switch (name) {
+      case "date", "strict_year_month_day" -> parser.appendPattern(padding.apply("[-MM]"));
+      case "date_hour_minute_second_millis", "strict_date_hour_minute_second_millis" ->
+          appendFraction(parser.appendPattern(padding.apply("-MM-dd'T'HH:mm:ss")));
+      case "date_time_no_millis" -> parser.appendPattern("-M-d'T'H:m[:s]" + OPTIONAL_ZONE);
+      case "strict_date_time_no_millis" -> parser.appendPattern("-MM-dd'T'HH:mm:ssVV");
+      case "basic_date_time" ->
+          appendFraction(parser.appendPattern("MMdd'T'HHmmss")).appendPattern(OPTIONAL_ZONE);
+      case "basic_date_time_no_millis" -> parser.appendPattern("MMdd'T'HHmmss" + OPTIONAL_ZONE);
+      default -> {
+        return null;
+      }
+    }
+    String pattern =
+        requireNonNull(PATTERNS.get(name.substring(isStrict ? STRICT_PREFIX.length() : 0)));
+    return new Formatters(
+        parser.toFormatter(Locale.ROOT).withResolverStyle(ResolverStyle.STRICT),
+        compilePattern(pattern.replaceFirst("X+$", "XXX")));
+  }
+
+  private static DateTimeFormatterBuilder appendFraction(DateTimeFormatterBuilder parser) {
+    return parser.appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, /* decimalPoint= */ true);
+  }
+
   static DateTimeFormatter compilePattern(String pattern) {
     return DateTimeFormatter.ofPattern(pattern, Locale.ROOT)
         .withResolverStyle(ResolverStyle.STRICT);
@@ -79,7 +115,7 @@ final class NamedDateFormats {
         .appendLiteral(',')
         .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, /* decimalPoint= */ false)
         .optionalEnd()
-        .appendPattern("[XXX][X][VV]")
+        .appendPattern(OPTIONAL_ZONE)
         .toFormatter(Locale.ROOT)
         .withResolverStyle(ResolverStyle.STRICT);
   }

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.query;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.kavra.search.cluster.search.SearchResponse;
@@ -18,6 +19,7 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsResolver;
 import com.kavra.search.engine.search.result.TermsSelection;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.Aggregation;
@@ -180,10 +182,17 @@ final class ResultPhases {
                                 () ->
                                     merger.reduceAggregations(
                                         merged.withAggregations(resolver.getAggregations()),
-                                        context.nowMillis())))
+                                        context.nowMillis(),
+                                        computeMinFeatureVersion())))
                         .thenCompose(
                             aggregations -> fetchAggregatedHits(results, merged, aggregations))
                     : createResponse());
+  }
+
+  private FeatureVersion computeMinFeatureVersion() {
+    return indices.stream()
+        .map(index -> index.plan().index().schema().featureVersion())
+        .reduce(FeatureVersion.LATEST, Comparators::min);
   }
 
   private CompletableFuture<SearchResponse> fetchAggregatedHits(

@@ -122,7 +122,10 @@ record AggregationCompiler(
           (plan, budget, _) -> new PercentilesAggregator(plan, budget);
       case Aggregation.Composite composite ->
           CompositeAggregator.compileFactory(
-              composite, name -> fallbackFields.findField(mapping, name), queries.getNowMillis());
+              composite,
+              name -> fallbackFields.findField(mapping, name),
+              queries.getFeatureVersion(),
+              queries.getNowMillis());
       case Aggregation.DateHistogram histogram ->
           DateHistogramAggregator.compileFactory(histogram, values, queries.getNowMillis());
       case Aggregation.Nested _ -> NestedAggregator::new;
@@ -160,7 +163,10 @@ record AggregationCompiler(
         boolean holdsMillis =
             dates.format() == null && field != null && field.type() != FieldType.DATE;
         yield FieldValues.resolveDates(
-                field, range.field(), holdsMillis ? NUMERIC_FIELD_DATE_PATTERN : dates.format())
+                field,
+                range.field(),
+                holdsMillis ? NUMERIC_FIELD_DATE_PATTERN : dates.format(),
+                queries.getFeatureVersion())
             .withMissingDate(range.missing(), range, dates.zone(), queries.getNowMillis());
       }
       case Aggregation.RangeScale.Distances(DistanceMeasure measure) -> {
@@ -188,7 +194,8 @@ record AggregationCompiler(
                   ? FieldValues.resolveTerms(field, cardinality.field(), cardinality.missing())
                   : FieldValues.resolve(field, cardinality.field(), cardinality.missing());
           case Aggregation.DateHistogram histogram ->
-              FieldValues.resolveDates(field, histogram.field(), histogram.format())
+              FieldValues.resolveDates(
+                      field, histogram.field(), histogram.format(), queries.getFeatureVersion())
                   .withMissingDate(
                       histogram.missing(),
                       histogram,

@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.result.CompositeOrder;
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.ValueFormat;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.CompositeSource;
@@ -74,18 +75,21 @@ final class CompositeAggregator extends BucketAggregator {
   static AggregationPlan.Factory compileFactory(
       Aggregation.Composite definition,
       Function<String, @Nullable FieldMapping> fields,
+      FeatureVersion version,
       long nowMillis) {
     List<Supplier<CompositeColumn>> columnFactories = new ArrayList<>();
     List<SortValue> afterValues = new ArrayList<>();
     for (CompositeSource source : definition.sources()) {
-      FieldValues values = CompositeColumn.resolveValues(source, fields.apply(source.field()));
+      FieldValues values =
+          CompositeColumn.resolveValues(source, fields.apply(source.field()), version);
       columnFactories.add(() -> new CompositeColumn(source, values));
       if (!definition.after().isEmpty()) {
         afterValues.add(
             columnFactories
                 .getLast()
                 .get()
-                .parseKey(definition.after().get(afterValues.size()), definition, nowMillis));
+                .parseKey(
+                    definition.after().get(afterValues.size()), definition, version, nowMillis));
       }
     }
     SortValue afterKey = afterValues.isEmpty() ? null : new SortValue.OfTuple(afterValues);

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.aggregation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
@@ -45,10 +46,11 @@ final class CompositeColumn {
    * Returns the values that {@code source} reads from {@code field}, which is null if it is
    * unmapped, or throws a 400.
    */
-  static FieldValues resolveValues(CompositeSource source, @Nullable FieldMapping field) {
+  static FieldValues resolveValues(
+      CompositeSource source, @Nullable FieldMapping field, FeatureVersion version) {
     FieldValues values =
         source.grouping() instanceof CompositeSource.Grouping.DateHistogram dates
-            ? FieldValues.resolveDates(field, source.field(), dates.format())
+            ? FieldValues.resolveDates(field, source.field(), dates.format(), version)
             : FieldValues.resolve(field, source.field(), null);
     if (values.field().type().hasTerms()
         && !(source.grouping() instanceof CompositeSource.Grouping.Terms)) {
@@ -60,7 +62,18 @@ final class CompositeColumn {
   }
 
   /** Returns the key that {@code after} names, or throws a 400. */
-  SortValue parseKey(@Nullable Scalar after, Aggregation aggregation, long nowMillis) {
+  SortValue parseKey(
+      @Nullable Scalar after, Aggregation aggregation, FeatureVersion version, long nowMillis) {
+    boolean isDate = values.format().kind() == ValueFormat.Kind.DATE;
+    return parseKey(
+        after != null && isDate && version.isAtLeast(FeatureVersion.V5)
+            ? restoreJsonType(after)
+            : after,
+        aggregation,
+        nowMillis);
+  }
+
+  private SortValue parseKey(@Nullable Scalar after, Aggregation aggregation, long nowMillis) {
     if (after == null) {
       return new SortValue.Missing();
     }
@@ -89,6 +102,16 @@ final class CompositeColumn {
                         : ZoneOffset.UTC,
                     nowMillis)
             : values.encodeValue(after));
+  }
+
+  /** A date's key is text if its source has a format, and milliseconds otherwise. */
+  private Scalar restoreJsonType(Scalar date) {
+    if (source.grouping() instanceof CompositeSource.Grouping.DateHistogram dates
+        && dates.format() != null) {
+      return new Scalar.Text(date.asText());
+    }
+    Long millis = Longs.tryParse(date.asText());
+    return millis == null ? date : new Scalar.Integral(millis);
   }
 
   void startLeaf(LeafContext context) {

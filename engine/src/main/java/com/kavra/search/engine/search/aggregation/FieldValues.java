@@ -10,6 +10,7 @@ import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -124,20 +125,21 @@ public record FieldValues(
    * Returns the values as dates in {@code format}, or else in that of the field, or throws a 400.
    */
   static FieldValues resolveDates(
-      @Nullable FieldMapping field, String fieldName, @Nullable String format) {
+      @Nullable FieldMapping field,
+      String fieldName,
+      @Nullable String format,
+      FeatureVersion version) {
     FieldValues values = resolve(field, fieldName, null);
     String pattern =
         requireNonNullElse(
             format,
-            values.format.kind() == ValueFormat.Kind.DATE
-                ? values.format.datePattern()
-                : DateFormat.DEFAULT_PATTERN);
+            requireNonNullElse(values.field.options().getFormat(), DateFormat.DEFAULT_PATTERN));
     try {
       checkArgument(
           pattern.length() <= MAX_FORMAT_LENGTH,
           "it has more than %s characters",
           MAX_FORMAT_LENGTH);
-      DateFormat.forPattern(pattern);
+      DateFormat.checkSyntax(pattern);
     } catch (IllegalArgumentException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "invalid [format] of the aggregation of [%s]: %s", fieldName, e.getMessage());
@@ -148,7 +150,10 @@ public record FieldValues(
             ? new FieldMapping(0, values.field.name(), FieldType.LONG, FieldOptions.DEFAULTS, null)
             : values.field;
     return new FieldValues(
-        values.storedField, readField, new ValueFormat(ValueFormat.Kind.DATE, pattern), null);
+        values.storedField,
+        readField,
+        new ValueFormat(ValueFormat.Kind.DATE, DateFormat.selectRules(pattern, version)),
+        null);
   }
 
   /** Returns a result of {@link #resolveDates} with the {@code missing} of {@code aggregation}. */

@@ -166,7 +166,8 @@ public final class QueryCompiler {
       case SearchQuery.SimpleQueryString text ->
           new SimpleQueryExpander(text, mapping, texts).compileText(this, boost);
       case SearchQuery.QueryString text ->
-          new QueryStringExpander(text, mapping, texts).compileText(this, boost);
+          new QueryStringExpander(text, mapping, texts, getFeatureVersion())
+              .compileText(this, boost);
       case SearchQuery.Regexp regexp -> boost.scoreConstantly(values.compileRegexp(regexp));
       case SearchQuery.Fuzzy fuzzy -> texts.compileFuzzy(fuzzy, boost);
       case SearchQuery.Term term -> values.compileTerm(term, boost);

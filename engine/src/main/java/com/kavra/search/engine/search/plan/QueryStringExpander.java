@@ -8,6 +8,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.kavra.search.engine.analysis.PatternNormalizer;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.RequestStrings;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
@@ -26,6 +27,8 @@ import org.apache.lucene.queryparser.charstream.CharStream;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.queryparser.classic.QueryParser;
 import org.apache.lucene.queryparser.classic.Token;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -42,14 +45,23 @@ final class QueryStringExpander extends QueryParser {
   private static final int MAX_PATTERN_LENGTH = 1000;
 
   private final SearchQuery.QueryString query;
+  private final FeatureVersion version;
   private final OperandBuilder operands;
   private final Map<FieldMapping, Float> defaultFields;
 
   /** Precedes the tokens that {@link #splitTerms} has not read. */
   private Token splitToken = token;
 
-  QueryStringExpander(SearchQuery.QueryString query, Mapping mapping, TextQueryCompiler texts) {
+  /** The query of several adjacent terms that the parser is about to add. */
+  private @Nullable BooleanQuery joinedTerms;
+
+  QueryStringExpander(
+      SearchQuery.QueryString query,
+      Mapping mapping,
+      TextQueryCompiler texts,
+      FeatureVersion version) {
     super(null, null);
+    this.version = version;
     this.query = query;
     operands = new OperandBuilder(query.words(), query.quoteFieldSuffix(), mapping, texts);
     defaultFields = operands.resolveFields(query.words().fields());
@@ -99,7 +111,26 @@ final class QueryStringExpander extends QueryParser {
     }
     MultiMatchType type = query.words().type();
     boolean isPhrase = type == MultiMatchType.PHRASE || type == MultiMatchType.PHRASE_PREFIX;
-    return matchText(fieldName, text, /* isQuoted= */ false, isPhrase ? getPhraseSlop() : 0);
+    Query match = matchText(fieldName, text, /* isQuoted= */ false, isPhrase ? getPhraseSlop() : 0);
+    if (version.isAtLeast(FeatureVersion.V5)
+        && match instanceof BooleanQuery words
+        && text.contains(" ")
+        && splitTerms(text).size() > 1) {
+      joinedTerms = words;
+    }
+    return match;
+  }
+
+  /** Adjacent terms are analyzed together, but {@code minimum_should_match} counts each word. */
+  @Override
+  protected void addClause(
+      List<BooleanClause> clauses, int conjunction, int modifiers, @Nullable Query clause) {
+    if (joinedTerms != null && clause == joinedTerms) {
+      clauses.addAll(joinedTerms.clauses());
+    } else {
+      super.addClause(clauses, conjunction, modifiers, clause);
+    }
+    joinedTerms = null;
   }
 
   @Override

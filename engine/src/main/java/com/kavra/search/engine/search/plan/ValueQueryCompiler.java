@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermExpression;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -35,6 +36,7 @@ final class ValueQueryCompiler {
   private static final int MAX_SEPARATE_TERMS = 8;
 
   private final Mapping mapping;
+  private final FeatureVersion featureVersion;
   private final IndexAnalyzers analyzers;
   private final WeightTable weights;
   private final ClauseCounter clauses;
@@ -43,6 +45,7 @@ final class ValueQueryCompiler {
   ValueQueryCompiler(
       IndexSchema schema, WeightTable weights, ClauseCounter clauses, long nowMillis) {
     this.mapping = schema.mapping();
+    this.featureVersion = schema.featureVersion();
     this.analyzers = IndexAnalyzers.forSettings(schema.analysis());
     this.weights = weights;
     this.clauses = clauses;
@@ -146,7 +149,9 @@ final class ValueQueryCompiler {
               upper == null ? null : new BytesRef(analyzers.normalizeValue(field, upper)),
               query.includeUpper()));
     }
-    FieldMapping parsingField = query.format() == null ? field : withFormat(field, query.format());
+    FieldMapping parsingField =
+        (query.format() == null ? field : withFormat(field, query.format()))
+            .withDateRules(featureVersion);
     return matchRange(
         field, encodeRange(parsingField, lower, query.includeLower(), upper, query.includeUpper()));
   }

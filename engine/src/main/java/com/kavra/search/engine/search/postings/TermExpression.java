@@ -104,6 +104,12 @@ public record TermExpression(String expression, boolean hasOptionalOperators, bo
           Operations.removeDeadStates(
               Operations.determinize(
                   parsed.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+      BytesRef commonPrefix = new BytesRef(Operations.getCommonPrefix(automaton));
+      if (automaton.getNumStates() == 0) {
+        // A run automaton needs an initial state, also for the empty language.
+        automaton = new Automaton();
+        automaton.createState();
+      }
       long memoryBytes =
           automaton.ramBytesUsed()
               + (long) automaton.getNumStates() * automaton.getStartPoints().length * Integer.BYTES;
@@ -112,10 +118,7 @@ public record TermExpression(String expression, boolean hasOptionalOperators, bo
           "its automaton needs more than %s bytes",
           MAX_CACHED_BYTES / 2);
       CurrentTask.reserveMemory(memoryBytes);
-      return new Compiled(
-          new CharacterRunAutomaton(automaton),
-          new BytesRef(Operations.getCommonPrefix(automaton)),
-          (int) memoryBytes);
+      return new Compiled(new CharacterRunAutomaton(automaton), commonPrefix, (int) memoryBytes);
     } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "invalid regular expression [%.100s]: %s", expression, e.getMessage());

@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.result.AggregationResult.TermsResult;
 import com.kavra.search.engine.search.result.PartialAggregation.Buckets;
 import com.kavra.search.engine.search.result.PartialAggregation.PartialBucket;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.BucketOrder;
@@ -46,9 +47,11 @@ final class AggregationReducer {
   private static final long TEXT_BYTES = 40;
 
   private final long nowMillis;
+  private final FeatureVersion version;
   private long bucketCount;
 
-  AggregationReducer(long nowMillis) {
+  AggregationReducer(long nowMillis, FeatureVersion version) {
+    this.version = version;
     this.nowMillis = nowMillis;
   }
 
@@ -180,7 +183,7 @@ final class AggregationReducer {
           Streams.zip(
                   sources.stream(),
                   ((SortValue.OfTuple) bucket.key()).values().stream(),
-                  AggregationReducer::formatKey)
+                  this::formatKey)
               .toList();
       buckets.add(
           new Bucket(
@@ -214,13 +217,13 @@ final class AggregationReducer {
     }
   }
 
-  private static SortValue formatKey(CompositeSource source, SortValue key) {
+  private SortValue formatKey(CompositeSource source, SortValue key) {
     return source.grouping() instanceof CompositeSource.Grouping.DateHistogram dates
             && dates.format() != null
             && key instanceof SortValue.OfLong(long millis)
         ? new SortValue.OfString(
             reserveText(
-                DateFormat.forPattern(dates.format())
+                DateFormat.forPattern(DateFormat.selectRules(dates.format(), version))
                     .formatMillis(millis, dates.rounding().zone())))
         : key;
   }
@@ -358,7 +361,9 @@ final class AggregationReducer {
               ? format
               : new ValueFormat(
                   ValueFormat.Kind.DATE,
-                  Objects.requireNonNullElse(dates.format(), DateFormat.DEFAULT_PATTERN));
+                  DateFormat.selectRules(
+                      Objects.requireNonNullElse(dates.format(), DateFormat.DEFAULT_PATTERN),
+                      version));
     }
     List<RangeBucket> buckets = new ArrayList<>(partialBuckets.size());
     for (int i = 0; i < partialBuckets.size(); i++) {

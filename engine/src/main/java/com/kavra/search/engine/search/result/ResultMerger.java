@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.result;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.search.Rescore;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
@@ -116,11 +117,15 @@ public final class ResultMerger {
         : new TotalHits(result.hitCount(), result.isHitCountExact());
   }
 
-  /** Returns the finished aggregations of the result over all partitions. */
-  public List<AggregationResult> reduceAggregations(QueryResult result, long nowMillis) {
+  /**
+   * Returns the finished aggregations of the result over all partitions, whose lowest feature
+   * version is {@code version}.
+   */
+  public List<AggregationResult> reduceAggregations(
+      QueryResult result, long nowMillis, FeatureVersion version) {
     return request.aggregations().isEmpty()
         ? List.of()
-        : new AggregationReducer(nowMillis)
+        : new AggregationReducer(nowMillis, version)
             .reduceAll(request.aggregations(), result.aggregations());
   }
 

@@ -51,7 +51,8 @@ public record ValueFormat(Kind kind, String datePattern) {
       case DATE ->
           new ValueFormat(
               Kind.DATE,
-              Objects.requireNonNullElse(field.options().getFormat(), DateFormat.DEFAULT_PATTERN));
+              Objects.requireNonNullElse(
+                  field.options().getVersionedFormat(), DateFormat.DEFAULT_PATTERN));
     };
   }
 
