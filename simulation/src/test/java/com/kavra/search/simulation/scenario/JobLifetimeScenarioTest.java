@@ -174,11 +174,9 @@ final class JobLifetimeScenarioTest {
         NodeClient.connectToController(cluster)
             .getAdmin()
             .changeJob(new JobChange.Cancel(fixture.findJob().id())));
-    if (!simulator.runUntil(fixture::hasJobEnded, Duration.ofSeconds(90))) {
-      fences.release();
-      fixture.awaitSuccess();
-    }
-    fences.stopHolding();
+    assertThat(simulator.runUntil(fixture::hasJobEnded, Duration.ofSeconds(90))).isFalse();
+    fences.release();
+    fixture.awaitSuccess();
     owner.ensureRunning();
     int countAtEnd = fixture.readValues(DESTINATION).size();
 
