@@ -27,3 +27,21 @@ The cache never decides a value. It is valid for one map version and one count o
 another state runs again. Counts enter it only if the previous search saw the same state, so under steady writes no search runs twice.
 
 The code of versions remains for clusters that are not finalized, whose older nodes need it.
+
+## Cost
+
+The main job writes text continuously, so each of its scored searches takes the counting round. One run of each build, on a busy host,
+with three nodes on one core each:
+
+```sh
+bin/kavra bench small --cores 0-2 --load-cores 3 --heap 1500m --listings 300000 --warm-up-seconds 35 --rate 700 --seconds 15 --seed 1
+```
+
+| Build | CPU a search, µs | Search p50, ms | Search p99, ms |
+|---|---|---|---|
+| 0.4.0 | 2,103 | 3.6 | 12.0 |
+| With exact counts | 2,441 | 4.8 | 20.7 |
+
+Fixed costs dominate at this rate. At the peak, where 0.4.0 needs about 550 µs, the share of the round is probably larger; that was not measured.
+
+A `rank_feature` without a `pivot` scans its column in each search, and a text field in a nested object scans its lengths in each round.

@@ -12,10 +12,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -203,6 +206,97 @@ final class RankingIT {
               saturation
                   * (Math.log1p(1.5 / 3.5) + Math.log(2) * (boostTerms == 0 ? 1 : rareBoost)),
               within(1e-6));
+    }
+  }
+
+  @Test
+  void similarTextIsSearchedInTheFieldWhereEachWordIsMostFrequent() {
+    createIndex(
+        "described",
+        "'title':{'type':'text'},'description':{'type':'text'}",
+        "{'title':'table','description':'oak'}",
+        "{'title':'chair','description':'oak table'}",
+        "{'title':'oak','description':'sofa'}",
+        "{'title':'table'}");
+    String search =
+        "{'sort':'_id','query':{'more_like_this':{'fields':[%s],'like':'%s','min_term_freq':1,'min_doc_freq':1}}}";
+
+    for (String fields : List.of("'title','description'", "'description','title'")) {
+      assertThat(listIds(postJson(0, "/described/_search", search.formatted(fields, "oak"))))
+          .containsExactly("0", "1");
+      assertThat(listIds(postJson(0, "/described/_search", search.formatted(fields, "table sofa"))))
+          .containsExactly("0", "2", "3");
+    }
+  }
+
+  @Test
+  void prefixOfSeveralWordsMatchesShingles() {
+    List<String> titles =
+        List.of("quick brown fox", "the quick bear", "brown quick", "quick", "quickly brown");
+    createIndex(
+        "typed",
+        "'title':{'type':'search_as_you_type'}",
+        titles.stream().map("{'title':'%s'}"::formatted).toArray(String[]::new));
+
+    for (String text : List.of("quick brown fox", "the quick bear", "brown quick ")) {
+      for (int length = 1; length <= text.length(); length++) {
+        String prefix = text.substring(0, length);
+        String search = "{'sort':'_id','query':{'prefix':{'title':'%s'}}}".formatted(prefix);
+        assertThat(listIds(postJson(0, "/typed/_search", search)))
+            .as(prefix)
+            .isEqualTo(
+                IntStream.range(0, titles.size())
+                    .filter(id -> (" " + titles.get(id) + " ").contains(" " + prefix))
+                    .mapToObj(Integer::toString)
+                    .toList());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          keywords | 'keyword' | ['red','blue'] | 'red'
+          numbers | 'long' | [2,1] | 2
+          normalized | 'keyword','normalizer':'phone' | '0000123' | '456'
+          """)
+  void innerHitsAreTheDocumentsOfTheCollapsedGroup(
+      String index, String type, String firstValue, String secondValue) {
+    createIndex(
+        index,
+        "'group':{'type':%s}".formatted(type),
+        Stream.of(firstValue, secondValue, secondValue)
+            .map("{'group':%s}"::formatted)
+            .toArray(String[]::new));
+
+    JsonNode hits =
+        postJson(
+                0,
+                "/" + index + "/_search",
+                "{'sort':'_id','collapse':{'field':'group','inner_hits':{'name':'members','sort':'_id'}}}")
+            .requireSuccess()
+            .at("/hits/hits");
+
+    assertThat(hits.valueStream().map(hit -> hit.get("inner_hits").findValuesAsString("_id")))
+        .containsExactly(List.of("0"), List.of("1", "2"));
+  }
+
+  /** The ids count from 0. The normalizer {@code phone} is not idempotent. */
+  private static void createIndex(String name, String properties, String... sources) {
+    String definition =
+        """
+        {'mappings':{'properties':{%s}},'settings':{'analysis':{
+          'char_filter':{'prefix':{'type':'pattern_replace','pattern':'^00','replacement':''}},
+          'normalizer':{'phone':{'type':'custom','char_filter':['prefix']}}}}}""";
+    cluster
+        .getClient(0)
+        .put("/" + name, definition.formatted(properties).replace('\'', '"'))
+        .requireSuccess();
+    for (int id = 0; id < sources.length; id++) {
+      postJson(0, "/" + name + "/_doc/" + id, sources[id]).requireSuccess();
     }
   }
 

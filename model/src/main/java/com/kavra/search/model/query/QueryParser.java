@@ -32,6 +32,7 @@ public final class QueryParser {
   private final JsonCursor cursor;
   private final Consumer<WrappedQuery> wrapperHandler;
   private int clauseCount;
+  private boolean isDerived;
   private int depth;
   private final List<MoreLikeThis.Clause> moreLikeThisClauses = new ArrayList<>();
   private final List<NamedQuery> namedQueries = new ArrayList<>();
@@ -109,6 +110,12 @@ public final class QueryParser {
   public void allowDerivedClauses() {
     clauseCount -= MAX_DERIVED_CLAUSE_COUNT;
     depth -= MAX_DERIVED_DEPTH;
+    isDerived = true;
+  }
+
+  /** Returns whether a node built the search, which may then have internal options. */
+  public boolean isDerived() {
+    return isDerived;
   }
 
   /** Returns the {@code more_like_this} queries that were read, in order. */

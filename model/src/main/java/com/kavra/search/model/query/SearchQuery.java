@@ -119,8 +119,17 @@ public sealed interface SearchQuery {
   record Term(String field, Scalar value, boolean caseInsensitive, float boost)
       implements SearchQuery {}
 
-  /** Matches any of {@code values}, with a constant score. {@code field} may be {@code _id}. */
-  record Terms(String field, List<Scalar> values, float boost) implements SearchQuery {}
+  /**
+   * Matches any of {@code values}, with a constant score. {@code field} may be {@code _id}.
+   *
+   * @param isNormalized whether {@code values} are indexed terms, which no normalizer may change
+   */
+  record Terms(String field, List<Scalar> values, boolean isNormalized, float boost)
+      implements SearchQuery {
+    public Terms(String field, List<Scalar> values, float boost) {
+      this(field, values, /* isNormalized= */ false, boost);
+    }
+  }
 
   /**
    * Matches values between two bounds, with a constant score. A null bound is open.

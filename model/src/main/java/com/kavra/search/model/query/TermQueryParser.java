@@ -68,10 +68,13 @@ final class TermQueryParser {
   static SearchQuery readTerms(JsonCursor cursor, QueryParser queryParser) {
     String field = null;
     List<Scalar> values = List.of();
+    boolean isNormalized = false;
     float boost = 1;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (cursor.isObject()) {
         throw createError("[terms] does not support a terms lookup, found one for [%s]", key);
+      } else if (!cursor.isArray() && key.equals("_normalized") && queryParser.isDerived()) {
+        isNormalized = cursor.readBoolean();
       } else if (!cursor.isArray()) {
         boost = queryParser.readCommonOption("terms", key, boost);
       } else if (field != null) {
@@ -81,7 +84,8 @@ final class TermQueryParser {
         values = checkValueCount("terms", cursor.readArray(() -> Scalar.read(cursor)));
       }
     }
-    return new SearchQuery.Terms(require(field, "terms", "a field with an array"), values, boost);
+    return new SearchQuery.Terms(
+        require(field, "terms", "a field with an array"), values, isNormalized, boost);
   }
 
   static SearchQuery readIds(JsonCursor cursor, QueryParser queryParser) {

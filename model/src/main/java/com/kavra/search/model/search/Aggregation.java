@@ -62,6 +62,7 @@ public sealed interface Aggregation {
    * @param order never empty, and always ends with a {@link BucketOrder.Key}
    * @param include if not null, only these values get a bucket
    * @param exclude if not null, these values get no bucket
+   * @param readsLowestValue whether a document is only in the bucket of its lowest value
    */
   record Terms(
       String name,
@@ -72,6 +73,7 @@ public sealed interface Aggregation {
       @Nullable Scalar missing,
       @Nullable ValueSet include,
       @Nullable ValueSet exclude,
+      boolean readsLowestValue,
       List<Aggregation> subAggregations)
       implements Aggregation {}
 

@@ -144,6 +144,7 @@ final class AggregationParser {
     @Nullable Scalar missing;
     Aggregation.@Nullable ValueSet include;
     Aggregation.@Nullable ValueSet exclude;
+    boolean readsLowestValue;
 
     @Nullable Double interval;
 
@@ -281,6 +282,12 @@ final class AggregationParser {
         case "show_term_doc_count_error" -> cursor.readConstant("false");
         // These tune OpenSearch's approximation or its speed. Counts here are always exact.
         case "shard_size", "execution_hint", "collect_mode" -> cursor.skipValue();
+        case "_lowest" -> {
+          if (!queryParser.isDerived()) {
+            throw rejectField("terms", key);
+          }
+          options.readsLowestValue = cursor.readBoolean();
+        }
         default -> readValueOption(options, "terms", key);
       }
     }
@@ -294,6 +301,7 @@ final class AggregationParser {
             options.missing,
             options.include,
             options.exclude,
+            options.readsLowestValue,
             children);
   }
 

@@ -70,6 +70,7 @@ final class TermsAggregator extends KeyedAggregator {
   @Override
   void startLeaf(LeafBinder binder) {
     super.startLeaf(binder);
+    reader.readsLowestValue = definition.readsLowestValue();
     keys.startLeaf(reader);
     documentJoin = ElementLeaf.joinFrom(NestedLevels.ROOT, binder.getContext().getLeaf());
   }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a field's values in one leaf, as longs. Not thread-safe. */
 abstract sealed class ValueReader {
+  /** Whether the other values of a document with several are skipped. */
+  boolean readsLowestValue;
+
   /** A reader of no values, for use before the first leaf. */
   static ValueReader createEmpty() {
     return new OfColumn(null, null, false, 0);
@@ -106,7 +109,9 @@ abstract sealed class ValueReader {
     @Override
     void addDocumentRows(int document, int parent, RowBatch rows) {
       int valueCount = column == null ? 0 : column.getValueCount(document);
-      for (int i = 0; column != null && i < valueCount; i++) {
+      for (int i = 0;
+          column != null && i < (readsLowestValue ? Math.min(1, valueCount) : valueCount);
+          i++) {
         long value = column.getValue(document, i);
         rows.addRow(
             document,
@@ -223,7 +228,12 @@ abstract sealed class ValueReader {
     void addDocumentRows(int document, int parent, RowBatch rows) {
       if (requireNonNull(multipleValues).getOrdinal(document, /* isHighest= */ true)
           != TermIds.NONE) {
-        multipleValues.visitOrdinals(document, ordinal -> rows.addRow(document, parent, ordinal));
+        if (readsLowestValue) {
+          rows.addRow(
+              document, parent, multipleValues.getOrdinal(document, /* isHighest= */ false));
+        } else {
+          multipleValues.visitOrdinals(document, ordinal -> rows.addRow(document, parent, ordinal));
+        }
       } else if (missingTerm != null) {
         rows.addRow(document, parent, termCount);
       }

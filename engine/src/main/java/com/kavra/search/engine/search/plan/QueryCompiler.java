@@ -1,7 +1,6 @@
 package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.engine.search.geo.EncodedRegion;
-import com.kavra.search.engine.search.postings.Glob;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.script.ComputedFunction;
@@ -177,9 +176,7 @@ public final class QueryCompiler {
       case SearchQuery.InRegion inRegion -> boost.scoreConstantly(compileRegion(inRegion));
       case SearchQuery.Ids ids -> boost.scoreConstantly(new QueryPlan.InIds(ids.ids()));
       case SearchQuery.Prefix(String field, String prefix, boolean ignoresCase, _) ->
-          boost.scoreConstantly(
-              values.compileGlob(
-                  "prefix", field, prefix, text -> Glob.fromLiteral(text, true, ignoresCase)));
+          boost.scoreConstantly(values.compilePrefix(field, prefix, ignoresCase));
       case SearchQuery.Wildcard wildcard -> boost.scoreConstantly(values.compileWildcard(wildcard));
       case SearchQuery.Nested nested -> compileNested(nested, boost);
       case SearchQuery.Similar _ ->

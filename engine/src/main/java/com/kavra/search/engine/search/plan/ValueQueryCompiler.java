@@ -23,6 +23,7 @@ import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
@@ -41,6 +42,7 @@ final class ValueQueryCompiler {
   private final WeightTable weights;
   private final ClauseCounter clauses;
   private final long nowMillis;
+  private final boolean searchesShingles;
 
   ValueQueryCompiler(
       IndexSchema schema, WeightTable weights, ClauseCounter clauses, long nowMillis) {
@@ -50,6 +52,7 @@ final class ValueQueryCompiler {
     this.weights = weights;
     this.clauses = clauses;
     this.nowMillis = nowMillis;
+    this.searchesShingles = schema.featureVersion().isAtLeast(FeatureVersion.V5);
   }
 
   /** Returns the field, or null if it is not mapped. Throws a 400 if it cannot be searched. */
@@ -122,7 +125,9 @@ final class ValueQueryCompiler {
     if (field.type().isNumeric()) {
       return compileNumericTerms(field, texts);
     }
-    texts = Lists.transform(texts, text -> analyzers.normalizeValue(field, text));
+    if (!query.isNormalized()) {
+      texts = Lists.transform(texts, text -> analyzers.normalizeValue(field, text));
+    }
     if (texts.size() > MAX_SEPARATE_TERMS) {
       return matchPattern(field, TermPattern.Listed.fromTerms(texts));
     }
@@ -182,6 +187,40 @@ final class ValueQueryCompiler {
     return field.type() == FieldType.KEYWORD && mapping.getLevels().isInNestedLevel(field)
         ? matchPattern(field, new TermPattern.Between(null, true, null, true))
         : new QueryPlan.HasTerms(field.name());
+  }
+
+  /** In a {@code search_as_you_type} field, a prefix of several words is one of a shingle. */
+  QueryPlan compilePrefix(String fieldName, String prefix, boolean ignoresCase) {
+    Function<String, Glob> parser = text -> Glob.fromLiteral(text, true, ignoresCase);
+    QueryPlan plan = compileGlob("prefix", fieldName, prefix, parser);
+    FieldMapping field = mapping.findField(fieldName);
+    if (field == null || !searchesShingles || !prefix.contains(" ")) {
+      return plan;
+    }
+    List<QueryPlan> alternatives = new ArrayList<>(List.of(plan));
+    FieldMapping shorterField = field;
+    for (FieldMapping shingles : listShingleFields(field)) {
+      alternatives.add(
+          matchPattern(shingles, new TermPattern.AnyGlob(List.of(parser.apply(prefix)))));
+      // The last words of a text have no longer shingle, and a space may follow them.
+      if (prefix.endsWith(" ")) {
+        Glob lastWords =
+            Glob.fromLiteral(prefix.substring(0, prefix.length() - 1), false, ignoresCase);
+        alternatives.add(matchPattern(shorterField, new TermPattern.AnyGlob(List.of(lastWords))));
+      }
+      shorterField = shingles;
+    }
+    return matchAny(alternatives);
+  }
+
+  /** Returns the sub-fields that {@code search_as_you_type} implies, shortest shingles first. */
+  private List<FieldMapping> listShingleFields(FieldMapping field) {
+    return Stream.iterate(2, size -> size + 1)
+        .map(size -> Optional.ofNullable(mapping.findField(field.name() + "._" + size + "gram")))
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow)
+        .filter(shingles -> shingles.options().getShingleSize() > 1)
+        .toList();
   }
 
   QueryPlan compileGlob(

@@ -49,6 +49,10 @@ final class ExampleTerms {
     fields = resolveFields(query, schema.mapping());
   }
 
+  List<FieldMapping> getFields() {
+    return fields;
+  }
+
   /** Returns the acceptable terms of {@code examples} by field. */
   Map<FieldMapping, Multiset<String>> countTerms(Iterable<MoreLikeThis.Example> examples) {
     Map<FieldMapping, Multiset<String>> termsByField = new LinkedHashMap<>();

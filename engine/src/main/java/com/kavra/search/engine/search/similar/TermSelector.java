@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.query.MoreLikeThis;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,17 +29,26 @@ public final class TermSelector {
   /** The most terms of one field whose frequencies are counted on the shards. */
   private static final int MAX_CANDIDATE_COUNT = 2048;
 
+  private static final long KEY_BYTES = 96;
   private static final double BM25_K1 = 1.2;
   private static final double BM25_B = 0.75;
 
   /**
-   * Terms of one field. The statistics have its document and token counts, and then their
-   * frequencies.
+   * Terms, and the fields of which each is searched in one. For each field, the statistics have its
+   * document and token counts, and then the frequencies of the terms.
    */
   private record Candidates(
-      boolean isText, FieldMapping field, List<Multiset.Entry<String>> terms, int firstKeyIndex) {}
+      boolean isText,
+      List<FieldMapping> fields,
+      List<Multiset.Entry<String>> terms,
+      int firstKeyIndex) {
+    int getFirstKeyIndex(int fieldIndex) {
+      return firstKeyIndex + fieldIndex * (2 + terms.size());
+    }
+  }
 
-  private record ScoredTerm(String term, int termFrequency, long documentFrequency) {
+  private record ScoredTerm(
+      int fieldIndex, String term, int termFrequency, long documentFrequency) {
     float computeScore(long documentCount) {
       return termFrequency
           * (float)
@@ -50,6 +61,7 @@ public final class TermSelector {
 
   private final MoreLikeThis query;
   private final @Nullable String name;
+  private final boolean isVersion5;
   private final List<Candidates> candidates = new ArrayList<>();
   private final List<StatisticsKey> keys = new ArrayList<>();
 
@@ -60,6 +72,7 @@ public final class TermSelector {
       Function<MoreLikeThis.Reference, List<byte[]>> sourceFinder) {
     query = clause.query();
     name = clause.name();
+    isVersion5 = schema.featureVersion().isAtLeast(FeatureVersion.V5);
     ExampleTerms examples = new ExampleTerms(query, schema, sourceFinder);
     Map<FieldMapping, Multiset<String>> excluded = examples.countTerms(query.unlike());
     query.like().stream()
@@ -71,7 +84,10 @@ public final class TermSelector {
                     .forEach(
                         (field, terms) -> {
                           terms.removeAll(requireNonNull(excluded.get(field)));
-                          addCandidates(isText, field, terms);
+                          addCandidates(
+                              isText,
+                              isText && isVersion5 ? examples.getFields() : List.of(field),
+                              terms);
                         }));
   }
 
@@ -113,7 +129,7 @@ public final class TermSelector {
     return result;
   }
 
-  private void addCandidates(boolean isText, FieldMapping field, Multiset<String> allTerms) {
+  private void addCandidates(boolean isText, List<FieldMapping> fields, Multiset<String> allTerms) {
     List<Multiset.Entry<String>> terms =
         allTerms.entrySet().stream()
             .filter(entry -> entry.getCount() >= query.limits().minTermFrequency())
@@ -122,8 +138,12 @@ public final class TermSelector {
                     .thenComparing(Multiset.Entry::getElement))
             .limit(MAX_CANDIDATE_COUNT)
             .toList();
-    if (!terms.isEmpty()) {
-      candidates.add(new Candidates(isText, field, terms, keys.size()));
+    if (terms.isEmpty()) {
+      return;
+    }
+    candidates.add(new Candidates(isText, fields, terms, keys.size()));
+    for (FieldMapping field : fields) {
+      CurrentTask.reserveMemory(KEY_BYTES * terms.size());
       keys.add(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field.name(), ""));
       keys.add(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field.name(), ""));
       terms.forEach(
@@ -138,22 +158,27 @@ public final class TermSelector {
 
   private void addClauses(
       Candidates source, long[] statistics, long indexDocumentCount, ArrayNode clauses) {
-    long documentCount = statistics[source.firstKeyIndex()];
-    List<ScoredTerm> terms = selectTerms(source, statistics);
-    // The size of the index may lag behind writes, so it affects the boosts but not the selection.
-    long corpusSize = Math.max(documentCount, indexDocumentCount);
+    long firstFieldDocumentCount = statistics[source.firstKeyIndex()];
+    long corpusSize = Math.max(firstFieldDocumentCount, indexDocumentCount);
+    // Before feature version 5 the size of the index is an estimate, and must not select terms.
+    List<ScoredTerm> terms =
+        selectTerms(source, statistics, isVersion5 ? corpusSize : firstFieldDocumentCount);
     double minScore =
         terms.stream().mapToDouble(term -> term.computeScore(corpusSize)).min().orElse(1);
-    // For BM25 each keyword field has the length 1, and the mean length is the mean value count.
-    double meanLength =
-        Math.max(1, (double) statistics[source.firstKeyIndex() + 1] / Math.max(1, documentCount));
-    double saturation = 1 / (1 + BM25_K1 * (1 - BM25_B + BM25_B / meanLength));
     for (ScoredTerm term : terms) {
+      FieldMapping field = source.fields().get(term.fieldIndex());
       double boost =
           query.boostTerms() == 0
               ? 1
               : (double) query.boostTerms() * term.computeScore(corpusSize) / minScore;
-      if (source.field().type() == FieldType.KEYWORD) {
+      if (field.type() == FieldType.KEYWORD) {
+        int keyIndex = source.getFirstKeyIndex(term.fieldIndex());
+        long documentCount = statistics[keyIndex];
+        // For BM25 each keyword field has the length 1, and the mean length is the mean value
+        // count.
+        double meanLength =
+            Math.max(1, (double) statistics[keyIndex + 1] / Math.max(1, documentCount));
+        double saturation = 1 / (1 + BM25_K1 * (1 - BM25_B + BM25_B / meanLength));
         // A term query on a keyword has a constant score, but a rare value must count for more.
         boost *=
             saturation
@@ -164,22 +189,33 @@ public final class TermSelector {
       clauses
           .addObject()
           .putObject("term")
-          .putObject(source.field().name())
+          .putObject(field.name())
           .put("value", term.term())
           .put("boost", (float) Math.min(boost, Float.MAX_VALUE));
     }
   }
 
-  private List<ScoredTerm> selectTerms(Candidates source, long[] statistics) {
+  private List<ScoredTerm> selectTerms(Candidates source, long[] statistics, long documentCount) {
     MoreLikeThis.TermLimits limits = query.limits();
-    long documentCount = statistics[source.firstKeyIndex()];
     List<ScoredTerm> terms = new ArrayList<>();
     for (int i = 0; i < source.terms().size(); i++) {
-      long frequency = statistics[source.firstKeyIndex() + 2 + i];
+      // As in OpenSearch, a word of a text is searched in the first field where it is most
+      // frequent.
+      int fieldIndex = 0;
+      long frequency = 0;
+      for (int otherIndex = 0; otherIndex < source.fields().size(); otherIndex++) {
+        long otherFrequency = statistics[source.getFirstKeyIndex(otherIndex) + 2 + i];
+        if (otherFrequency > frequency) {
+          fieldIndex = otherIndex;
+          frequency = otherFrequency;
+        }
+      }
       if (frequency >= Math.max(1, limits.minDocumentFrequency())
           && frequency <= limits.maxDocumentFrequency()) {
         Multiset.Entry<String> entry = source.terms().get(i);
-        terms.add(new ScoredTerm(requireNonNull(entry.getElement()), entry.getCount(), frequency));
+        terms.add(
+            new ScoredTerm(
+                fieldIndex, requireNonNull(entry.getElement()), entry.getCount(), frequency));
       }
     }
     return terms.stream()

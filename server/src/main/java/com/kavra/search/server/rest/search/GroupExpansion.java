@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.Collapse;
@@ -25,6 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
  * group.
  */
 record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse page) {
+  private static final int MAX_BUCKET_COUNT = 65_535;
+
   /** Runs {@code search}, and then the search for its inner hits if it has any. */
   static CompletableFuture<SearchResponse> searchAndExpand(
       ParsedSearch search, SearchSequence searches) {
@@ -65,7 +68,7 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
             body.withArray("/query/bool/must")::add,
             () -> body.withObject("/query/bool/must/0/match_all"));
     ArrayNode groupFilters = body.withArray("/query/bool/filter/0/bool/should");
-    groupFilters.addObject().putObject("terms").set(collapse.field(), keys);
+    ObjectNode keyFilter = groupFilters.addObject().putObject("terms").set(collapse.field(), keys);
     if (keys.size() < page.hits().size()) {
       groupFilters.add(lacksKey);
     }
@@ -73,12 +76,19 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
     original
         .optional("post_filter")
         .ifPresent(filter -> body.withObject("/query/bool/must_not/bool").set("must_not", filter));
-    body.withObject("/aggs/keys")
-        .set("aggs", topHits)
-        .putObject("terms")
-        .put("field", collapse.field())
-        .put("size", page.hits().size())
-        .set("include", keys);
+    // An index of another numeric type rounds the keys, and so can add buckets.
+    ObjectNode buckets =
+        body.withObject("/aggs/keys")
+            .set("aggs", topHits)
+            .putObject("terms")
+            .put("field", collapse.field())
+            .put("size", MAX_BUCKET_COUNT)
+            .set("include", keys);
+    if (page.indices().stream()
+        .allMatch(index -> index.schema().featureVersion().isAtLeast(FeatureVersion.V5))) {
+      keyFilter.put("_normalized", true);
+      buckets.put("_lowest", true);
+    }
     body.withObject("/aggs/missing").set("aggs", topHits).set("filter", lacksKey);
     return ParsedSearch.parseDerived(body);
   }
