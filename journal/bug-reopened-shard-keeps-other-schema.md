@@ -17,4 +17,4 @@ Such an index can be deleted, but cannot change its aliases or finalize an upgra
 
 ## Test
 
-`RecoveryOverlapScenarioTest.mappingChangeDoesNotReuseTheEpochOfAClosedShard`.
+`RecoveryOverlapScenarioTest.mappingChangeDoesNotReuseTheEpochOfAClosedShard`. The tester's script required 200 for the change between the recoveries. Its adapted copy also accepts 503, and then repeats the change after the reopening.

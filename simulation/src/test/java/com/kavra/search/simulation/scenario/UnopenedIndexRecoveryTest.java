@@ -9,6 +9,9 @@ import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.fault.DiskImage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +43,7 @@ final class UnopenedIndexRecoveryTest {
   /** The survivor never downloads the files. Its log has the restore if the others were ready. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoreThatTheSurvivorLacksFails(boolean isRestoreLogged) {
+  void restoreThatTheSurvivorLacksFails(boolean isRestoreLogged) throws IOException {
     SnapshotScenario scenario = new SnapshotScenario(/* seed= */ 1);
     SimulatedNode survivor = scenario.getOtherNodes().getFirst();
     scenario.createSnapshot("first");
@@ -63,11 +66,15 @@ final class UnopenedIndexRecoveryTest {
     }
     scenario.client = survivor;
     scenario.getOtherNodes().forEach(SimulatedNode::crash);
+    // The survivor becomes the controller, and the network cannot hold its requests to itself.
+    Path blobs = scenario.getRepositoryDirectory().resolve("kavra-blobs");
+    Path hiddenBlobs = Files.move(blobs, scenario.cluster.getSharedDirectory().resolve("hidden"));
 
     new NodeClient(scenario.cluster, survivor).runRecovery();
 
     assertThat(scenario.awaitFailure(job)).contains("before the restore was complete");
     assertThat(survivor.getMap().getIndices()).map(IndexMetadata::name).containsExactly(INDEX);
+    Files.move(hiddenBlobs, blobs);
     downloads.stopHolding();
     scenario.assertRestorable("first");
   }
