@@ -29,8 +29,8 @@ error. `DurableFiles.exists` throws instead.
 ## Cost
 
 A lost replica of such a shard is not replaced until an operator acts. A quarantined replica keeps its disk space.
-A lagging replica that installs a checkpoint during `no_majority` still loses its own content; that needs three differing voters, or five voters.
+A compared replica that needs a peer's checkpoint during `no_majority` is quarantined instead, so a shard of two voters then needs a recovery.
 
 ## Test
 
-`ComparisonScenarioTest.drainKeepsTheOtherOfTwoDifferingReplicas` and `replicasWithoutAMajorityAreNeitherCopiedNorMoved`, `DataDirectoryTest`, `ShardDirectoryTest`.
+`ComparisonScenarioTest.drainKeepsTheOtherOfTwoDifferingReplicas` and `replicasWithoutAMajorityAreNeitherCopiedNorMoved`, `DisputedReplicaScenarioTest`, `DataDirectoryTest`, `ShardDirectoryTest`.

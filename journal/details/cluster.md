@@ -139,7 +139,7 @@ the disk against what it remembers. It also asks its former peers, until each ha
 
 | Case | Outcome |
 |---|---|
-| The disk is restored from a copy taken in the last second before a crash | The epochs do not show it. If a running voter has or has heard of the missing entries, only a log with them is elected. If none is left, [recover](../../docs/operations/recovery.md). |
+| The disk is restored from a copy taken in the last second before a crash | The epochs do not show it, but the log is behind its record in shared memory, or has none. Only a log with the missing entries is elected. If none is left, [recover](../../docs/operations/recovery.md). |
 | Every peer that remembers the newer epoch is down or was rolled back too | The record of each log in shared memory is ahead or missing, so the node votes only as `VoterSurvey` allows. The rollback is detected when a peer returns. |
 | Only some files are rolled back, and the epoch files are not | The epoch files record how far each log reached. A replica whose log is shorter is replaced. |
 | Replicas differ because an undetected rollback let a node vote twice | A replica stops, logs `hold different entries`, and keeps its files. Stop the nodes whose data is to be dropped, and [recover](../../docs/operations/recovery.md). |

@@ -36,7 +36,9 @@ final class FullReplicaScenarioTest {
 
   private boolean hasEveryEntry(SimulatedNode node) {
     ShardId shardId = scenario.getShard().id();
-    return node.findReplica(shardId).getGroup().getLastLogPosition()
+    return node.findReplica(shardId)
+        .getGroup()
+        .getLastLogPosition()
         .equals(scenario.getLeader().findReplica(shardId).getGroup().getLastLogPosition());
   }
 

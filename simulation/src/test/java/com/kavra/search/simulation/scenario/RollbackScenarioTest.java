@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One of three voters misses some writes. Another is rolled back to before them, and those two
@@ -91,6 +92,14 @@ final class RollbackScenarioTest {
 
     intact.ensureRunning();
     assertEveryReplicaHasThreeDocuments();
+  }
+
+  @Test
+  @ExpectedToFail("nothing exposes the rollback of a disk together with its machine's memory")
+  void rolledBackMachineDoesNotVote() {
+    rollBackMachineAndStartTwoNodes();
+
+    assertThat(canServeReads(outdated)).isFalse();
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.ErrorType;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,22 @@ public final class ComparisonApplier {
     return consecutiveIncompleteCount >= MIN_REPORTED_INCOMPLETE_COUNT;
   }
 
-  /** Returns a result whose majority differs from this replica, or null if there was none. */
+  /** Returns the result for which this replica must be quarantined, or null if there was none. */
   public @Nullable ComparisonResult findDivergence() {
     return divergence;
+  }
+
+  /**
+   * Refuses a peer's checkpoint if this replica may be the correct one of several that differ, and
+   * has it quarantined instead. Blocks; callable on any thread.
+   */
+  void checkReplaceable(ComparisonState peerState) {
+    if (peerState.hasUnresolvedDivergence()
+        && directory.hasMarker(ShardDirectory.Marker.DISPUTED)) {
+      divergence = peerState.lastResult();
+      throw ErrorType.UNAVAILABLE.createException(
+          "the checkpoint would overwrite a replica that differs from others without a majority");
+    }
   }
 
   /** Must precede the installation of a peer's checkpoint. Blocks; callable on any thread. */

@@ -369,7 +369,12 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   public CompletableFuture<byte[]> installCheckpoint(Path download) {
     CompletableFuture<byte[]> result =
         CompletableFuture.supplyAsync(
-                () -> contentOpener.readCheckpointState(download), fileExecutor)
+                () -> {
+                  CheckpointState state = contentOpener.readCheckpointState(download);
+                  getComparisons().checkReplaceable(state.metadata().getComparisonState());
+                  return state;
+                },
+                fileExecutor)
             .thenCompose(
                 state ->
                     CompletableFuture.supplyAsync(
