@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
+import com.kavra.search.cluster.snapshot.repository.BaseSnapshots;
 import com.kavra.search.cluster.snapshot.repository.CheckpointUpload;
 import com.kavra.search.cluster.snapshot.repository.FileCopier;
 import com.kavra.search.cluster.snapshot.repository.PendingSnapshot;
@@ -178,7 +179,8 @@ abstract class RepositoryContract {
                 index.name(),
                 directory.resolve("checkpoint"),
                 engineFactory,
-                copier)
+                copier,
+                new BaseSnapshots())
             .storeFile("content", new StallDetector());
     return new SnapshotContent(
         List.of(

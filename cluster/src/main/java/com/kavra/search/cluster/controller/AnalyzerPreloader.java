@@ -51,7 +51,7 @@ final class AnalyzerPreloader {
   private void buildWithinLimit(ControllerRequest request, List<AnalysisSettings> settings) {
     ClusterMap map = context.getMap();
     long addedBytes =
-        settings.stream().mapToLong(SynonymSizes::measureExpansionBytes).sum()
+        settings.stream().mapToLong(DefinitionLimits::measureAnalyzerBytes).sum()
             - estimateExistingBytes(map, request);
     if (addedBytes > 0) {
       // The limit counts only the growth that this process has measured.
@@ -76,7 +76,7 @@ final class AnalyzerPreloader {
                   .map(index -> index.schema().analysis());
           default -> streamSettings(map, request);
         };
-    return settings.mapToLong(SynonymSizes::measureExpansionBytes).sum();
+    return settings.mapToLong(DefinitionLimits::measureAnalyzerBytes).sum();
   }
 
   private static Stream<AnalysisSettings> streamSettings(

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.DefinitionLimits;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
@@ -64,9 +65,8 @@ final class MapCommitter {
       try {
         List<? extends MapChange> planned = decision.planChanges().apply(working);
         if (!planned.isEmpty()) {
-          checkEncoding(planned);
           ClusterMap changed = working.applyChanges(planned);
-          DefinitionLimits.PROCESS.checkGrowth(working, changed);
+          checkStorable(planned, working, changed);
           working = changed;
           changes.addAll(planned);
         }
@@ -100,13 +100,23 @@ final class MapCommitter {
         });
   }
 
-  /** An entry that cannot be decoded would stop every replica of the metadata group. */
-  private static void checkEncoding(List<? extends MapChange> changes) {
+  /**
+   * An entry that cannot be decoded would stop every replica of the metadata group. The limits come
+   * first, because the encoding has a copy of a shared value for each index and alias.
+   */
+  private static void checkStorable(
+      List<? extends MapChange> changes, ClusterMap current, ClusterMap changed) {
     try {
+      DefinitionLimits.PROCESS.checkGrowth(current, changed);
       MapUpdate.CODEC.decode(MapUpdate.CODEC.encode(new MapUpdate(0, 0, List.copyOf(changes))));
-    } catch (JacksonException e) {
+    } catch (JacksonException | UncheckedExecutionException e) {
+      if (!((e instanceof JacksonException ? e : e.getCause()) instanceof JacksonException cause)) {
+        throw e;
+      }
       throw new KavraException(
-          ErrorType.ILLEGAL_ARGUMENT, "the change cannot be stored: " + e.getOriginalMessage(), e);
+          ErrorType.ILLEGAL_ARGUMENT,
+          "the change cannot be stored: " + cause.getOriginalMessage(),
+          e);
     }
   }
 }

@@ -6,7 +6,6 @@ import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.engine.analysis.ComponentVersions;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
-import com.kavra.search.engine.analysis.SynonymSizes;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
@@ -146,7 +145,7 @@ final class SchemaChangePlanner {
           "the cluster has reached its limit of %d indices", MAX_INDEX_COUNT);
     }
     DefinitionLimits.PROCESS.checkRoomForAnalyzers(
-        map, SynonymSizes.measureExpansionBytes(index.schema().analysis()));
+        map, DefinitionLimits.measureAnalyzerBytes(index.schema().analysis()));
     index.schema().mapping().checkSupported(map.getFeatureVersion());
     IndexAnalyzers.validate(index.schema().mapping(), index.schema().analysis());
     preparations.add(new MapChange.PutIndex(index));
@@ -205,6 +204,7 @@ final class SchemaChangePlanner {
   }
 
   void putMapping(String expression, MappingUpdate update) {
+    long grownBytes = 0;
     for (IndexMetadata index : resolveAtLeastOneIndex(expression)) {
       Mapping merged = update.applyTo(index.schema().mapping(), getFieldLimit(index));
       for (FieldMapping field : index.schema().mapping().getVisibleFields()) {
@@ -216,6 +216,9 @@ final class SchemaChangePlanner {
       merged.checkSupported(index.schema().featureVersion());
       IndexAnalyzers.validate(merged, index.schema().analysis());
       changeIndex(index, index.settings(), merged, index.aliases());
+      grownBytes =
+          DefinitionLimits.PROCESS.checkDefinition(
+              index, updatedIndices.getOrDefault(index.id(), index), grownBytes);
     }
   }
 
@@ -258,8 +261,8 @@ final class SchemaChangePlanner {
       Mapping mapping = index.schema().mapping();
       AnalysisSettings analysis = index.schema().mergeAnalysis(update);
       addedBytes +=
-          SynonymSizes.measureExpansionBytes(analysis)
-              - SynonymSizes.measureExpansionBytes(index.schema().analysis());
+          DefinitionLimits.measureAnalyzerBytes(analysis)
+              - DefinitionLimits.measureAnalyzerBytes(index.schema().analysis());
       DefinitionLimits.PROCESS.checkRoomForAnalyzers(map, addedBytes);
       IndexAnalyzers.validateChange(mapping, index.schema().analysis(), analysis);
       changeIndex(index, index.settings().merge(update), analysis, mapping, index.aliases());

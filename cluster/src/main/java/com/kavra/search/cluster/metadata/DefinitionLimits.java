@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import com.kavra.search.engine.analysis.SynonymSizes;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexTemplate;
@@ -18,8 +19,10 @@ import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the size of index definitions (I12). Every node holds all of them on its heap, and a shard
@@ -80,20 +83,57 @@ public final class DefinitionLimits {
 
   /** Throws a 400 if a definition grows from {@code current} to {@code planned} past a limit. */
   public void checkGrowth(ClusterMap current, ClusterMap planned) {
-    boolean hasGrown = false;
+    long grownBytes = 0;
     Map<IndexId, IndexMetadata> currentDefinitions = getNewestDefinitions(current);
     Collection<IndexMetadata> plannedDefinitions = getNewestDefinitions(planned).values();
     for (IndexMetadata next : plannedDefinitions) {
-      IndexMetadata previous = currentDefinitions.get(next.id());
-      if (previous == null || isLarger(next, previous)) {
-        checkSchemaSize(next);
-        hasGrown = true;
-      }
+      grownBytes = checkDefinition(currentDefinitions.get(next.id()), next, grownBytes);
     }
     long templateBytes = sumTemplateBytes(planned);
-    if (hasGrown || templateBytes > sumTemplateBytes(current)) {
+    if (grownBytes > 0 || templateBytes > sumTemplateBytes(current)) {
       checkTotalMemory(sumMemoryBytes(plannedDefinitions) + templateBytes);
     }
+  }
+
+  /**
+   * Checks one of the definitions of a change, so that a change of many indices is refused before
+   * all are built or encoded.
+   *
+   * @param grownBytes the heap of the earlier definitions of the change that have grown
+   * @return {@code grownBytes}, plus the heap of {@code next} if it has grown
+   */
+  public long checkDefinition(
+      @Nullable IndexMetadata previous, IndexMetadata next, long grownBytes) {
+    if (previous != null && next.schema().epoch() <= previous.schema().epoch()) {
+      return grownBytes;
+    }
+    // Aliases share one filter until they are encoded.
+    long filterBytes = estimateFilterBytes(next);
+    if (filterBytes - (previous == null ? 0 : estimateFilterBytes(previous))
+        > MAX_EXEMPT_GROWTH_BYTES) {
+      checkTotalMemory(grownBytes + filterBytes);
+    }
+    if (previous != null && !isLarger(next, previous)) {
+      return grownBytes;
+    }
+    checkSchemaSize(next);
+    long totalBytes = grownBytes + MEMORY_BYTES_BY_DEFINITION.getUnchecked(next);
+    checkTotalMemory(totalBytes);
+    return totalBytes;
+  }
+
+  private static long estimateFilterBytes(IndexMetadata index) {
+    return index.aliasOptions().values().stream()
+        .map(AliasOptions::filter)
+        .filter(Objects::nonNull)
+        .mapToLong(filter -> (long) HEAP_BYTES_PER_ENCODED_BYTE * filter.length())
+        .sum();
+  }
+
+  /** Returns the heap of the built analyzers of {@code settings}, without building them. */
+  public static long measureAnalyzerBytes(AnalysisSettings settings) {
+    return SynonymSizes.measureExpansionBytes(settings)
+        + AnalyzerSizes.estimateFilterBytes(settings);
   }
 
   /**
@@ -116,9 +156,6 @@ public final class DefinitionLimits {
   }
 
   private boolean isLarger(IndexMetadata next, IndexMetadata previous) {
-    if (next.schema().epoch() <= previous.schema().epoch()) {
-      return false;
-    }
     long growthBytes =
         MEMORY_BYTES_BY_DEFINITION.getUnchecked(next)
             - MEMORY_BYTES_BY_DEFINITION.getUnchecked(previous);

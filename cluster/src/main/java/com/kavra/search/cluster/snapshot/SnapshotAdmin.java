@@ -42,6 +42,7 @@ public final class SnapshotAdmin {
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(30);
 
   private final SnapshotContext context;
+  private final ReadSequencer<List<ShardProgress>> progressReads;
   private final ClusterAdmin admin;
   private final Set<String> failedJobIds;
   private final LongAccumulator lastFailureEpochMillis;
@@ -49,6 +50,7 @@ public final class SnapshotAdmin {
   public SnapshotAdmin(SnapshotContext context, ClusterAdmin admin) {
     this.context = context;
     this.admin = admin;
+    progressReads = new ReadSequencer<>();
     failedJobIds = ConcurrentHashMap.newKeySet();
     lastFailureEpochMillis = new LongAccumulator(Math::max, 0);
     recordFailedJobs(context.getMap());
@@ -58,6 +60,7 @@ public final class SnapshotAdmin {
   private SnapshotAdmin(SnapshotAdmin parent, Duration timeout) {
     context = parent.context;
     admin = parent.admin.withTimeout(timeout);
+    progressReads = parent.progressReads;
     failedJobIds = parent.failedJobIds;
     lastFailureEpochMillis = parent.lastFailureEpochMillis;
   }
@@ -181,20 +184,8 @@ public final class SnapshotAdmin {
   public CompletableFuture<List<ShardProgress>> fetchProgress(SnapshotInfo snapshot) {
     String snapshotId = snapshot.summary().id();
     if (snapshot.state() == SnapshotInfo.State.SUCCESS) {
-      return readContent(snapshot)
-          .thenApply(
-              content ->
-                  content.indices().stream()
-                      .flatMap(
-                          index ->
-                              index.shards().stream()
-                                  .map(
-                                      shard ->
-                                          ShardProgress.ofStoredFiles(
-                                              index.definition().name(),
-                                              snapshotId,
-                                              shard.files())))
-                      .toList());
+      return progressReads.submitRead(
+          snapshot.repository().name(), snapshotId, () -> readProgress(snapshot));
     }
     return context
         .environment()
@@ -205,6 +196,22 @@ public final class SnapshotAdmin {
             PROGRESS_TIMEOUT)
         .thenApply(
             nodes -> nodes.values().stream().flatMap(node -> node.shards().stream()).toList());
+  }
+
+  private CompletableFuture<List<ShardProgress>> readProgress(SnapshotInfo snapshot) {
+    String snapshotId = snapshot.summary().id();
+    return readContent(snapshot)
+        .thenApply(
+            content ->
+                content.indices().stream()
+                    .flatMap(
+                        index ->
+                            index.shards().stream()
+                                .map(
+                                    shard ->
+                                        ShardProgress.ofStoredFiles(
+                                            index.definition().name(), snapshotId, shard.files())))
+                    .toList());
   }
 
   private CompletableFuture<SnapshotContent> readContent(SnapshotInfo snapshot) {

@@ -13,6 +13,7 @@ import com.kavra.search.cluster.snapshot.SnapshotMessages.JobReference;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.NodeProgress;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.UploadRequest;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.UploadResult;
+import com.kavra.search.cluster.snapshot.repository.BaseSnapshots;
 import com.kavra.search.cluster.snapshot.repository.CheckpointUpload;
 import com.kavra.search.cluster.snapshot.repository.FileCopier;
 import com.kavra.search.cluster.snapshot.repository.StallDetector;
@@ -204,6 +205,7 @@ public final class UploadService {
     private final FileSet files;
     private final CopyLimits.Transfer transfer;
     private final FileCopier copier;
+    private final BaseSnapshots baseSnapshots;
     private final AtomicLong storedBytes = new AtomicLong();
     private @Nullable CompletableFuture<List<StoredFile>> upload;
     private boolean isReleased;
@@ -214,6 +216,12 @@ public final class UploadService {
       RepositoryInfo repository = request.job().repository();
       transfer = limits.createTransfer(repository, repository.getSnapshotBytesPerSecond());
       copier = transfer.copier;
+      baseSnapshots =
+          checkpointsByCaptureId.values().stream()
+              .filter(other -> other.request.job().id().equals(request.job().id()))
+              .map(other -> other.baseSnapshots)
+              .findFirst()
+              .orElseGet(BaseSnapshots::new);
     }
 
     CompletableFuture<List<StoredFile>> ensureUploadStarted() {
@@ -230,7 +238,8 @@ public final class UploadService {
                             request.indexName(),
                             files.directory(),
                             engineFactory,
-                            copier))
+                            copier,
+                            baseSnapshots))
                 .thenCompose(this::storeFiles)
                 .whenComplete((_, _) -> release());
       }

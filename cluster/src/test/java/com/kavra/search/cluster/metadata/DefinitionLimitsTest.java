@@ -2,7 +2,9 @@ package com.kavra.search.cluster.metadata;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
@@ -13,6 +15,7 @@ import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -59,6 +62,22 @@ final class DefinitionLimitsTest {
                 new DefinitionLimits(() -> Long.MAX_VALUE)
                     .checkGrowth(ClusterMap.EMPTY, addIndex(ClusterMap.EMPTY, 15_000_000)))
         .hasMessageContaining("at most 14680064 bytes");
+  }
+
+  /** The encoding would have 6 GB. */
+  @Test
+  void sharedAliasFilterIsRefusedWithoutEncodingItsCopies() {
+    ClusterMap map = addIndex(ClusterMap.EMPTY, 1);
+    IndexMetadata index = map.getIndices().iterator().next();
+    List<String> aliases = IntStream.range(0, 1000).mapToObj(number -> "a" + number).toList();
+    AliasOptions options = new AliasOptions("x".repeat(6_000_000), null);
+    IndexMetadata next =
+        index
+            .createSuccessor(index.settings(), index.schema().mapping(), aliases)
+            .withAliasOptions(Maps.toMap(aliases, _ -> options));
+
+    assertThatThrownBy(() -> limits.checkGrowth(map, startChange(map, next)))
+        .hasMessageContaining("the limit is 16777216");
   }
 
   private ClusterMap addIndex(ClusterMap map, int sizeBytes) {

@@ -167,7 +167,7 @@ record ChainDefinition(
     };
   }
 
-  private static ComponentParameters resolveComponent(
+  static ComponentParameters resolveComponent(
       String kind, Definition definition, Map<String, Definition> definitionsByName) {
     String type = definition.getValue("type", "");
     return new ComponentParameters(

@@ -14,6 +14,7 @@ import com.kavra.search.model.mapping.AnalyzerSizes;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,20 +47,16 @@ public final class IndexAnalyzers {
 
   private IndexAnalyzers(AnalysisSettings settings) {
     // A component is validated even if no analyzer uses it.
-    settings
-        .charFilters()
-        .keySet()
-        .forEach(
-            name ->
-                listTokens(
-                    settings, List.of(Definition.ofType(name)), KEYWORD, List.of(), List.of()));
-    settings
-        .tokenizers()
-        .keySet()
-        .forEach(
-            name -> listTokens(settings, List.of(), Definition.ofType(name), List.of(), List.of()));
+    for (String name : settings.charFilters().keySet()) {
+      validateChain(
+          ChainDefinition.resolve(settings, List.of(Definition.ofType(name)), KEYWORD, List.of()));
+    }
+    for (String name : settings.tokenizers().keySet()) {
+      validateChain(
+          ChainDefinition.resolve(settings, List.of(), Definition.ofType(name), List.of()));
+    }
     for (String name : settings.filters().keySet()) {
-      ChainDefinition.resolveFilter(settings, name).createAnalyzer().getLuceneAnalyzer().close();
+      validateChain(ChainDefinition.resolveFilter(settings, name));
     }
     settings
         .analyzers()
@@ -137,6 +134,9 @@ public final class IndexAnalyzers {
       Definition tokenizer,
       List<Definition> filters,
       List<String> texts) {
+    charFilters.forEach(filter -> reserveComponent(filter, settings.charFilters()));
+    reserveComponent(tokenizer, settings.tokenizers());
+    filters.forEach(filter -> reserveComponent(filter, settings.filters()));
     TextAnalyzer analyzer =
         ChainDefinition.resolve(settings, charFilters, tokenizer, filters).createAnalyzer();
     try (Analyzer _ = analyzer.getLuceneAnalyzer()) {
@@ -211,6 +211,19 @@ public final class IndexAnalyzers {
     return analyzer != null
         ? analyzer
         : requireDefined(BuiltInAnalyzers.findAnalyzer(name), "analyzer", name);
+  }
+
+  private static void validateChain(ChainDefinition chain) {
+    chain.createAnalyzer().getLuceneAnalyzer().close();
+  }
+
+  /** Reserves the copy of {@code component}, or of the one that it names, that a request builds. */
+  private static void reserveComponent(
+      Definition component, Map<String, Definition> definitionsByName) {
+    Definition definition =
+        ChainDefinition.resolveComponent("component", component, definitionsByName).definition();
+    CurrentTask.reserveMemory(
+        AnalyzerSizes.estimateCopyBytes(definition) + TableSizes.estimateTableBytes(definition));
   }
 
   private static TextAnalyzer requireDefined(

@@ -16,6 +16,9 @@ public final class SynonymSizes {
   /** A measurement stops here, above every limit on definitions. */
   private static final long MAX_MEASURED_BYTES = Runtime.getRuntime().maxMemory();
 
+  /** A measurement builds filters, so it is skipped above the limit on definitions. */
+  private static final long MAX_BUILT_BYTES = MAX_MEASURED_BYTES / 4;
+
   private static final LoadingCache<AnalysisSettings, Long> GROWTH_BYTES =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -25,13 +28,20 @@ public final class SynonymSizes {
   private SynonymSizes() {}
 
   /**
-   * Returns {@link AnalyzerSizes#estimateExpansionBytes} plus the growth of the rules, or throws a
-   * 4xx for an invalid rule. The first call analyzes every rule of {@code settings}, but retains
-   * none. A result above the heap is a lower bound.
+   * Returns {@link AnalyzerSizes#estimateExpansionBytes} plus the tables and the growth of the
+   * rules, or throws a 4xx for an invalid rule. The first call analyzes every rule of {@code
+   * settings}, but retains none. A result above a quarter of the heap is a lower bound.
    */
   public static long measureExpansionBytes(AnalysisSettings settings) {
     long textBytes = AnalyzerSizes.estimateExpansionBytes(settings);
-    return textBytes > MAX_MEASURED_BYTES ? textBytes : textBytes + GROWTH_BYTES.get(settings);
+    Long growthBytes = GROWTH_BYTES.getIfPresent(settings);
+    if (growthBytes != null) {
+      return textBytes + growthBytes;
+    }
+    long estimatedBytes = textBytes + TableSizes.estimateTotalBytes(settings);
+    return estimatedBytes > MAX_BUILT_BYTES
+        ? estimatedBytes
+        : textBytes + GROWTH_BYTES.get(settings);
   }
 
   /** Returns 0 unless this process has measured {@code settings}, which every build does. */
@@ -56,6 +66,6 @@ public final class SynonymSizes {
               ChainDefinition.resolveFilter(settings, name)
                   .measureSynonymGrowthBytes(MAX_MEASURED_BYTES));
     }
-    return totalBytes;
+    return totalBytes + TableSizes.estimateTotalBytes(settings);
   }
 }

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -154,6 +156,36 @@ class CooccurrenceSearchTest {
     }
     snapshot.release();
     assertThat(comparedCount).isGreaterThan(300);
+  }
+
+  @Test
+  void listedMatchesAreReserved() {
+    EngineSnapshot snapshot = indexed.createSnapshot();
+    FieldCooccurrences cooccurrences = snapshot.getLeaves().getFirst().findCooccurrences("title");
+    SplittableRandom random = new SplittableRandom(2);
+    Supplier<Long> listAllMatches =
+        () -> {
+          long matchCount = 0;
+          for (int round = 0; round < 3_000; round++) {
+            int leadNumber = cooccurrences.findTermNumber(drawWord(random));
+            int otherNumber = cooccurrences.findTermNumber(drawWord(random));
+            CooccurrenceIndex index = cooccurrences.findIndex(leadNumber);
+            if (index != null && otherNumber < leadNumber) {
+              matchCount +=
+                  new TermIntersection(index, new int[] {otherNumber})
+                      .listDocuments(Scratch.acquireForThread())
+                      .length;
+            }
+          }
+          return matchCount;
+        };
+
+    try (SearchRunner large = new SearchRunner(1 << 30);
+        SearchRunner small = new SearchRunner(32 << 10)) {
+      assertThat(large.startStep(listAllMatches).join()).isGreaterThan(20_000);
+      assertThatThrownBy(small.startStep(listAllMatches)::join).hasMessageContaining("memory");
+    }
+    snapshot.release();
   }
 
   @ParameterizedTest

@@ -114,7 +114,8 @@ public final class AnalyzerSizes {
         Short.MAX_VALUE);
   }
 
-  private static long estimateCopyBytes(Definition component) {
+  /** Returns the heap of one copy of {@code component} that is proportional to its text. */
+  public static long estimateCopyBytes(Definition component) {
     return component.parameters().values().stream()
         .flatMap(List::stream)
         .mapToLong(value -> BYTES_PER_VALUE + BYTES_PER_CHARACTER * value.length())

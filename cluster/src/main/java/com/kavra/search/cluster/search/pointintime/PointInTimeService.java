@@ -22,10 +22,12 @@ import com.kavra.search.cluster.search.serving.ViewSource;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.PointInTimeId;
 import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.transport.MessageType;
@@ -48,6 +50,9 @@ public final class PointInTimeService {
   private static final Duration MESSAGE_TIMEOUT = Duration.ofSeconds(5);
   private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 512;
 
+  /** For the mappings and analyzers that only the cache may keep. */
+  private static final long MAX_REPLACED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private record CachedDefinition(PointInTimeDefinition definition, int encodedBytes) {}
 
   private final SearchEnvironment environment;
@@ -66,6 +71,7 @@ public final class PointInTimeService {
     this.environment = environment;
     this.dispatcher = dispatcher;
     store = new PointInTimeStore(environment);
+    environment.mapSource().addListener(this::evictReplacedDefinitions);
     Transport transport = environment.transport();
     server.register(PointInTimeMessages.PIN, (read, _) -> completedFuture(pinRead(read)));
     transport.register(
@@ -215,6 +221,7 @@ public final class PointInTimeService {
               scope.reserveTemporarily(bytes.length);
               PointInTimeDefinition definition = PointInTimeDefinition.CODEC.decode(bytes);
               definitions.put(reference.id(), new CachedDefinition(definition, bytes.length));
+              evictReplacedDefinitions(environment.mapSource().getMap());
               return definition;
             }));
   }
@@ -253,6 +260,27 @@ public final class PointInTimeService {
     }
     store.retainViews(request, read.getViews());
     return completedFuture(true);
+  }
+
+  /** A cached definition keeps its built analyzers, which its encoded size does not show. */
+  private void evictReplacedDefinitions(ClusterMap map) {
+    if (definitions.asMap().isEmpty()) {
+      return;
+    }
+    ReplacedDefinitions replaced = new ReplacedDefinitions(map);
+    definitions
+        .asMap()
+        .values()
+        .removeIf(
+            cached -> {
+              Map<IndexId, IndexSchema> schemas = new LinkedHashMap<>();
+              cached
+                  .definition
+                  .resolveIndices(map)
+                  .forEach(index -> schemas.put(index.id(), index.schema()));
+              return schemas.keySet().stream().anyMatch(indexId -> map.findIndex(indexId) == null)
+                  || !replaced.tryAddSchemas(schemas, MAX_REPLACED_BYTES);
+            });
   }
 
   private CompletableFuture<Boolean> closeParts(Close request) {

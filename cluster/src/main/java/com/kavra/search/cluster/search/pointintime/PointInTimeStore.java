@@ -10,7 +10,11 @@ import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.cluster.search.serving.ViewSource;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.PointInTimeId;
 import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.replication.raft.RaftSettings;
@@ -73,6 +77,18 @@ final class PointInTimeStore implements ViewSource {
       this.summary = summary;
       creationNanos = nowNanos;
       accessNanos = nowNanos;
+    }
+
+    /** Omits the shards that {@code map} lacks, whose replicas are new or about to close. */
+    Map<IndexId, IndexSchema> listSchemas(ClusterMap map) {
+      Map<IndexId, IndexSchema> schemas = new LinkedHashMap<>();
+      for (ShardView view : views.values()) {
+        ShardInfo shard = map.findShard(view.shardId());
+        if (shard != null) {
+          schemas.put(shard.indexId(), view.snapshot().schema());
+        }
+      }
+      return schemas;
     }
 
     @Nullable String findEndReason(long nowNanos) {
@@ -283,7 +299,16 @@ final class PointInTimeStore implements ViewSource {
     lastMeter =
         new RetentionMeter(
             Math.min(anySnapshot.getRetentionLimitBytes(), getMaxRequestBytes()), diskLimitBytes);
+    ClusterMap map = environment.mapSource().getMap();
+    ReplacedDefinitions definitions = new ReplacedDefinitions(map);
     for (LocalPart part : List.copyOf(parts.values()).reversed()) {
+      if (!definitions.tryAddSchemas(part.listSchemas(map), getMaxRequestBytes())) {
+        closeForReason(
+            part.summary.id(),
+            "the mappings and analyzers that changes have replaced since its creation exceeded the limit of %d bytes of a node's heap"
+                .formatted(getMaxRequestBytes()));
+        continue;
+      }
       closeForReason(part.summary.id(), lastMeter.tryAddViews(List.copyOf(part.views.values())));
     }
   }

@@ -5,14 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
-import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.engine.EngineFactory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +32,9 @@ public final class CheckpointUpload {
   private final EngineFactory engineFactory;
   private final FileCopier copier;
   private final Map<String, String> fileIds;
-  private final Map<String, SharedFile> sharedFilesByKey = new HashMap<>();
+
+  /** Newest first. */
+  private final Map<String, Map<String, StoredFile>> filesByBaseId = new LinkedHashMap<>();
 
   private record SharedFile(String baseSnapshotId, StoredFile file) {}
 
@@ -44,7 +45,8 @@ public final class CheckpointUpload {
       String indexName,
       Path checkpoint,
       EngineFactory engineFactory,
-      FileCopier copier)
+      FileCopier copier,
+      BaseSnapshots baseSnapshots)
       throws IOException {
     this.repository = repository;
     this.snapshotId = snapshotId;
@@ -55,7 +57,9 @@ public final class CheckpointUpload {
     repository.listSnapshots().reversed().stream()
         .filter(summary -> summary.indexNames().contains(indexName))
         .limit(BASE_SNAPSHOT_COUNT)
-        .forEach(this::addBaseSnapshot);
+        .forEach(
+            summary ->
+                filesByBaseId.put(summary.id(), baseSnapshots.loadFiles(repository, summary)));
   }
 
   /**
@@ -68,7 +72,7 @@ public final class CheckpointUpload {
     stallDetector.allowRetry(repository.store);
     stallDetector.startStep(sizeBytes);
     String key = computeKey(fileName);
-    SharedFile shared = sharedFilesByKey.get(key);
+    SharedFile shared = findSharedFile(key);
     if (shared != null && tryPinBlob(shared) && isBlobIntact(shared.file(), stallDetector)) {
       return shared.file().withName(fileName);
     }
@@ -105,16 +109,14 @@ public final class CheckpointUpload {
     }
   }
 
-  private void addBaseSnapshot(SnapshotSummary summary) {
-    try {
-      repository
-          .readContent(summary.id())
-          .streamFiles()
-          .forEach(
-              file -> sharedFilesByKey.putIfAbsent(file.key(), new SharedFile(summary.id(), file)));
-    } catch (CorruptStateException | IOException | UncheckedIOException e) {
-      LOGGER.warn("Sharing no file with snapshot [{}]: {}", summary.name(), e.getMessage());
+  private @Nullable SharedFile findSharedFile(String key) {
+    for (Map.Entry<String, Map<String, StoredFile>> base : filesByBaseId.entrySet()) {
+      StoredFile file = base.getValue().get(key);
+      if (file != null) {
+        return new SharedFile(base.getKey(), file);
+      }
     }
+    return null;
   }
 
   private String computeKey(String fileName) throws IOException {

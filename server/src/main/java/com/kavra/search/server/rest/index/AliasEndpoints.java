@@ -12,6 +12,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Lists and changes aliases. */
 public final class AliasEndpoints {
@@ -72,8 +74,17 @@ public final class AliasEndpoints {
   /** Renders {@code aliases} of {@code index} with their options. */
   static ObjectNode renderAliases(IndexMetadata index, List<String> aliases) {
     ObjectNode json = Json.MAPPER.createObjectNode();
-    aliases.forEach(alias -> json.set(alias, index.getAliasOptions(alias).toJson()));
+    aliases.forEach(alias -> json.set(alias, renderOptions(index.getAliasOptions(alias))));
     return json;
+  }
+
+  /** Copies the filter as text, since its tree takes over ten times the heap. */
+  static ObjectNode renderOptions(AliasOptions options) {
+    ObjectNode json = Json.MAPPER.createObjectNode();
+    if (options.filter() != null) {
+      json.putRawValue("filter", new RawValue(options.filter()));
+    }
+    return json.setAll(new AliasOptions(null, options.isWriteIndex()).toJson());
   }
 
   private static List<AliasAction> readActions(JsonCursor cursor) {
@@ -187,19 +198,30 @@ public final class AliasEndpoints {
       List<IndexMetadata> indices, AliasSelector selector, boolean listsAllIndices) {
     List<String> missingNames = new ArrayList<>(selector.patterns());
     missingNames.removeIf(name -> IndexNameResolver.isPattern(name) || !selector.isSelected(name));
-    ObjectNode root = Json.MAPPER.createObjectNode();
     for (IndexMetadata index : indices) {
-
-      List<String> aliases = selector.selectAliases(index);
-      missingNames.removeAll(aliases);
-      if (listsAllIndices || !aliases.isEmpty()) {
-        root.putObject(index.name()).set("aliases", renderAliases(index, aliases));
+      if (!missingNames.isEmpty()) {
+        missingNames.removeAll(selector.selectAliases(index));
       }
     }
-    if (!missingNames.isEmpty()) {
-      root.put("error", "alias " + missingNames + " missing").put("status", 404);
-    }
-    return RestResponse.ofJson(missingNames.isEmpty() ? 200 : 404, json -> json.writeTree(root));
+    return RestResponse.ofJson(
+            missingNames.isEmpty() ? 200 : 404,
+            json -> {
+              json.writeStartObject();
+              for (IndexMetadata index : indices) {
+                CurrentTask.pollPreemption();
+                List<String> aliases = selector.selectAliases(index);
+                if (listsAllIndices || !aliases.isEmpty()) {
+                  json.writeObjectPropertyStart(index.name()).writeName("aliases");
+                  json.writeTree(renderAliases(index, aliases)).writeEndObject();
+                }
+              }
+              if (!missingNames.isEmpty()) {
+                json.writeStringProperty("error", "alias " + missingNames + " missing");
+                json.writeNumberProperty("status", 404);
+              }
+              json.writeEndObject();
+            })
+        .asSlow();
   }
 
   /** The timeout of {@code request} starts with this call. */

@@ -12,6 +12,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.MappingRenderer;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -251,20 +252,27 @@ public final class IndexEndpoints {
       RestRequest request, BiConsumer<IndexMetadata, ObjectNode> describer) {
     return IndexSelector.of(request)
         .fetchIndices(request, mapSource)
-        .thenApply(indices -> renderDescriptions(indices, "", describer));
+        .thenApply(indices -> renderDescriptions(indices, List.of(), describer));
   }
 
   private static RestResponse renderDescriptions(
       List<IndexMetadata> indices,
-      String parentPointer,
+      List<String> parentNames,
       BiConsumer<IndexMetadata, ObjectNode> describer) {
     return RestResponse.ofJson(
             200,
             json -> {
-              ObjectNode root = Json.MAPPER.createObjectNode();
-              ObjectNode parent = parentPointer.isEmpty() ? root : root.withObject(parentPointer);
-              indices.forEach(index -> describer.accept(index, parent.putObject(index.name())));
-              json.writeTree(root);
+              json.writeStartObject();
+              parentNames.forEach(json::writeObjectPropertyStart);
+              // The trees of all indices would take many times the reserved size of the response.
+              for (IndexMetadata index : indices) {
+                CurrentTask.pollPreemption();
+                ObjectNode description = Json.MAPPER.createObjectNode();
+                describer.accept(index, description);
+                json.writeName(index.name()).writeTree(description);
+              }
+              parentNames.forEach(_ -> json.writeEndObject());
+              json.writeEndObject();
             })
         .asSlow();
   }
@@ -278,7 +286,7 @@ public final class IndexEndpoints {
             indices ->
                 renderDescriptions(
                     indices,
-                    "/metadata/indices",
+                    List.of("metadata", "indices"),
                     (index, description) -> {
                       settingsDescriber.accept(index, description.put("state", "open"));
                       description

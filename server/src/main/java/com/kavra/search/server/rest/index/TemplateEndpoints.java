@@ -8,6 +8,7 @@ import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.IndexTemplate.Kind;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -18,8 +19,8 @@ import com.kavra.search.server.rest.common.Responses;
 import com.kavra.search.server.rest.common.TimeoutEnforcer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Stores, lists and deletes composable, component and legacy templates. */
@@ -88,36 +89,41 @@ public final class TemplateEndpoints {
             throw ErrorType.NOT_FOUND.createException("%s [%s] missing", kind.getApiName(), names);
           }
           return RestResponse.ofJson(
-                  isMissing ? 404 : 200,
-                  json -> json.writeTree(renderTemplates(kind, templates, isFlat)))
+                  isMissing ? 404 : 200, json -> writeTemplates(json, kind, templates, isFlat))
               .asSlow();
         });
   }
 
-  private static ObjectNode renderTemplates(
-      Kind kind, List<IndexTemplate> templates, boolean isFlat) {
-    ObjectNode root = Json.MAPPER.createObjectNode();
+  /** Builds the tree of one template at a time. */
+  private static void writeTemplates(
+      JsonGenerator json, Kind kind, List<IndexTemplate> templates, boolean isFlat) {
+    json.writeStartObject();
     if (kind == Kind.LEGACY) {
       templates.forEach(
-          template -> root.set(template.key().name(), renderTemplate(template, isFlat)));
-    } else {
-      ArrayNode entries = root.putArray(kind.getApiName() + "s");
-      templates.forEach(
           template ->
-              entries
-                  .addObject()
-                  .put("name", template.key().name())
-                  .set(kind.getApiName(), renderTemplate(template, isFlat)));
+              json.writeName(template.key().name()).writeTree(renderTemplate(template, isFlat)));
+    } else {
+      json.writeArrayPropertyStart(kind.getApiName() + "s");
+      for (IndexTemplate template : templates) {
+        json.writeStartObject().writeStringProperty("name", template.key().name());
+        json.writeName(kind.getApiName())
+            .writeTree(renderTemplate(template, isFlat))
+            .writeEndObject();
+      }
+      json.writeEndArray();
     }
-    return root;
+    json.writeEndObject();
   }
 
   private static ObjectNode renderTemplate(IndexTemplate template, boolean isFlat) {
+    CurrentTask.pollPreemption();
     ObjectNode definition = Json.MAPPER.createObjectNode();
     definition.set("settings", SettingsRenderer.renderValues(template.settings().values(), isFlat));
     definition.set("mappings", template.toDefinition().mappings());
     ObjectNode aliases = definition.putObject("aliases");
-    template.aliases().forEach((alias, options) -> aliases.set(alias, options.toJson()));
+    template
+        .aliases()
+        .forEach((alias, options) -> aliases.set(alias, AliasEndpoints.renderOptions(options)));
 
     ObjectNode json = Json.MAPPER.createObjectNode().put("version", template.version());
     template.patterns().forEach(pattern -> json.withArrayProperty("index_patterns").add(pattern));

@@ -6,12 +6,14 @@ import static com.kavra.search.server.rest.snapshot.RepositoryEndpoints.parseBod
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.snapshot.RestoreOptions;
+import com.kavra.search.cluster.snapshot.ShardProgress;
 import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
 import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -100,19 +102,26 @@ public record SnapshotEndpoints(ClusterMapSource mapSource, SnapshotAdmin admin)
                 .confirmLatestMap()
                 .thenApply(map -> selectRunning(SnapshotInfo.listUnfinished(map)))
             : fetchSnapshots(request);
-    return selection
-        .thenCompose(
-            snapshots ->
-                Futures.collectAll(
-                    snapshots.stream()
-                        .map(
-                            snapshot ->
-                                admin
-                                    .fetchProgress(snapshot)
-                                    .thenApply(
-                                        shards -> SnapshotRenderer.renderStatus(snapshot, shards)))
-                        .toList()))
-        .thenApply(SnapshotEndpoints::renderList);
+    return selection.thenCompose(
+        snapshots ->
+            Futures.collectAll(snapshots.stream().map(admin::fetchProgress).toList())
+                .thenApply(progress -> renderStatuses(snapshots, progress)));
+  }
+
+  /** Builds the tree of one snapshot at a time, since each has an object for every shard. */
+  private static RestResponse renderStatuses(
+      List<SnapshotInfo> snapshots, List<List<ShardProgress>> progress) {
+    return RestResponse.ofJson(
+            200,
+            json -> {
+              json.writeStartObject().writeArrayPropertyStart("snapshots");
+              for (int i = 0; i < snapshots.size(); i++) {
+                CurrentTask.pollPreemption();
+                json.writeTree(SnapshotRenderer.renderStatus(snapshots.get(i), progress.get(i)));
+              }
+              json.writeEndArray().writeEndObject();
+            })
+        .asSlow();
   }
 
   private CompletableFuture<RestResponse> deleteSnapshots(RestRequest request) {
