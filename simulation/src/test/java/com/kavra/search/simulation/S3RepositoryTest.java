@@ -46,11 +46,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The contract of a repository, and failed requests, against a SeaweedFS process. */
+@EnabledIf("com.kavra.search.testing.SeaweedFs#shouldRunTests")
 final class S3RepositoryTest extends RepositoryContract {
   private static SeaweedFs server;
   private static FaultyHttpProxy proxy;

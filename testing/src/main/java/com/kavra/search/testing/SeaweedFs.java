@@ -33,6 +33,11 @@ public final class SeaweedFs implements AutoCloseable {
   private final Map<String, Integer> portsByOption = new HashMap<>();
   private final Process process;
 
+  /** Returns false if the program is missing, except in CI, where its tests must not be skipped. */
+  public static boolean shouldRunTests() {
+    return Programs.findOnPath("weed").isPresent() || System.getenv("CI") != null;
+  }
+
   private SeaweedFs(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
     writeCredentials(SECRET_KEY);

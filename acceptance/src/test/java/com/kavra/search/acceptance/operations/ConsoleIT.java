@@ -1,15 +1,14 @@
 package com.kavra.search.acceptance.operations;
 
+import static com.kavra.search.testing.Programs.findOnPath;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.base.Splitter;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -82,14 +81,5 @@ final class ConsoleIT {
     }
     return new ChromeDriver(
         new ChromeDriverService.Builder().usingDriverExecutable(driverFile).build(), options);
-  }
-
-  private static Optional<File> findOnPath(String programName) {
-    return Splitter.on(File.pathSeparator)
-        .splitToStream(System.getenv("PATH"))
-        .map(entry -> Path.of(entry, programName))
-        .filter(Files::isExecutable)
-        .map(Path::toFile)
-        .findFirst();
   }
 }

@@ -36,9 +36,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Snapshots of three nodes in a SeaweedFS bucket, through a proxy that fails requests. */
+@EnabledIf("com.kavra.search.testing.SeaweedFs#shouldRunTests")
 final class S3SnapshotIT {
   private static final String WAIT = "?wait_for_completion=true";
   private static final int DOCUMENT_COUNT = 2000;
