@@ -330,10 +330,11 @@ public final class ControllerClient implements ClusterAdmin {
                 executor.getEpochMillis(),
                 definition.settings(),
                 mapping)
-            .withFeatureVersion(map.getFeatureVersion())
             .withAliasOptions(definition.aliases());
     return new ControllerRequest.CreateIndex(
-        index, List.copyOf(definition.aliases().keySet()), map.getTemplates().computeHash(name));
+        index.withSchema(index.schema().toInitialSchema(map.getFeatureVersion())),
+        List.copyOf(definition.aliases().keySet()),
+        map.getTemplates().computeHash(name));
   }
 
   private static IndexId resolveIndex(ClusterMap map, String name) {

@@ -43,6 +43,7 @@ record ChainDefinition(
         filters.stream()
             .map(filter -> resolveComponent("filter", filter, settings.filters()))
             .map(filter -> settings.hasVersion3Rules() ? WordLists.expandLists(filter) : filter)
+            .map(filter -> PluginParameters.applyRules(settings, filter))
             .toList(),
         settings.hasVersion3Rules());
   }

@@ -262,7 +262,7 @@ public final class IndexAnalyzers {
       AnalysisSettings settings, String name, Definition definition) {
     ComponentParameters parameters = new ComponentParameters("analyzer [" + name + "]", definition);
     if (!parameters.getType().equals("custom")) {
-      return BuiltInAnalyzers.createAnalyzer(parameters);
+      return BuiltInAnalyzers.createAnalyzer(PluginParameters.applyRules(settings, parameters));
     }
     parameters.checkSupported("char_filter", "tokenizer", "filter");
     parameters.requireStrings("tokenizer");

@@ -19,6 +19,8 @@ import org.apache.lucene.analysis.util.CSVUtil;
 
 /** The components of OpenSearch's {@code analysis-kuromoji} plugin, for Japanese. */
 final class KuromojiComponents {
+  static final String JAPANESE_STOP_WORDS = "_japanese_";
+
   private static final String RULES = "user_dictionary_rules";
   private static final int MAX_DICTIONARY_CHAR_COUNT = 1_000_000;
   private static final int RULE_COLUMN_COUNT = 4;
@@ -84,7 +86,7 @@ final class KuromojiComponents {
     CharArraySet words =
         new CharArraySet(
             parameters.getStrings("stopwords"), parameters.getBoolean("ignore_case", false));
-    if (!parameters.hasParameter("stopwords") || words.contains("_japanese_")) {
+    if (!parameters.hasParameter("stopwords") || words.contains(JAPANESE_STOP_WORDS)) {
       words.addAll(JapaneseAnalyzer.getDefaultStopSet());
     }
     return stream -> new StopFilter(stream, words);

@@ -15,14 +15,16 @@ final class WordLists {
     SortedMap<String, List<String>> parameters = new TreeMap<>(filter.definition().parameters());
     parameters.computeIfPresent(
         "rules", (_, rules) -> rules.stream().flatMap(WordLists::splitOverrideRule).toList());
-    parameters.computeIfPresent(
-        "common_words",
-        (_, words) ->
-            Language.parseWords(filter, words).stream()
-                .map(word -> new String((char[]) word))
-                .sorted()
-                .toList());
+    parameters.computeIfPresent("common_words", (_, words) -> expandWords(filter, words));
     return new ComponentParameters(filter.description(), new Definition(parameters));
+  }
+
+  /** Returns {@code words}, with the stop words of each language that they name. */
+  static List<String> expandWords(ComponentParameters component, List<String> words) {
+    return Language.parseWords(component, words).stream()
+        .map(word -> new String((char[]) word))
+        .sorted()
+        .toList();
   }
 
   private static Stream<String> splitOverrideRule(String rule) {

@@ -3,6 +3,7 @@ package com.kavra.search.model.mapping;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The {@code index.analysis} and {@code index.similarity} settings: the custom components of each
  * kind by name. The engine validates the definitions when it builds the analyzers.
  *
- * @param rulesVersion the stored format version that created the index, or 0 for one before 3.
- *     Postings outlive log entries, so the meaning of a definition follows the index.
+ * @param rulesVersion the stored format version that created the index, 3 also for 4, or 0 for one
+ *     before 3. Postings outlive log entries, so the meaning of a definition follows the index.
  */
 public record AnalysisSettings(
     SortedMap<String, Definition> analyzers,
@@ -25,6 +26,7 @@ public record AnalysisSettings(
     @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> normalizers,
     @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<String, Definition> similarities,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int rulesVersion) {
+  /** The rules of a requested definition, until {@link #withRules}. */
   private static final int CURRENT_RULES_VERSION = 3;
 
   /** The analyzer of a text field that names none. It is {@code standard} unless defined. */
@@ -90,6 +92,27 @@ public record AnalysisSettings(
    */
   public boolean hasVersion3Rules() {
     return rulesVersion >= 3;
+  }
+
+  /**
+   * Returns whether the Kuromoji and ICU components read all their parameters as OpenSearch does.
+   */
+  public boolean hasVersion5Rules() {
+    return rulesVersion >= FeatureVersion.V5.getNumber();
+  }
+
+  /** Returns these definitions with the rules of an index that {@code version} creates. */
+  public AnalysisSettings withRules(FeatureVersion version) {
+    return version.isAtLeast(FeatureVersion.V5)
+        ? new AnalysisSettings(
+            analyzers,
+            filters,
+            tokenizers,
+            charFilters,
+            normalizers,
+            similarities,
+            FeatureVersion.V5.getNumber())
+        : this;
   }
 
   /** Returns whether no component of an analyzer is defined. */

@@ -103,7 +103,7 @@ public record IndexSchema(
     return new IndexSchema(
         epoch,
         mapping.applyDateRules(Mapping.EMPTY, version),
-        analysis,
+        analysis.withRules(version),
         maxResultWindow,
         previousSize,
         version);

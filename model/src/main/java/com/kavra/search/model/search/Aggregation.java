@@ -121,8 +121,12 @@ public sealed interface Aggregation {
     }
   }
 
-  /** Values from {@code from}, inclusive, to {@code to}, exclusive; an open end is infinite. */
-  record Interval(@Nullable String key, Bound from, Bound to) {}
+  /**
+   * Values from {@code from}, inclusive, to {@code to}, exclusive; an open end is infinite.
+   *
+   * @param requestIndex the position in the request's {@code ranges}
+   */
+  record Interval(@Nullable String key, Bound from, Bound to, int requestIndex) {}
 
   /** An end of an {@link Interval}. If it was a string, a date field reads it by its format. */
   record Bound(double number, @Nullable String quotedText) {}

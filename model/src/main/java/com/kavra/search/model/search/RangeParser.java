@@ -45,6 +45,7 @@ final class RangeParser {
   private @Nullable String field;
   private List<Interval> ranges = List.of();
   private boolean keyed;
+  private int intervalCount;
   private @Nullable Scalar missing;
   private @Nullable String format;
   private ZoneId zone = ZoneOffset.UTC;
@@ -120,7 +121,7 @@ final class RangeParser {
     if (bucketKey == null && type.equals("geo_distance") && from.number() == 0) {
       bucketKey = "*-" + (Double.isInfinite(to.number()) ? "*" : Double.toString(to.number()));
     }
-    return new Interval(bucketKey, from, to);
+    return new Interval(bucketKey, from, to, intervalCount++);
   }
 
   private Aggregation.Bound readBound() {

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -366,7 +367,15 @@ final class AggregationReducer {
                       version));
     }
     List<RangeBucket> buckets = new ArrayList<>(partialBuckets.size());
-    for (int i = 0; i < partialBuckets.size(); i++) {
+    boolean keepsRequestOrder = range.scale() instanceof Aggregation.RangeScale.Distances;
+    List<Integer> positions =
+        IntStream.range(0, partialBuckets.size())
+            .boxed()
+            .sorted(
+                Comparator.comparingInt(
+                    i -> keepsRequestOrder ? range.ranges().get(i).requestIndex() : i))
+            .toList();
+    for (int i : positions) {
       Aggregation.Interval interval = range.ranges().get(i);
       double from = format.parseBound(range, interval.from(), nowMillis);
       double to = format.parseBound(range, interval.to(), nowMillis);
@@ -384,8 +393,10 @@ final class AggregationReducer {
               partialBuckets.get(i).docCount(),
               reduceChildren(range, partialBuckets.get(i))));
     }
-    buckets.sort(
-        Comparator.comparingDouble(RangeBucket::from).thenComparingDouble(RangeBucket::to));
+    if (!keepsRequestOrder) {
+      buckets.sort(
+          Comparator.comparingDouble(RangeBucket::from).thenComparingDouble(RangeBucket::to));
+    }
     return new RangeResult(range.name(), range.scale().getTypeName(), range.keyed(), buckets);
   }
 

@@ -5,6 +5,7 @@ import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Json;
@@ -65,7 +66,9 @@ public final class AnalyzeEndpoint {
       if (analysis.field() != null) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException("[field] requires an index in the path");
       }
-      return renderTokens(analysis, Mapping.EMPTY, AnalysisSettings.EMPTY).toFuture();
+      return renderTokens(
+              analysis, Mapping.EMPTY, AnalysisSettings.EMPTY.withRules(FeatureVersion.LATEST))
+          .toFuture();
     }
     return mapSource
         .confirmLatestMap()
