@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-The existing API tests cover the responses. No test in the suite covers their heap.
+`DefinitionMemoryIT.aliasFiltersAreListedAndLimited`. No test in the suite covers the heap of the other listings.

@@ -21,4 +21,4 @@ A search through an evicted definition fetches it again, and may build its analy
 
 ## Test
 
-`ReplacedDefinitionsTest` covers the accounting. No test in the suite covers the eviction itself.
+`DefinitionMemoryIT.coordinatorFreesTheAnalyzersOfDeletedIndices` and `ReplacedDefinitionsTest`.

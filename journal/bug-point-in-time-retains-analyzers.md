@@ -21,4 +21,4 @@ Those points in time get 404 with the reason. The bound is separate from the hea
 
 ## Test
 
-`ReplacedDefinitionsTest` covers the accounting. No test in the suite covers the sweep itself.
+`DefinitionMemoryIT.oldestPointInTimeWithReplacedAnalyzersEnds` and `ReplacedDefinitionsTest`.

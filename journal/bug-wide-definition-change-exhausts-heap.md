@@ -21,5 +21,5 @@ None.
 
 ## Test
 
-`DefinitionLimitsTest.sharedAliasFilterIsRefusedWithoutEncodingItsCopies`. No test in the suite covers the order within
-`MapCommitter`.
+`DefinitionLimitsTest.sharedAliasFilterIsRefusedWithoutEncodingItsCopies` and
+`DefinitionMemoryIT.aliasFiltersAreListedAndLimited`.
