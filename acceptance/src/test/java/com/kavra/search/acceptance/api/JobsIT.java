@@ -144,10 +144,14 @@ final class JobsIT {
     String search = "/_search?scroll=1m&size=1&sort=" + sort;
     JsonNode aliasPage = continueScroll(get("/" + alias + search)).requireSuccess();
     JsonNode indexPage = get("/" + alias + "-0" + search);
+    JsonNode indexPatternPage = get("/" + alias + "-0*" + search);
+    JsonNode aliasPatternPage = get("/*" + alias + search);
 
     runLiveReindex("/_kavra/%s/reindex/%<s-1".formatted(alias));
 
     assertThat(continueScroll(aliasPage).status()).isEqualTo(404);
+    assertThat(continueScroll(aliasPatternPage).status()).isEqualTo(404);
+    assertThat(continueScroll(indexPatternPage).requireSuccess().at("/hits/hits")).hasSize(1);
     assertThat(continueScroll(indexPage).requireSuccess().at("/hits/hits")).hasSize(1);
     continueScroll(get("/" + alias + search)).requireSuccess();
   }

@@ -3,10 +3,10 @@ package com.kavra.search.server.rest.search;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.ImmutableSet;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.BinaryReader;
@@ -15,11 +15,11 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * An alias of each index that a scroll has not read by its own name. A live reindex moves every
- * alias and blocks the old index, whose later pages would then lack acknowledged writes. From
+ * The requested alias of each index whose own name a scroll has not selected. A live reindex moves
+ * every alias and blocks the old index, whose later pages would then lack acknowledged writes. From
  * feature version 5 on, the aliases follow the cursor in a scroll id.
  */
 record ScrollAliases(Map<IndexId, String> aliasesByIndexId) {
@@ -27,14 +27,17 @@ record ScrollAliases(Map<IndexId, String> aliasesByIndexId) {
 
   /** Returns the aliases of {@code indices}, to which {@code expression} has resolved. */
   static ScrollAliases select(String expression, List<IndexMetadata> indices, ClusterMap map) {
-    Set<String> names = ImmutableSet.copyOf(Splitter.on(',').split(expression));
+    List<String> terms = Splitter.on(',').splitToList(expression);
+    Predicate<String> isRequested =
+        name ->
+            terms.stream()
+                .anyMatch(term -> term.equals("_all") || NamePatterns.matches(term, name));
     Map<IndexId, String> aliases = new LinkedHashMap<>();
     for (IndexMetadata index : indices) {
-      if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5) && !names.contains(index.name())) {
+      if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5) && !isRequested.test(index.name())) {
         index.aliases().stream()
-            .filter(names::contains)
+            .filter(isRequested)
             .findFirst()
-            .or(() -> index.aliases().stream().findFirst())
             .ifPresent(alias -> aliases.put(index.id(), alias));
       }
     }
