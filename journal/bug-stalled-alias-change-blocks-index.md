@@ -23,4 +23,4 @@ coordinator has missed, and serving the latter is wrong.
 If a write means the same under both, it is correct on either side of the publication, and `PendingEpochWrites` repeats it under the pending epoch. That costs one
 more log round, only after a refusal. It excludes a write through the alias that changes, a fenced index, and a change that can still be abandoned, whose epoch could be used again.
 
-**Test.** `SchemaStallScenarioTest`. Its `writeSucceedsWhileAnAliasRemovalIsStalled` passes with its body unchanged, and `writeSucceedsWhileAnExplicitMappingIsStalled` is expected to fail.
+**Test.** `SchemaStallScenarioTest`. Its `writeSucceedsWhileAnAliasRemovalIsStalled` passes with its body unchanged. [Mappings followed in 0.5.0](bug-stalled-widening-blocks-healthy-shards.md).

@@ -16,8 +16,8 @@ of the map, and otherwise every second, rising to every 5 s between 34 and 167 n
 
 A deletion, or a change of mapping, settings or aliases, is applied on every shard of the index before it becomes
 visible. It is refused with a 503 while a shard has no majority. If a shard loses its majority in
-the middle of a change, the index's other shards refuse requests until it returns. A dynamic field delays only the
-writes that have it.
+the middle of a change, the index's other shards still answer reads by id, and take the writes that both definitions accept.
+A write that needs a new field or a widening waits until the shard returns. So do searches, if the mapping or the analyzers change.
 
 A controller that is cut from a shard's majority hands over to a voter that reaches more nodes. So does a group's leader
 that is cut from a joining voter, or from any copy while the cluster rebalances.

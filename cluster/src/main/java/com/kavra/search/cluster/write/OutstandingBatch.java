@@ -57,7 +57,7 @@ final class OutstandingBatch {
       writeCounts[i] = writes.size();
       writeCount += writes.size();
       for (PendingWrite write : writes) {
-        PendingWrite.Validated validated = write.getValidated();
+        PendingWrite.Validated validated = groups.get(i).getSentForm(write);
         byte[] operation = validated.encodedOperation();
         writer
             .writeVarInt(new PartitionId(write.generation, validated.slot()).toOrdinal())

@@ -3,34 +3,53 @@ package com.kavra.search.cluster.write;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.SchemaChange;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Finds the writes that may go to a shard which has applied an unpublished change of their index,
- * such as a stalled alias swap. A write that has the same meaning under both definitions is correct
- * whether it applies before or after the publication (I1).
+ * such as a stalled alias swap or mapping change. A write that both definitions accept for the same
+ * index is correct whether it applies before or after the publication (I1).
  */
-final class PendingEpochWrites {
-  private PendingEpochWrites() {}
-
-  /** Returns whether {@code group} may carry the epoch of the pending change in {@code map}. */
-  static boolean allowsGroup(ClusterMap map, WriteGroup group) {
+record PendingEpochWrites(WriteValidator validator) {
+  /**
+   * Returns the ids of {@code group} whose writes may all carry the epoch of the pending change in
+   * {@code map}, and sets {@link PendingWrite#validatedForPendingEpoch} of those writes.
+   */
+  Set<String> selectIds(ClusterMap map, WriteGroup group) {
     IndexMetadata index = group.getIndex();
     SchemaChange change = map.findSchemaChange(index.id()).orElse(null);
     if (change == null || map.isWriteFenced(index.id()) || change.canBeAbandoned(map)) {
-      return false;
+      return Set.of();
     }
     IndexMetadata next = map.getNewestDefinition(index.id());
     // A shard that serves two epochs takes a write of the newer one as proof of its publication.
-    return next.schema().previousSize() == null
-        && next.schema().isEquivalentSuccessorOf(index.schema())
-        && next.settings().hasSameRequestRules(index.settings())
-        && next.getPrimaryTerm() == index.getPrimaryTerm()
-        && group.writes().stream()
-            .allMatch(
-                write ->
-                    write.validatedMapVersion == map.getVersion()
-                        && write.indexScope.allowsIndex(next)
-                        && !changesAlias(map, change, write.request.index()));
+    if (next.schema().previousSize() != null
+        || next.schema().epoch() != index.schema().epoch() + 1
+        || next.settings().isWriteBlocked()
+        || next.getPrimaryTerm() != index.getPrimaryTerm()
+        || changesAlias(map, change, group)) {
+      return Set.of();
+    }
+    Set<String> acceptedIds = new HashSet<>();
+    Set<String> refusedIds = new HashSet<>();
+    for (PendingWrite write : group.writes()) {
+      write.validatedForPendingEpoch =
+          write.validatedMapVersion == map.getVersion() && write.indexScope.allowsIndex(next)
+              ? validator.tryValidateForIndex(write, next)
+              : null;
+      (write.validatedForPendingEpoch == null ? refusedIds : acceptedIds)
+          .add(write.getValidated().id());
+    }
+    acceptedIds.removeAll(refusedIds);
+    return acceptedIds;
+  }
+
+  private static boolean changesAlias(ClusterMap map, SchemaChange change, WriteGroup group) {
+    return group.writes().stream()
+        .map(write -> write.request.index())
+        .distinct()
+        .anyMatch(name -> changesAlias(map, change, name));
   }
 
   private static boolean changesAlias(ClusterMap map, SchemaChange change, String name) {

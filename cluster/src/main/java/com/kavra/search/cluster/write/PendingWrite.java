@@ -37,6 +37,9 @@ final class PendingWrite {
 
   @Nullable Validated validated;
 
+  /** The form under an unpublished definition; see {@link PendingEpochWrites}. */
+  @Nullable Validated validatedForPendingEpoch;
+
   /** Why the map refuses the write. It becomes the outcome once the map is confirmed (I1). */
   @Nullable KavraException refusal;
 

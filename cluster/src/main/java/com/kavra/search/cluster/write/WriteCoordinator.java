@@ -106,7 +106,8 @@ public final class WriteCoordinator {
                   new ChannelContext(
                       shardClient, mapSource, owner, sessionIdleTimeout, expectedSources),
                   new SchemaResolver(
-                      validator, mapSource, admin, new StoredDataReader(searches, owner), owner));
+                      validator, mapSource, admin, new StoredDataReader(searches, owner), owner),
+                  new PendingEpochWrites(validator));
           PendingBulk.Context bulkContext =
               new PendingBulk.Context(
                   new ChunkSelector(settings.maxChunkBytes(), mapSource, validator),

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
@@ -59,6 +61,11 @@ record WriteGroup(PendingBulk bulk, List<PendingWrite> writes, boolean usesPendi
     return writes.getFirst().getValidated().index();
   }
 
+  /** Returns the form of {@code write} that matches {@link #getSchemaEpoch}. */
+  PendingWrite.Validated getSentForm(PendingWrite write) {
+    return usesPendingEpoch ? requireNonNull(write.validatedForPendingEpoch) : write.getValidated();
+  }
+
   long getSchemaEpoch() {
     return getIndex().schema().epoch() + (usesPendingEpoch ? 1 : 0);
   }
@@ -78,7 +85,7 @@ record WriteGroup(PendingBulk bulk, List<PendingWrite> writes, boolean usesPendi
   int computeEncodedBytes() {
     int byteCount = 0;
     for (PendingWrite write : selectBatchWrites()) {
-      byteCount += Integer.BYTES + write.getValidated().encodedOperation().length;
+      byteCount += Integer.BYTES + getSentForm(write).encodedOperation().length;
     }
     return byteCount;
   }

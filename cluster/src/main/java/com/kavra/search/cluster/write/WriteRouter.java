@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +45,15 @@ final class WriteRouter implements ShardChannel.Listener {
 
   private final ChannelContext context;
   private final SchemaResolver schemaResolver;
+  private final PendingEpochWrites pendingEpochWrites;
   private final SortedMap<ShardId, ShardChannel> channels = new TreeMap<>();
   private ClusterMap previousMap = ClusterMap.EMPTY;
 
-  WriteRouter(ChannelContext context, SchemaResolver schemaResolver) {
+  WriteRouter(
+      ChannelContext context,
+      SchemaResolver schemaResolver,
+      PendingEpochWrites pendingEpochWrites) {
+    this.pendingEpochWrites = pendingEpochWrites;
     this.context = context;
     this.schemaResolver = schemaResolver;
     context
@@ -87,7 +93,10 @@ final class WriteRouter implements ShardChannel.Listener {
       }
       switch (itemResult) {
         case ItemResult.Finished(OperationOutcome.MappingRequired(Mapping extended)) -> {
-          write.requireMapping(extended);
+          // Fields that the pending mapping lacks can be requested only once that is published.
+          if (!group.usesPendingEpoch()) {
+            write.requireMapping(extended);
+          }
           needsFields = true;
         }
         case ItemResult.Finished(OperationOutcome outcome) -> {
@@ -104,7 +113,13 @@ final class WriteRouter implements ShardChannel.Listener {
         case ItemResult.Deferred _ -> refuseNearDeadline(write, group.bulk());
       }
     }
-    group.continueUnfinished(needsFields ? this::submitGroup : this::routeAfterRedirect);
+    if (!needsFields) {
+      group.continueUnfinished(this::routeAfterRedirect);
+    } else if (group.usesPendingEpoch()) {
+      group.continueUnfinished(rest -> resolveWithNewerMap(rest, map));
+    } else {
+      group.continueUnfinished(this::submitGroup);
+    }
   }
 
   private static WriteOutcome filterSource(WriteOutcome outcome, Mapping mapping) {
@@ -122,10 +137,22 @@ final class WriteRouter implements ShardChannel.Listener {
       schemaResolver.resolveGroup(group, this::routeGroup);
       return;
     }
-    if (!group.usesPendingEpoch() && PendingEpochWrites.allowsGroup(map, group)) {
-      routeGroup(new WriteGroup(group.bulk(), group.writes(), /* usesPendingEpoch= */ true));
-      return;
+    Set<String> ids =
+        group.usesPendingEpoch() ? Set.of() : pendingEpochWrites.selectIds(map, group);
+    List<PendingWrite> selected = new ArrayList<>();
+    List<PendingWrite> waiting = new ArrayList<>();
+    for (PendingWrite write : group.writes()) {
+      (ids.contains(write.getValidated().id()) ? selected : waiting).add(write);
     }
+    if (!selected.isEmpty()) {
+      routeGroup(new WriteGroup(group.bulk(), selected, /* usesPendingEpoch= */ true));
+    }
+    if (!waiting.isEmpty()) {
+      resolveWithNewerMap(group.withWrites(waiting), map);
+    }
+  }
+
+  private void resolveWithNewerMap(WriteGroup group, ClusterMap map) {
     var _ = context.mapSource().refreshMap();
     var _ =
         context

@@ -22,6 +22,7 @@ import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.memory.HeapReservation;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,25 @@ final class WriteValidator {
     }
   }
 
+  /**
+   * Returns the form of a validated {@code write} under {@code index}, another definition of its
+   * index. Returns null if that refuses the write or lacks one of its fields.
+   */
+  PendingWrite.@Nullable Validated tryValidateForIndex(PendingWrite write, IndexMetadata index) {
+    PendingWrite.Validated current = write.getValidated();
+    try {
+      PendingWrite.Validated other = encodeWrite(write, current.id(), index, new BinaryWriter());
+      // Only column updates can differ, so no document is on the heap twice.
+      return other != null
+              && other.isColumnUpdate() == current.isColumnUpdate()
+              && Arrays.equals(other.encodedOperation(), current.encodedOperation())
+          ? current
+          : other;
+    } catch (KavraException _) {
+      return null;
+    }
+  }
+
   private void validateWrite(PendingWrite write, ClusterMap map, BinaryWriter buffer) {
     write.validatedMapVersion = map.getVersion();
     write.validated = null;
@@ -94,7 +114,7 @@ final class WriteValidator {
         write.requiredMapping = null;
       }
       if (index != null && write.requiredMapping == null) {
-        encodeWrite(write, id, index, buffer);
+        write.validated = encodeWrite(write, id, index, buffer);
       }
     } catch (KavraException e) {
       write.setRefusal(e);
@@ -166,11 +186,11 @@ final class WriteValidator {
     return index;
   }
 
-  private void encodeWrite(
+  private PendingWrite.@Nullable Validated encodeWrite(
       PendingWrite write, String id, IndexMetadata index, BinaryWriter buffer) {
     WriteOperation operation = createOperation(id, write, index);
     if (operation == null) {
-      return;
+      return null;
     }
     buffer.clear();
     WriteOperation.CODEC.write(buffer, operation);
@@ -187,9 +207,8 @@ final class WriteValidator {
           "a document must be at most %d bytes, got %d",
           WriteBudget.MAX_DOCUMENT_BYTES, documentBytes);
     }
-    write.validated =
-        new PendingWrite.Validated(
-            index, id, index.computeSlot(id), operation.isColumnUpdate(), buffer.toByteArray());
+    return new PendingWrite.Validated(
+        index, id, index.computeSlot(id), operation.isColumnUpdate(), buffer.toByteArray());
   }
 
   /** Returns null if the mapping lacks a field of the request. */

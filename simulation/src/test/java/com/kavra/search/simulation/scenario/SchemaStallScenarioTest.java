@@ -8,10 +8,13 @@ import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.membership.MembershipMessages;
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.search.get.GetRequest;
+import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,13 +141,67 @@ final class SchemaStallScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a write can have another meaning under the pending mapping")
   void writeSucceedsWhileAnExplicitMappingIsStalled() {
     var _ = stallChange(() -> startChange(Kind.MAPPING), Step.APPLYING_ON_THE_LAST_SHARD);
 
     for (int id = 0; id < 8; id++) {
       scenario.indexDocument(client.node(), "id-" + id);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void writesAndGetsSucceedWhileAChangeIsStalled(Kind kind) {
+    var _ = stallChange(() -> startChange(kind), Step.APPLYING_ON_THE_LAST_SHARD);
+
+    for (int id = 0; id < 8; id++) {
+      scenario.indexDocument(client.node(), "id-" + id);
+      assertThat(getDocument("id-" + id)).isInstanceOf(GetResult.Found.class);
+    }
+    assertThat(cluster.getNewestMap().getSchemaChanges()).hasSize(1);
+  }
+
+  @Test
+  void onlyTheIdsThatThePendingMappingRefusesWaitForIt() {
+    simulator.waitFor(controller.getAdmin().putMapping(INDEX, parseJson("{'dynamic': false}")));
+    var _ =
+        stallChange(
+            () -> controller.getAdmin().putMapping(INDEX, parseJson("{'dynamic': 'strict'}")),
+            Step.PUBLICATION);
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest(INDEX, "a", "{'value':1001,'color':'red'}"),
+                createIndexRequest(INDEX, "a", "{'value':1002}")))
+        .containsExactly(503, 503);
+    WriteRequest[] requests =
+        IntStream.range(0, 16)
+            .mapToObj(
+                id ->
+                    createIndexRequest(
+                        INDEX,
+                        "new-" + id,
+                        (id == 0 ? "{'value':%d,'color':'red'}" : "{'value':%d}")
+                            .formatted(2000 + id)))
+            .toArray(WriteRequest[]::new);
+    assertThat(client.executeBulk(requests))
+        .startsWith(503)
+        .filteredOn(status -> status == 200)
+        .hasSize(15);
+  }
+
+  @Test
+  @ExpectedToFail("a shard that has the pending mapping cannot compile under the published one")
+  void searchSucceedsWhileAnExplicitMappingIsStalled() {
+    var _ = stallChange(() -> startChange(Kind.MAPPING), Step.APPLYING_ON_THE_LAST_SHARD);
+
+    assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
+  }
+
+  private GetResult getDocument(String id) {
+    return simulator
+        .waitFor(client.getSearchService().getDocuments(List.of(new GetRequest(INDEX, id))))
+        .getFirst();
   }
 
   @Test

@@ -206,7 +206,9 @@ final class FanOut<Q, R> {
   /** Throws if a shard has refused the pending epoch too. */
   private void selectPendingEpoch(List<PendingPartitions> refusedSets) {
     if (pendingEpochReads == null) {
-      pendingEpochReads = new PendingEpochReads(scope, dispatcher.getMap(), plan.index());
+      pendingEpochReads =
+          new PendingEpochReads(
+              scope, dispatcher.getMap(), plan.index(), operation.dependsOnSchema());
     }
     if (!pendingEpochReads.getSelectedSets().addAll(refusedSets)) {
       throw new StaleSchemaException(plan.index());

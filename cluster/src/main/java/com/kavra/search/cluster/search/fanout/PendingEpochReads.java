@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.fanout;
 
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.mapping.IndexSchema;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,16 +19,18 @@ final class PendingEpochReads {
   private final Set<PendingPartitions> selectedSets = new HashSet<>();
   private final ReadScope scope;
   private final IndexMetadata index;
+  private final boolean dependsOnSchema;
   private @Nullable CompletableFuture<Void> confirmation;
 
   /**
    * Throws a {@link StaleSchemaException} unless {@code map} has a pending change that affects no
    * result.
    */
-  PendingEpochReads(ReadScope scope, ClusterMap map, IndexMetadata index) {
-    checkPending(map, index);
+  PendingEpochReads(ReadScope scope, ClusterMap map, IndexMetadata index, boolean dependsOnSchema) {
     this.scope = scope;
     this.index = index;
+    this.dependsOnSchema = dependsOnSchema;
+    checkPending(map);
   }
 
   /** Returns the sets that are requested with the next epoch. Modifiable. */
@@ -42,17 +45,23 @@ final class PendingEpochReads {
           scope
               .confirmLatestMap()
               .exceptionally(_ -> ClusterMap.EMPTY)
-              .thenAccept(latest -> checkPending(latest, index));
+              .thenAccept(this::checkPending);
     }
     return confirmation;
   }
 
-  private static void checkPending(ClusterMap map, IndexMetadata index) {
+  private void checkPending(ClusterMap map) {
     IndexMetadata published = map.findIndex(index.id());
     if (published == null
         || published.schema().epoch() != index.schema().epoch()
-        || !map.getNewestDefinition(index.id()).schema().isEquivalentSuccessorOf(index.schema())) {
+        || !givesSameResult(map.getNewestDefinition(index.id()).schema())) {
       throw new StaleSchemaException(index);
     }
+  }
+
+  private boolean givesSameResult(IndexSchema next) {
+    return dependsOnSchema
+        ? next.isEquivalentSuccessorOf(index.schema())
+        : next.epoch() == index.schema().epoch() + 1;
   }
 }

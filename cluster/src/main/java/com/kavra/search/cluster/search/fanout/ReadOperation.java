@@ -12,14 +12,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pointInTimeType null if the operation never reads a point in time
  * @param affinityKey reads with equal keys prefer the same replicas, whose caches then serve them
+ * @param dependsOnSchema false if the reply is the same under every schema of the index
  */
 public record ReadOperation<Q, R>(
     MessageType<ReadRequest<Q>, ReadResponse<R>> type,
     @Nullable MessageType<PointInTimeRequest<Q>, ReadResponse<R>> pointInTimeType,
     int affinityKey,
     ToLongFunction<R> memoryEstimator,
-    BodyFactory<Q> bodyFactory) {
+    BodyFactory<Q> bodyFactory,
+    boolean dependsOnSchema) {
   public static final int NO_AFFINITY = 0;
+
+  /** Creates an operation that depends on the schema. */
+  public ReadOperation(
+      MessageType<ReadRequest<Q>, ReadResponse<R>> type,
+      @Nullable MessageType<PointInTimeRequest<Q>, ReadResponse<R>> pointInTimeType,
+      int affinityKey,
+      ToLongFunction<R> memoryEstimator,
+      BodyFactory<Q> bodyFactory) {
+    this(
+        type,
+        pointInTimeType,
+        affinityKey,
+        memoryEstimator,
+        bodyFactory,
+        /* dependsOnSchema= */ true);
+  }
 
   /** Creates an operation that reads only the latest state. */
   public ReadOperation(

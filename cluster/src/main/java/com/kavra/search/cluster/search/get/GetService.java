@@ -165,12 +165,14 @@ public final class GetService {
             ReadPlan.createForSlots(map, index, slots),
             new ReadOperation<>(
                 GET,
+                /* pointInTimeType= */ null,
                 ReadOperation.NO_AFFINITY,
                 documents ->
                     documents.stream()
                         .mapToLong(document -> requireNonNull(document.source()).length)
                         .sum(),
-                _ -> ids))
+                _ -> ids,
+                /* dependsOnSchema= */ false))
         .thenApply(
             replies -> {
               retentionCheck.checkReplies(replies);
