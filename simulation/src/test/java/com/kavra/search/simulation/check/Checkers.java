@@ -107,7 +107,18 @@ public final class Checkers {
               current,
               group == null ? 0 : group.getAppliedIndex() + 1,
               group == null ? List.of() : group.getStatus().voters());
-      checkers.forEach(checker -> checker.onNewChange(change));
+      try {
+        checkers.forEach(checker -> checker.onNewChange(change));
+      } catch (InvariantViolation violation) {
+        // The applying replica would catch it, and a restart could then hide its failure.
+        cluster
+            .getSimulator()
+            .schedule(
+                Duration.ZERO,
+                () -> {
+                  throw violation;
+                });
+      }
       history.addChange(change);
     }
 
