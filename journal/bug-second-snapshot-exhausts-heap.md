@@ -20,4 +20,4 @@ If an earlier snapshot cannot be read, no upload of that job on that node shares
 
 ## Test
 
-`SnapshotScenarioTest` covers the sharing of files. No test in the suite covers the heap.
+`FileRepositoryTest.uploadsOfOneJobReadAnEarlierSnapshotOnce`. No test in the suite measures the heap.

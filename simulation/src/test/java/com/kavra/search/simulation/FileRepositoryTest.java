@@ -1,5 +1,9 @@
 package com.kavra.search.simulation;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.snapshot.repository.BaseSnapshots;
 import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.cluster.snapshot.repository.StallDetector;
 import com.kavra.search.replication.files.DurableFiles;
@@ -7,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The contract of a repository, in a directory. */
@@ -14,6 +19,25 @@ final class FileRepositoryTest extends RepositoryContract {
   @Override
   Repository openRepository() {
     return Repository.openDirectory(directory.resolve("repository"), new StallDetector());
+  }
+
+  @Test
+  void uploadsOfOneJobReadAnEarlierSnapshotOnce() throws IOException {
+    createSnapshot("a");
+    repository.beginSnapshot("b", "name-b", CLUSTER_ID);
+    BaseSnapshots baseSnapshots = new BaseSnapshots();
+    uploadCheckpoint("b", baseSnapshots);
+    try (Stream<Path> paths = Files.walk(directory.resolve("repository"))) {
+      Files.write(
+          paths.filter(path -> path.endsWith("a/content")).collect(onlyElement()), new byte[100]);
+    }
+
+    assertThat(uploadCheckpoint("b", baseSnapshots).streamFiles())
+        .allMatch(file -> file.uploaderId().equals("a"))
+        .hasSize(1);
+    assertThat(uploadCheckpoint("b").streamFiles())
+        .allMatch(file -> file.uploaderId().equals("b"))
+        .hasSize(1);
   }
 
   @Test

@@ -172,6 +172,10 @@ abstract class RepositoryContract {
   }
 
   SnapshotContent uploadCheckpoint(String id) throws IOException {
+    return uploadCheckpoint(id, new BaseSnapshots());
+  }
+
+  SnapshotContent uploadCheckpoint(String id, BaseSnapshots baseSnapshots) throws IOException {
     StoredFile file =
         new CheckpointUpload(
                 repository,
@@ -180,7 +184,7 @@ abstract class RepositoryContract {
                 directory.resolve("checkpoint"),
                 engineFactory,
                 copier,
-                new BaseSnapshots())
+                baseSnapshots)
             .storeFile("content", new StallDetector());
     return new SnapshotContent(
         List.of(
