@@ -8,4 +8,6 @@
 
 **Fix.** From feature version 5 on, that search sets two internal options: the aggregation reads only the lowest value, and the filter takes the keys as indexed. The aggregation's size no longer equals the page's, since an index of another numeric type can add buckets.
 
+**OpenSearch 3.5** refuses to collapse a document with several values, and also returns no inner hits under such a normalizer. The fix follows our documented grouping.
+
 **Test.** `RankingIT.innerHitsAreTheDocumentsOfTheCollapsedGroup`.

@@ -57,7 +57,7 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | `matched_queries` | In the order of the request, inner queries first. The last query with a name has it. A name inside `nested` shows only in the inner hits of that path, even with `include_in_parent`. `include_named_queries_score`, and `_name` in an alias filter, get 400. |
 | `min_score` in `function_score` | Always compared with the boosted score. OpenSearch leaves the boost out if `size` is 0. |
 | `rescore` | The window has the best hits of the whole search, not of each shard. |
-| `collapse` | A document with several values is grouped by the lowest. OpenSearch fails. |
+| `collapse` | A document with several values is grouped by the lowest, also in `inner_hits`. OpenSearch fails. It also loses the inner hits of a key that a second normalization changes. |
 | `explain` | The same scores, in a tree with other descriptions. Hits have no `_shard` or `_node`. |
 | Point in time | It also fixes `now` and the mapping, and [ends](../../docs/reference/api.md#point-in-time) after 24 hours or when it keeps too much heap or disk. |
 | Scroll | [No snapshot](../../docs/reference/api.md#reading-or-deleting-every-match), and no order by score unless `sort` asks for it. |
