@@ -11,7 +11,7 @@ copy can. It keeps replicating, and returns by itself. Plan capacity for one cop
 | Disk | Three syncs in a row, one a second, take 150 ms |
 | And | That is twice the worst figure of most peers. Slowness of all nodes takes none out. |
 | Limit | A third of a shard's copies, or one, may be out for any reason. Beyond that a slow node stays in service. |
-| Return | 5 s after the cause ends. The delay doubles, up to 40 s, if it recurs. |
+| Return | 5 s after the cause ends. The delay doubles, up to 40 s, if it recurs. A node that stays between a quarter of a limit and the limit returns after 40 s. |
 
 A cold node runs searches itself, and updates of ids that do not exist, so that its code is compiled and its caches are filled:
 

@@ -16,6 +16,7 @@ import java.util.List;
  *     version 4
  * @param degradedNodes those that are warming up, slow or stopping; absent before feature version 4
  * @param uncomparedShards those whose comparisons stay incomplete; absent before feature version 5
+ * @param placementProblems what lacks memory or zones; absent before feature version 5
  */
 public record HealthSummary(
     Health health,
@@ -25,7 +26,9 @@ public record HealthSummary(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<NodeId> degradedNodes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<ShardId> uncomparedShards) {
+        List<ShardId> uncomparedShards,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> placementProblems) {
   /** Fails with a 503 unless the receiver is the controller and has polled every node. */
   public static final MessageType<Boolean, HealthSummary> REQUEST =
       MessageType.ofRecords("controller.health", Boolean.class, HealthSummary.class);

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Loads generated data into nodes with 256 MB heaps until they refuse it. {@code -Dlimits.seed} and
@@ -165,7 +166,16 @@ final class FullHeapIT {
     assertNodesRun();
     cluster.killAll();
     cluster.getLocalCluster().startNodes(cluster.getLocalCluster().getNodes());
-    cluster.waitUntilGreen();
+    // Health stays yellow while a node is at its column limit.
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              JsonNode health = client.get("/_cluster/health").requireSuccess();
+              assertThat(health.path("status").asString()).isNotEqualTo("red");
+              assertThat(health.path("active_shards_percent_as_number").asDouble()).isEqualTo(100);
+            });
   }
 
   private void assertNodesRun() {

@@ -3,6 +3,8 @@ package com.kavra.search.cluster.controller;
 import com.kavra.search.cluster.membership.MembershipMessages.NodeReport;
 import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
+import com.kavra.search.cluster.planner.BlockedMove;
+import com.kavra.search.cluster.planner.ColumnUsage;
 import com.kavra.search.cluster.planner.GenerationSizes;
 import com.kavra.search.cluster.planner.ReplicaStates;
 import com.kavra.search.cluster.shard.ShardService;
@@ -125,6 +127,16 @@ final class LoadReports implements ReplicaStates {
     return usageTracker.hasRoomToDuplicate(nodeId, shardId);
   }
 
+  /** Returns the states for a plan on {@code map}, whose joining copies count as loaded. */
+  ReplicaStates prepareStates(ClusterMap map) {
+    memoryReports.setMap(map);
+    return this;
+  }
+
+  void recordBlockedMove(BlockedMove move) {
+    memoryReports.recordBlockedMove(move);
+  }
+
   UsageTracker getUsageTracker() {
     return usageTracker;
   }
@@ -218,8 +230,13 @@ final class LoadReports implements ReplicaStates {
   }
 
   @Override
-  public boolean lacksMemoryFor(NodeId nodeId, GroupId groupId) {
-    return memoryReports.lacksRoomFor(nodeId, groupId);
+  public ColumnUsage getColumnUsage() {
+    return memoryReports.getUsage();
+  }
+
+  @Override
+  public boolean hasReachedColumnLimit(NodeId nodeId) {
+    return memoryReports.hasReachedLimit(nodeId);
   }
 
   @Override

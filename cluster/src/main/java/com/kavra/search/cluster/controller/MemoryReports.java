@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.membership.ColumnMemory;
 import com.kavra.search.cluster.membership.ColumnMemory.ReplicaBytes;
+import com.kavra.search.cluster.planner.BlockedMove;
+import com.kavra.search.cluster.planner.ColumnUsage;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +25,28 @@ final class MemoryReports {
   /** Leaves time for a merge or a running move to free memory. */
   private static final int MAX_FULL_INTERVALS = 30;
 
+  /** Keeps a copy from returning to the node that blocked its moves before they have run. */
+  private static final int BLOCKAGE_RETENTION_INTERVALS = 60;
+
   private final Map<NodeId, ColumnMemory> reportsByNode = new HashMap<>();
 
   /** For each node at its limit, the number of poll intervals since it was below it. */
   private final Map<NodeId, Integer> fullIntervalCounts = new HashMap<>();
 
-  /** The largest replica of each group, as of the start of the poll interval. */
-  private Map<GroupId, ReplicaBytes> largestReplicas = Map.of();
+  private final Map<BlockedMove, Blockage> blockages = new HashMap<>();
+  private long intervalNumber;
+
+  /** The poll intervals in which the planner first and last found a move blocked. */
+  private record Blockage(long firstInterval, long lastInterval) {}
+
+  private ClusterMap map = ClusterMap.EMPTY;
+
+  /** Null after a change of the map or of a report. */
+  private @Nullable ColumnUsage usage;
 
   /** {@code report} is null if the node sent none. */
   void putReport(NodeId nodeId, @Nullable ColumnMemory report) {
+    usage = null;
     reportsByNode.compute(nodeId, (_, _) -> report);
     if (report != null && report.hasReachedLimit()) {
       fullIntervalCounts.putIfAbsent(nodeId, 0);
@@ -42,38 +57,68 @@ final class MemoryReports {
 
   void startPollInterval() {
     fullIntervalCounts.replaceAll((_, intervalCount) -> intervalCount + 1);
-    largestReplicas =
-        reportsByNode.values().stream()
-            .flatMap(report -> report.replicas().stream())
-            .collect(
-                Collectors.toMap(
-                    ReplicaBytes::groupId,
-                    replica -> replica,
-                    BinaryOperator.maxBy(Comparator.comparingLong(ReplicaBytes::byteCount))));
+    intervalNumber++;
+    blockages.values().removeIf(it -> intervalNumber - it.lastInterval() > BLOCKAGE_RETENTION_INTERVALS);
+  }
+
+  void setMap(ClusterMap newMap) {
+    if (!newMap.equals(map)) {
+      map = newMap;
+      usage = null;
+    }
+  }
+
+  ColumnUsage getUsage() {
+    if (usage == null) {
+      usage = new ColumnUsage(map, reportsByNode);
+    }
+    return usage;
+  }
+
+  void recordBlockedMove(BlockedMove move) {
+    blockages.merge(
+        move,
+        new Blockage(intervalNumber, intervalNumber),
+        (previous, current) ->
+            intervalNumber - previous.lastInterval() > MAX_FULL_INTERVALS
+                ? current
+                : new Blockage(previous.firstInterval(), intervalNumber));
+  }
+
+  /** Returns whether the node's replica has kept moves from starting, until recently. */
+  boolean hasBlockedMoves(NodeId nodeId, GroupId groupId) {
+    return blockages.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getKey().voter().equals(nodeId)
+                    && ShardService.toGroupId(entry.getKey().target()).equals(groupId)
+                    && entry.getValue().lastInterval() - entry.getValue().firstInterval() > MAX_FULL_INTERVALS);
   }
 
   boolean lacksRoomFor(NodeId nodeId, GroupId groupId) {
-    ColumnMemory report = reportsByNode.get(nodeId);
-    ReplicaBytes replica = largestReplicas.get(groupId);
-    return report != null && replica != null && !report.hasRoomFor(replica);
+    return getUsage().lacksRoomFor(nodeId, groupId) || hasBlockedMoves(nodeId, groupId);
   }
 
-  /** Selects, on a node that stays at its limit, the largest replica that another node can take. */
+  boolean hasReachedLimit(NodeId nodeId) {
+    return fullIntervalCounts.containsKey(nodeId);
+  }
+
+  /** Selects a replica that another node can take: one that blocks moves, or the largest on a node that stays at its limit. */
   boolean shouldFreeMemory(NodeId nodeId, GroupId groupId) {
+    if (hasBlockedMoves(nodeId, groupId) && canLeave(nodeId, groupId)) {
+      return true;
+    }
     return fullIntervalCounts.getOrDefault(nodeId, 0) > MAX_FULL_INTERVALS
         && requireNonNull(reportsByNode.get(nodeId)).replicas().stream()
             .sorted(Comparator.comparingLong(ReplicaBytes::byteCount).reversed())
             .map(ReplicaBytes::groupId)
-            .filter(this::fitsAnotherNode)
+            .filter(candidate -> canLeave(nodeId, candidate))
             .findFirst()
             .equals(Optional.of(groupId));
   }
 
-  private boolean fitsAnotherNode(GroupId groupId) {
-    return reportsByNode.entrySet().stream()
-        .anyMatch(
-            entry ->
-                entry.getValue().findReplicaBytes(groupId) == 0
-                    && !lacksRoomFor(entry.getKey(), groupId));
+  private boolean canLeave(NodeId nodeId, GroupId groupId) {
+    ShardInfo shard = map.findShard(ShardService.toShardId(groupId));
+    return shard != null && shard.getVoters().contains(nodeId) && getUsage().fitsAnotherNode(map, shard);
   }
 }

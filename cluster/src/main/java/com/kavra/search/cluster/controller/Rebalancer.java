@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.cluster.planner.BlockedMove;
 import com.kavra.search.cluster.planner.GenerationSizes;
 import com.kavra.search.cluster.planner.GenerationWeights;
 import com.kavra.search.cluster.planner.LayoutPlanner;
@@ -7,6 +8,7 @@ import com.kavra.search.cluster.planner.LeaderBalancer;
 import com.kavra.search.cluster.planner.MoveScheduler;
 import com.kavra.search.cluster.planner.PartitionBalancer;
 import com.kavra.search.cluster.planner.PlannedMove;
+import com.kavra.search.cluster.planner.ReplicaStates;
 import com.kavra.search.cluster.planner.SearchReplicaPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.cluster.shard.ShardService;
@@ -17,6 +19,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
@@ -50,6 +53,7 @@ final class Rebalancer {
   private final ControllerContext context;
   private final Map<ShardId, Long> emptySinceNanos = new HashMap<>();
   private final Map<IndexId, GenerationWeights> weightsByIndex = new HashMap<>();
+  private final Map<IndexId, List<BlockedMove>> blockedMovesByIndex = new HashMap<>();
 
   /** Shards whose leader is chosen for its links, and not for balance, until the work ends. */
   private final Set<ShardId> partlyCutShards = new HashSet<>();
@@ -73,10 +77,11 @@ final class Rebalancer {
     lastAssessment = null;
     context.reports().getUsageTracker().updateUsages(map, context.getNanos());
     weightsByIndex.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
+    blockedMovesByIndex.keySet().retainAll(weightsByIndex.keySet());
     trackNodeChanges(map);
     context.commitIfNeeded(
         "start voter changes",
-        current -> VoterPlanner.startVoterChanges(current, context.reports()));
+        current -> VoterPlanner.startVoterChanges(current, context.reports().prepareStates(current)));
     context.commitIfNeeded("change search replicas", this::planSearchReplicas);
     context.commitIfNeeded("remove empty shards", this::planShardRemovals);
     if (isWaitingForNodes()) {
@@ -115,6 +120,13 @@ final class Rebalancer {
     return lastAssessment.isRebalancing();
   }
 
+  /** Returns what kept partitions from moving to {@code shard} in the last run of the planner. */
+  List<BlockedMove> getBlockedMoves(ShardInfo shard) {
+    return blockedMovesByIndex.getOrDefault(shard.indexId(), List.of()).stream()
+        .filter(move -> move.target().equals(shard.id()) && shard.getVoters().contains(move.voter()))
+        .toList();
+  }
+
   /** Moves and voter changes wait for a copy that is cut from its leader. */
   private void checkLinksOfLeaders(ClusterMap map) {
     if (!partlyCutShards.isEmpty() && !isRebalancing(map)) {
@@ -147,7 +159,7 @@ final class Rebalancer {
   private List<MapChange> planSearchReplicas(ClusterMap map) {
     return SearchReplicaPlanner.planChanges(
         map,
-        context.reports(),
+        context.reports().prepareStates(map),
         index -> planMoves(map, index, context.reports().getGenerationSizes(map, index.id())));
   }
 
@@ -177,25 +189,43 @@ final class Rebalancer {
     if (index == null || !index.open()) {
       return List.of();
     }
+    blockedMovesByIndex.remove(indexId);
     GenerationSizes sizes = context.reports().getGenerationSizes(map, indexId);
     List<MapChange> layoutChanges = planLayout(map, index, sizes);
     if (!layoutChanges.isEmpty()) {
       return layoutChanges;
     }
-    return MoveScheduler.startMoves(
+    List<MoveInfo> obsoleteMoves =
+        MoveScheduler.findObsoleteMoves(map, index, smoothSizes(index, sizes));
+    if (!obsoleteMoves.isEmpty()) {
+      return obsoleteMoves.stream()
+          .<MapChange>map(move -> new MapChange.PutMove(move.withAbortRequested()))
+          .toList();
+    }
+    List<PlannedMove> moves = planMoves(map, index, sizes);
+    ReplicaStates states = context.reports().prepareStates(map);
+    List<MapChange> starts = MoveScheduler.startMoves(
         map,
-        planMoves(map, index, sizes),
-        context.reports(),
+        moves,
+        states,
         sizes,
         new MoveScheduler.Limits(
             context.settings().maxMovesPerNode(), context.settings().maxMovesPerHost()),
         context.getExecutor().getEpochMillis());
+    if (starts.isEmpty()) {
+      List<BlockedMove> blockedMoves = BlockedMove.findAll(map, moves, states, sizes);
+      blockedMovesByIndex.put(indexId, blockedMoves);
+      blockedMoves.forEach(context.reports()::recordBlockedMove);
+    }
+    return starts;
   }
 
   private List<PlannedMove> planMoves(ClusterMap map, IndexMetadata index, GenerationSizes sizes) {
-    GenerationWeights weights =
-        weightsByIndex.computeIfAbsent(index.id(), _ -> new GenerationWeights());
-    return PartitionBalancer.planMoves(map, index, weights.smoothSizes(sizes));
+    return PartitionBalancer.planMoves(map, index, smoothSizes(index, sizes));
+  }
+
+  private GenerationSizes smoothSizes(IndexMetadata index, GenerationSizes sizes) {
+    return weightsByIndex.computeIfAbsent(index.id(), _ -> new GenerationWeights()).smoothSizes(sizes);
   }
 
   private List<MapChange> planShardRemovals(ClusterMap map) {

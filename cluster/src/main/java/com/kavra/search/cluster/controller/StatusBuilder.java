@@ -9,6 +9,7 @@ import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.planner.PlacementProblems;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.FeatureVersion;
@@ -26,12 +27,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the map with the latest reports into a {@link ClusterStatus}, on the control executor.
  */
 final class StatusBuilder {
+  private static final int MAX_PLACEMENT_PROBLEM_COUNT = 20;
+
   private final ControllerContext context;
   private final MoveCoordinator moves;
   private final Rebalancer rebalancer;
@@ -109,8 +113,17 @@ final class StatusBuilder {
             .filter(context.reports()::isComparisonIncomplete)
             .map(ShardInfo::id)
             .toList();
+    List<String> placementProblems =
+        map.getFeatureVersion().isAtLeast(FeatureVersion.V5)
+            ? map.getShards().stream()
+                .filter(shard -> shard.state() == ShardState.ACTIVE || map.isInUse(shard))
+                .flatMap(shard -> listPlacementProblems(map, shard).stream())
+                .distinct()
+                .limit(MAX_PLACEMENT_PROBLEM_COUNT)
+                .toList()
+            : List.of();
     return new HealthSummary(
-        health, unavailableShards, divergentShards, degradedNodes, uncomparedShards);
+        health, unavailableShards, divergentShards, degradedNodes, uncomparedShards, placementProblems);
   }
 
   /** Returns the part of the cluster's health that belongs to no shard. */
@@ -120,13 +133,22 @@ final class StatusBuilder {
         map.getSchemaChanges().stream()
             .map(change -> agesBySchemaChange.getOrDefault(change.id(), Duration.ZERO))
             .anyMatch(age -> age.compareTo(Controller.REQUEST_TIMEOUT) > 0);
-    return voters.size() >= VoterPlanner.planMetadataVoters(map).size()
+    List<NodeId> plannedVoters = VoterPlanner.planMetadataVoters(map);
+    return voters.size() >= plannedVoters.size()
+            && !PlacementProblems.lacksZoneSpread(map, voters, plannedVoters)
             && areHealthy(voters, MetadataReplica.GROUP_ID)
             && !hasOverdueChange
             && !map.hasUnfinishedRecovery()
             && !context.reports().hasUnusableReplica()
         ? Health.GREEN
         : Health.YELLOW;
+  }
+
+  private List<String> listPlacementProblems(ClusterMap map, ShardInfo shard) {
+    return Stream.concat(
+            PlacementProblems.describeShard(map, shard, context.reports().prepareStates(map)).stream(),
+            rebalancer.getBlockedMoves(shard).stream().map(move -> PlacementProblems.describeMove(map, move)))
+        .toList();
   }
 
   private boolean areHealthy(List<NodeId> hosts, GroupId groupId) {
@@ -163,6 +185,7 @@ final class StatusBuilder {
                   || context.reports().isDivergent(shard)
                   || context.reports().isComparisonIncomplete(shard)
                   || moves.hasFailingMove(map, shard.id())
+                  || !listPlacementProblems(map, shard).isEmpty()
                   || !areHealthy(shard.getServingReplicas(), ShardService.toGroupId(shard.id()))
               ? Health.YELLOW
               : Health.GREEN;

@@ -87,6 +87,7 @@ public record HealthView(
       map.getSortedNodeNames(summary.degradedNodes())
           .forEach(
               name -> problems.add("Node [%s] is warming up, slow or stopping".formatted(name)));
+      problems.addAll(summary.placementProblems());
     }
     for (ShardInfo shard : unavailableShards) {
       problems.add(

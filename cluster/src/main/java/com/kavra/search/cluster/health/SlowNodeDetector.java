@@ -34,7 +34,7 @@ public final class SlowNodeDetector {
   private static final Duration SYNC_TIME_LIMIT = Duration.ofMillis(150);
   private static final int SYNC_SAMPLE_COUNT = 3;
 
-  /** A slow node stays slow down to this share of a limit. */
+  /** A slow node stays slow down to this share of a limit, for at most {@link #MAX_RETURN_DELAY}. */
   private static final double RETURN_THRESHOLD = 0.25;
 
   private static final Duration MIN_RETURN_DELAY = Duration.ofSeconds(5);
@@ -52,6 +52,7 @@ public final class SlowNodeDetector {
   private final Queue<Double> syncTimes = createSampleQueue(SYNC_SAMPLE_COUNT);
   private Duration returnDelay = MIN_RETURN_DELAY;
   private long lastSlowNanos;
+  private long lastOverLimitNanos;
   private boolean isComparing;
 
   /** Registers the handler of the peers' requests. May be called on any thread. */
@@ -105,7 +106,11 @@ public final class SlowNodeDetector {
   private void updateCondition(PeerComparison comparison) {
     long nowNanos = environment.executor().getMonotonicNanos();
     boolean wasSlow = health.getCondition() == NodeCondition.SLOW;
-    boolean isOutlier = comparison.isOutlier(wasSlow ? RETURN_THRESHOLD : 1);
+    if (comparison.isOutlier(1)) {
+      lastOverLimitNanos = nowNanos;
+    }
+    boolean isRecovering = wasSlow && nowNanos - lastOverLimitNanos < MAX_RETURN_DELAY.toNanos();
+    boolean isOutlier = comparison.isOutlier(isRecovering ? RETURN_THRESHOLD : 1);
     boolean isSlow =
         comparison.allowsExclusion()
             && (isOutlier || (wasSlow && nowNanos - lastSlowNanos < returnDelay.toNanos()));

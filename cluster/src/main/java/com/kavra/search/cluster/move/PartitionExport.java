@@ -261,6 +261,8 @@ final class PartitionExport {
     boolean isWaiting = false;
     boolean isDownloading = false;
     isWaitingForSpace = false;
+    failingSinceNanos.keySet().retainAll(replicas);
+    damageReporters.retainAll(voters);
     for (int i = 0; i < replicas.size(); i++) {
       NodeId replica = replicas.get(i);
       StageMessage.State state = replies.get(i).state();
@@ -290,8 +292,12 @@ final class PartitionExport {
       }
       totalBytes = Math.max(totalBytes, replies.get(i).totalBytes());
     }
-    isWaitingForSpace |=
-        !replicasWithoutSpace.isEmpty() && voters.size() < sourceGroup.getStatus().voters().size();
+    // A replica that was removed for lack of space must first be replaced, if that is planned.
+    int requiredVoterCount =
+        Math.min(
+            sourceGroup.getStatus().voters().size(),
+            context.shardClient().getLeaderDirectory().getPlannedVoterCount(target.shardId()));
+    isWaitingForSpace |= !replicasWithoutSpace.isEmpty() && voters.size() < requiredVoterCount;
     if (!isDownloading) {
       releaseUploadPermit();
     }

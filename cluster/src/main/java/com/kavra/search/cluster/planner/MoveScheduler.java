@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.planner;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingDouble;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -9,6 +10,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
@@ -64,6 +66,12 @@ public final class MoveScheduler {
   /** The nodes that export or download for a move that reports no failure. */
   private final Set<NodeId> nodesWithProgress = new HashSet<>();
 
+  /**
+   * The batches of the moves that report a failure. They count only against further moves between
+   * the same shards, because they may wait for the room that other moves would free.
+   */
+  private final SetMultimap<List<ShardId>, Batch> failingBatchesByShards = HashMultimap.create();
+
   private MoveScheduler(ClusterMap map, GenerationSizes sizes, Limits limits) {
     this.map = map;
     this.sizes = sizes;
@@ -88,8 +96,13 @@ public final class MoveScheduler {
       GenerationSizes sizes,
       Limits limits,
       long epochMillis) {
+    if (plannedMoves.isEmpty()) {
+      return List.of();
+    }
     MoveScheduler scheduler = new MoveScheduler(map, sizes, limits);
+    MoveMemory memory = new MoveMemory(map, states.getColumnUsage(), sizes, plannedMoves);
     List<MapChange> changes = new ArrayList<>();
+    List<PlannedMove> movesWithoutRoom = new ArrayList<>();
     // The balancer deals slots to the targets in turn, so a batch spreads over them.
     for (PlannedMove planned :
         plannedMoves.stream().sorted(comparing(move -> move.partitions().getFirst())).toList()) {
@@ -97,21 +110,70 @@ public final class MoveScheduler {
           || !scheduler.keepsUsableCopies(planned, states)) {
         continue;
       }
-      for (PartitionId partition : planned.partitions()) {
-        MoveInfo move =
-            new MoveInfo(
-                map.getNextOperationId() + changes.size(),
-                map.getShard(planned.source()).indexId(),
-                partition,
-                planned.source(),
-                planned.target(),
-                epochMillis,
-                /* abortRequested= */ false);
-        scheduler.addMove(move);
-        changes.add(new MapChange.PutMove(move));
+      if (memory.listFullVoters(planned).isEmpty()) {
+        memory.addRunningMove(planned);
+        scheduler.startMove(planned, epochMillis, changes);
+      } else {
+        movesWithoutRoom.add(planned);
       }
     }
+    // Nodes that all wait for each other's memory can only continue with one move at a time.
+    if (scheduler.nodesWithProgress.isEmpty()
+        && map.getShards().stream().noneMatch(scheduler::isChangingVoters)) {
+      movesWithoutRoom.stream()
+          .filter(planned -> memory.listBlockingVoters(planned).isEmpty())
+          .min(comparingDouble(memory::computeHighestShare))
+          .ifPresent(planned -> scheduler.startMove(planned, epochMillis, changes));
+    }
     return changes;
+  }
+
+  /**
+   * Returns the moves of {@code index} that report a failure, and that the balancer would not start
+   * again, because their source should keep its partitions or their target needs none.
+   */
+  public static List<MoveInfo> findObsoleteMoves(
+      ClusterMap map, IndexMetadata index, GenerationSizes sizes) {
+    List<MoveInfo> failingMoves =
+        map.getMoves().stream()
+            .filter(move -> move.indexId().equals(index.id()) && move.failure() != null)
+            .toList();
+    if (failingMoves.isEmpty() || map.getPlacement(index.id()).manual()) {
+      return List.of();
+    }
+    List<PlannedMove> plannedMoves =
+        PartitionBalancer.planMoves(
+            map.applyChanges(
+                failingMoves.stream().map(move -> new MapChange.RemoveMove(move.id())).toList()),
+            index,
+            sizes);
+    return failingMoves.stream()
+        .filter(
+            move ->
+                !move.abortRequested()
+                    && (plannedMoves.stream().noneMatch(it -> it.source().equals(move.source()))
+                        || plannedMoves.stream().noneMatch(it -> it.target().equals(move.target()))))
+        .toList();
+  }
+
+  private boolean isChangingVoters(ShardInfo shard) {
+    return shard.membership().isChanging() && VoterPlanner.canMakeProgress(map, shard);
+  }
+
+  private void startMove(PlannedMove planned, long epochMillis, List<MapChange> changes) {
+    for (PartitionId partition : planned.partitions()) {
+      MoveInfo move =
+          new MoveInfo(
+              map.getNextOperationId() + changes.size(),
+              map.getShard(planned.source()).indexId(),
+              partition,
+              planned.source(),
+              planned.target(),
+              epochMillis,
+              /* abortRequested= */ false);
+      addMove(move);
+      changes.add(new MapChange.PutMove(move));
+    }
   }
 
   private boolean canStart(PlannedMove move, Batch batch, ReplicaStates states) {
@@ -122,6 +184,8 @@ public final class MoveScheduler {
         && isReadyAsSource(map.getShard(move.source()), states)
         && isReady(target, states)
         && getNodes(move.source(), move.target()).allMatch(node -> hasCapacity(node, batch))
+        && failingBatchesByShards.get(List.of(move.source(), move.target())).size()
+            < limits.maxBatchesPerNode()
         && fitsBatch(move.partitions(), batch)
         && !shouldWaitForSpace(move, states);
   }
@@ -221,6 +285,10 @@ public final class MoveScheduler {
       if (move.failure() == null) {
         nodesWithProgress.add(nodeId);
       }
+    }
+    if (move.failure() != null) {
+      failingBatchesByShards.put(List.of(move.source(), move.target()), batch);
+      return;
     }
     getNodes(move.source(), move.target())
         .forEach(

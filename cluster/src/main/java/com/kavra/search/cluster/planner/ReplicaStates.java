@@ -33,13 +33,15 @@ public interface ReplicaStates {
    */
   boolean hasLastingFullDisk(NodeId nodeId);
 
-  /** Returns whether a replica of the group would take the node near its column limit. */
-  boolean lacksMemoryFor(NodeId nodeId, GroupId groupId);
+  ColumnUsage getColumnUsage();
+
+  /** Returns whether the shards in which the node votes refuse new documents. */
+  boolean hasReachedColumnLimit(NodeId nodeId);
 
   /** Returns whether the node could receive the data of its replica of the shard a second time. */
   boolean hasRoomToDuplicate(NodeId nodeId, ShardId shardId);
 
-  /** Returns whether the node stays at its column limit, and this replica should leave it. */
+  /** Returns whether the node stays at its column limit or blocks moves, and this replica should leave it. */
   boolean shouldFreeMemory(NodeId nodeId, GroupId groupId);
 
   /**

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +43,9 @@ public final class SearchReplicaPlanner {
   private final Function<IndexMetadata, List<PlannedMove>> planMoves;
   private final Map<IndexId, Set<ShardId>> moveSourcesByIndex = new HashMap<>();
   private final Multiset<NodeId> incomingCopies = HashMultiset.create();
+
+  /** The nodes that got a copy in this run, which {@link ColumnUsage} counts only in the next. */
+  private final Set<NodeId> receivingNodes = new HashSet<>();
 
   private SearchReplicaPlanner(
       ClusterMap map, ReplicaStates states, Function<IndexMetadata, List<PlannedMove>> planMoves) {
@@ -99,7 +103,7 @@ public final class SearchReplicaPlanner {
     List<NodeId> hosts = new ArrayList<>(shard.getPlannedHosts());
     for (NodeId host : shard.plannedSearchReplicas()) {
       if (!states.isUsable(host, groupId)
-          && (states.lacksMemoryFor(host, groupId) || states.hasLastingFullDisk(host))
+          && (states.getColumnUsage().lacksRoomFor(host, groupId) || states.hasLastingFullDisk(host))
           && hosts.size() > map.getIndex(shard.indexId()).getCopyCount()) {
         hosts.remove(host);
       }
@@ -133,6 +137,9 @@ public final class SearchReplicaPlanner {
           && canStartCopy(shard, host, hosts.size() - serving.size())) {
         hosts.add(host);
         incomingCopies.add(host);
+        if (states.getColumnUsage().getGroupBytes(groupId) > 0) {
+          receivingNodes.add(host);
+        }
       }
     }
     return new SearchReplicas(hosts, serving);
@@ -160,6 +167,7 @@ public final class SearchReplicaPlanner {
     return node.state() == NodeState.ACTIVE
         && (node.reachable() || shard.membership().isHostedBy(node.id()))
         && !shard.membership().getVotersAndJoiners().contains(node.id())
+        && !states.getColumnUsage().lacksRoomFor(node.id(), groupId)
         && !states.hasFailingDisk(node.id())
         && !states.hasLastingFullDisk(node.id())
         && !states.needsReplacement(node.id(), groupId);
@@ -209,6 +217,10 @@ public final class SearchReplicaPlanner {
   private boolean canStartCopy(ShardInfo shard, NodeId host, int runningCopyCount) {
     return shard.state() == ShardState.CREATING
         || (runningCopyCount < MAX_COPIES_PER_SHARD
+            && !receivingNodes.contains(host)
+            && !states
+                .getColumnUsage()
+                .wouldReachLimit(host, ShardService.toGroupId(shard.id()), shard.getVoters())
             && incomingCopies.count(host) < VoterPlanner.MAX_INCOMING_COPIES_PER_NODE);
   }
 }

@@ -53,6 +53,8 @@ public final class VoterPlanner {
     map.getShards().stream()
         .filter(shard -> canMakeProgress(map, shard))
         .forEach(shard -> countIncomingCopies(shard.membership(), incomingCopyCounts));
+    // The column usage counts a copy only in the next run.
+    Map<NodeId, Integer> loadingCopyCounts = new HashMap<>();
     for (ShardInfo shard : sortRetriesLast(map, states)) {
       if (states.isDivergent(shard)) {
         new DivergencePlanner(map, shard, states)
@@ -69,13 +71,16 @@ public final class VoterPlanner {
               groupId,
               states,
               nodeId ->
-                  incomingCopyCounts.getOrDefault(nodeId, 0)
+                  !loadingCopyCounts.containsKey(nodeId) && incomingCopyCounts.getOrDefault(nodeId, 0)
                       < (states.hasFailedToJoin(nodeId, groupId)
                           ? MAX_RETRIED_COPIES_PER_NODE
                           : MAX_INCOMING_COPIES_PER_NODE))
           .ifPresent(
               membership -> {
                 countIncomingCopies(membership, incomingCopyCounts);
+                if (states.getColumnUsage().getGroupBytes(groupId) > 0) {
+                  countIncomingCopies(membership, loadingCopyCounts);
+                }
                 changes.add(new MapChange.PutShard(shard.withMembership(membership)));
               });
     }
@@ -183,25 +188,34 @@ public final class VoterPlanner {
             .map(NodeInfo::id)
             .toList();
     int voterCount = Math.max(survivors.size(), map.getIndex(shard.indexId()).getVoterCount());
-    List<NodeId> repaired =
-        Stream.concat(
-                survivors.stream(),
-                rotateJoiners(
-                    map.getNodes().stream()
-                        .filter(node -> node.state() == NodeState.ACTIVE && node.reachable())
-                        .map(NodeInfo::id),
-                    shard.membership()))
-            .distinct()
-            .limit(voterCount)
-            .sorted()
+    List<NodeId> repaired = new ArrayList<>(survivors);
+    List<NodeId> candidates =
+        rotateJoiners(
+                map.getNodes().stream()
+                    .filter(node -> node.state() == NodeState.ACTIVE && node.reachable())
+                    .map(NodeInfo::id),
+                shard.membership())
             .toList();
-    return repaired.size() == voterCount ? repaired : shard.plannedVoters();
+    while (repaired.size() < voterCount) {
+      Predicate<NodeId> isCandidate =
+          nodeId -> candidates.contains(nodeId) && !repaired.contains(nodeId);
+      Optional<NodeId> joiner =
+          candidates.stream()
+              .filter(isCandidate.and(ZoneSpread.createSubstituteFilter(map, repaired, isCandidate)))
+              .findFirst();
+      if (joiner.isEmpty()) {
+        return shard.plannedVoters();
+      }
+      repaired.add(joiner.get());
+    }
+    return repaired.stream().sorted().toList();
   }
 
   /**
    * Adds one voter, removes one unplanned voter, or swaps the two. A usable voter leaves only if as
    * many usable voters and copies remain as are planned. A swap counts its joiner, because the
-   * group removes the old voter only once the joiner has caught up.
+   * group removes the old voter only once the joiner has caught up. No step towards the plan
+   * reduces the group's zones, so the joiner and the voter that leaves are chosen as a pair.
    */
   private static Optional<GroupMembership> planNextVoters(
       ClusterMap map,
@@ -213,10 +227,9 @@ public final class VoterPlanner {
       Predicate<NodeId> canReceiveCopy) {
     List<NodeId> voters = membership.voters();
     Predicate<NodeId> needsReplacement = nodeId -> states.needsReplacement(nodeId, groupId);
-    Predicate<NodeId> canVote =
-        nodeId ->
-            !voters.contains(nodeId)
-                || (map.isReachable(nodeId) && states.isUsable(nodeId, groupId));
+    VoterStep  step =
+        new VoterStep(map, membership, plannedVoters, plannedSearchReplicas, groupId, states);
+    Predicate<NodeId> canVote = step::canVote;
     Optional<NodeId> damagedVoter = voters.stream().filter(needsReplacement).findFirst();
     // An empty copy stays current on a full disk, but can download no partition.
     boolean isMoveBlockedByOneDisk =
@@ -235,8 +248,8 @@ public final class VoterPlanner {
         || !isMajority(voters, canVote)) {
       return Optional.empty();
     }
-    List<NodeId> nextVoters = new ArrayList<>(voters);
     if (damagedVoter.isPresent()) {
+      List<NodeId> nextVoters = new ArrayList<>(voters);
       nextVoters.remove(damagedVoter.get());
       return Optional.of(membership.withNextVoters(nextVoters));
     }
@@ -250,6 +263,7 @@ public final class VoterPlanner {
                 && map.isReachable(nodeId)
                 && isActive(map, nodeId)
                 && !states.hasFailingDisk(nodeId)
+                && !states.getColumnUsage().wouldReachLimit(nodeId, groupId, voters)
                 && !needsReplacement.test(nodeId);
     Predicate<NodeId> canJoin = isEligible.and(canReceiveCopy);
     Predicate<NodeId> hasFailedToJoin = nodeId -> states.hasFailedToJoin(nodeId, groupId);
@@ -268,61 +282,38 @@ public final class VoterPlanner {
           return findSubstitute(
               map, membership, canJoin.and(zoneFilter), hasFailedToJoin, canRetry);
         };
-    selectJoiner(map, membership, plannedVoters, canJoin, hasFailedToJoin, findSubstitute)
-        .ifPresent(nextVoters::add);
-    long spareVoterCount = nextVoters.stream().filter(canVote).count() - plannedVoters.size();
-    long missingSearchReplicaCount =
-        plannedSearchReplicas.stream().filter(nodeId -> !voters.contains(nodeId)).count()
-            - membership.searchReplicas().serving().stream()
-                .filter(nodeId -> !nextVoters.contains(nodeId) && states.isUsable(nodeId, groupId))
-                .count();
-    Predicate<NodeId> isSpare =
-        nodeId ->
-            canVote.test(nodeId)
-                ? spareVoterCount
-                    > (plannedSearchReplicas.contains(nodeId)
-                        ? 0
-                        : Math.max(0, missingSearchReplicaCount))
-                : nextVoters.size() > plannedVoters.size();
-    voters.stream()
-        .filter(nodeId -> !plannedVoters.contains(nodeId))
-        .min(
-            Comparator.comparing(canVote::test)
-                .thenComparing(nodeId -> isActive(map, nodeId))
-                .thenComparing(nodeId -> nodeId.equals(membership.leader())))
-        .filter(isSpare)
-        .ifPresent(nextVoters::remove);
-    if (nextVoters.equals(voters) && fullVoter.isPresent()) {
-      findSubstitute
-          .get()
-          .ifPresent(substitute -> Collections.replaceAll(nextVoters, fullVoter.get(), substitute));
-    }
-    return nextVoters.equals(voters)
-        ? Optional.empty()
-        : Optional.of(membership.withNextVoters(nextVoters));
+    List<NodeId> plannedJoiners =
+        rotateJoiners(plannedVoters.stream().filter(canJoin), membership).toList();
+    List<NodeId> joiners =
+        needsSubstitute(map, voters, plannedVoters, hasFailedToJoin)
+            ? findSubstitute.get().stream().toList()
+            : plannedJoiners;
+    // A planned node that has failed is retried if the substitute would cost a zone.
+    return step.selectNextVoters(joiners)
+        .or(() -> joiners.isEmpty() ? Optional.empty() : step.selectNextVoters(plannedJoiners))
+        .or(
+            () ->
+                fullVoter.flatMap(
+                    leaver ->
+                        findSubstitute
+                            .get()
+                            // A node that is near its limit would soon have to give the copy back.
+                            .filter(substitute -> !states.getColumnUsage().lacksRoomFor(substitute, groupId))
+                            .flatMap(substitute -> step.replaceFullVoter(leaver, substitute))))
+        .map(membership::withNextVoters);
   }
 
   /**
-   * Returns a planned node. If each of those has failed to join, and the group lacks voters on
-   * active nodes, it returns another node, which stays until a planned one succeeds.
+   * Returns whether each missing planned node has failed to join, and the group lacks voters on
+   * active nodes. Another node then joins, and stays until a planned one succeeds.
    */
-  private static Optional<NodeId> selectJoiner(
-      ClusterMap map,
-      GroupMembership membership,
-      List<NodeId> plannedVoters,
-      Predicate<NodeId> canJoin,
-      Predicate<NodeId> hasFailedToJoin,
-      Supplier<Optional<NodeId>> findSubstitute) {
-    List<NodeId> voters = membership.voters();
-    boolean needsSubstitute =
-        voters.stream()
-                    .filter(nodeId -> plannedVoters.contains(nodeId) || isActive(map, nodeId))
-                    .count()
-                < plannedVoters.size()
-            && plannedVoters.stream().allMatch(hasFailedToJoin.or(voters::contains));
-    return needsSubstitute
-        ? findSubstitute.get()
-        : rotateJoiners(plannedVoters.stream().filter(canJoin), membership).findFirst();
+  private static boolean needsSubstitute(
+      ClusterMap map, List<NodeId> voters, List<NodeId> plannedVoters, Predicate<NodeId> hasFailedToJoin) {
+    return voters.stream()
+                .filter(nodeId -> plannedVoters.contains(nodeId) || isActive(map, nodeId))
+                .count()
+            < plannedVoters.size()
+        && plannedVoters.stream().allMatch(hasFailedToJoin.or(voters::contains));
   }
 
   /**
@@ -354,7 +345,7 @@ public final class VoterPlanner {
         .anyMatch(move -> ShardService.toGroupId(move.target()).equals(groupId));
   }
 
-  private static boolean isActive(ClusterMap map, NodeId nodeId) {
+  static boolean isActive(ClusterMap map, NodeId nodeId) {
     return map.getNode(nodeId).state() == NodeState.ACTIVE;
   }
 

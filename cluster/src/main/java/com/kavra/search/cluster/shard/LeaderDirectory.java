@@ -69,6 +69,12 @@ public final class LeaderDirectory {
         .toList();
   }
 
+  /** Returns the number of voters that the map plans for the shard, or the maximum if it lacks it. */
+  public int getPlannedVoterCount(ShardId shardId) {
+    ShardInfo shard = mapSource.getMap().findShard(shardId);
+    return shard == null ? Integer.MAX_VALUE : shard.plannedVoters().size();
+  }
+
   /** Forgets the leader of {@code shardId} if it is reached by {@code route}. */
   public void invalidateRoute(ShardId shardId, LeaderRoute route) {
     leaders.computeIfPresent(shardId, (_, leader) -> leader.route().equals(route) ? null : leader);

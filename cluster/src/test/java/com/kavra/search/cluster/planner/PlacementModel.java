@@ -2,6 +2,8 @@ package com.kavra.search.cluster.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.membership.ColumnMemory;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
@@ -37,6 +39,7 @@ import java.util.random.RandomGenerator;
  */
 final class PlacementModel implements ReplicaStates {
   static final int CORE_COUNT = 32;
+  static final long PARTITION_COLUMN_BYTES = 1000;
 
   /** How many groups of nodes the data would fill completely. */
   double dataDemand;
@@ -59,6 +62,8 @@ final class PlacementModel implements ReplicaStates {
 
   private final RandomGenerator random;
   private ClusterMap map = ClusterMap.EMPTY;
+  private final Map<NodeId, Long> columnLimits = new LinkedHashMap<>();
+  private ColumnUsage columnUsage;
   private int nextNodeNumber;
   private long indexBytes;
   private long copiedPartitionCount;
@@ -89,8 +94,42 @@ final class PlacementModel implements ReplicaStates {
   }
 
   @Override
-  public boolean lacksMemoryFor(NodeId nodeId, GroupId groupId) {
-    return false;
+  public ColumnUsage getColumnUsage() {
+    if (columnUsage == null) {
+      Map<NodeId, ColumnMemory> reports = new LinkedHashMap<>();
+      columnLimits.keySet().stream()
+          .filter(map::isReachable)
+          .forEach(nodeId -> reports.put(nodeId, measureColumns(nodeId)));
+      columnUsage = new ColumnUsage(map, reports);
+    }
+    return columnUsage;
+  }
+
+  @Override
+  public boolean hasReachedColumnLimit(NodeId nodeId) {
+    return columnLimits.containsKey(nodeId) && measureColumns(nodeId).hasReachedLimit();
+  }
+
+  /** A partition takes {@link #PARTITION_COLUMN_BYTES}. Nodes have no limit by default. */
+  void setColumnLimit(NodeId nodeId, long limitBytes) {
+    columnLimits.put(nodeId, limitBytes);
+    columnUsage = null;
+  }
+
+  ColumnMemory measureColumns(NodeId nodeId) {
+    List<ColumnMemory.ReplicaBytes> replicas =
+        map.getShards().stream()
+            .filter(shard -> shard.getServingReplicas().contains(nodeId))
+            .map(
+                shard ->
+                    new ColumnMemory.ReplicaBytes(
+                        ShardService.toGroupId(shard.id()),
+                        PARTITION_COLUMN_BYTES * countPartitions(shard)))
+            .toList();
+    return new ColumnMemory(
+        columnLimits.get(nodeId),
+        replicas.stream().mapToLong(ColumnMemory.ReplicaBytes::byteCount).sum(),
+        replicas);
   }
 
   @Override
@@ -116,12 +155,12 @@ final class PlacementModel implements ReplicaStates {
 
   @Override
   public boolean hasFailedToJoin(NodeId nodeId, GroupId groupId) {
-    return groupsWithFailedJoins.contains(groupId);
+    return groupsWithFailedJoins.contains(groupId) || hasRecentlyFailedToJoin(nodeId, groupId);
   }
 
   @Override
   public boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId) {
-    return false;
+    return getColumnUsage().lacksRoomFor(nodeId, groupId);
   }
 
   void setIndexBytes(long sizeBytes) {
@@ -138,6 +177,7 @@ final class PlacementModel implements ReplicaStates {
 
   void apply(List<? extends MapChange> changes) {
     map = map.applyChanges(changes);
+    columnUsage = null;
   }
 
   /** Adds nodes to {@code zoneCount} zones in turn. */
@@ -292,9 +332,12 @@ final class PlacementModel implements ReplicaStates {
         copiedPartitionCount +=
             (long) countPartitions(shard)
                 * (membership.getHosts().size() - shard.getServingReplicas().size());
+        ShardInfo changed = shard.withMembership(membership.withVoters(membership.nextVoters()));
         completions.add(
             new MapChange.PutShard(
-                shard.withMembership(membership.withVoters(membership.nextVoters()))));
+                shard.state() == ShardState.DRAINING
+                    ? changed.withPlannedVoters(changed.getVoters())
+                    : changed));
       } else if (shard.state() == ShardState.DRAINING && countPartitions(shard) == 0) {
         completions.add(new MapChange.RemoveShard(shard.id()));
       }

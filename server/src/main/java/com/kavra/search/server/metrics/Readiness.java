@@ -3,15 +3,24 @@ package com.kavra.search.server.metrics;
 import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.health.NodeCondition;
 import com.kavra.search.cluster.node.ClusterNode;
+import com.kavra.search.cluster.node.MissingCopies;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Decides whether a load balancer should send requests to this node. Thread-safe. */
 public record Readiness(
-    ClusterNode node, HealthMonitor healthMonitor, StopAnnouncement stopAnnouncement) {
+    ClusterNode node, HealthMonitor healthMonitor, StopAnnouncement stopAnnouncement, AtomicBoolean hadAllCopies) {
+
+  public Readiness(ClusterNode node, HealthMonitor healthMonitor, StopAnnouncement stopAnnouncement) {
+    this(node, healthMonitor, stopAnnouncement, new AtomicBoolean());
+  }
 
   /** The first of these that applies. */
   enum State {
     STOPPING,
+
+    /** It is no member yet, or has not had all its copies since it started. */
     JOINING,
+
     /** It is cut off from some shard, or no shard is available. */
     UNAVAILABLE,
 
@@ -38,6 +47,11 @@ public record Readiness(
     if (!healthMonitor.getView().canServe()) {
       return State.UNAVAILABLE;
     }
+    // Only once, so that later repairs and rebalancing take no node out of service.
+    if (!hadAllCopies.get() && MissingCopies.isAnyCopyMissing(node)) {
+      return State.JOINING;
+    }
+    hadAllCopies.set(true);
     if (node.getMapSource().getMap().isDrained(node.getEnvironment().getLocalNodeId())) {
       return State.DRAINED;
     }

@@ -34,7 +34,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas whose documents differ although their logs and checksums are intact. */
@@ -190,7 +189,7 @@ final class ComparisonScenarioTest {
 
     assertThat(fetchHealthSummary())
         .isEqualTo(
-            new HealthSummary(Health.YELLOW, List.of(), List.of(), List.of(), List.of(shardId)));
+            new HealthSummary(Health.YELLOW, List.of(), List.of(), List.of(), List.of(shardId), List.of()));
     hold.release();
     assertReplicasConverge();
   }
@@ -284,7 +283,7 @@ final class ComparisonScenarioTest {
     assertThat(replicas).noneMatch(ShardReplica::isClosed);
     assertThat(fetchHealthSummary())
         .isEqualTo(
-            new HealthSummary(Health.YELLOW, List.of(), List.of(shardId), List.of(), List.of()));
+            new HealthSummary(Health.YELLOW, List.of(), List.of(shardId), List.of(), List.of(), List.of()));
 
     changeDocument(nodes.get(1), 0);
     assertReplicasConverge();

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +75,24 @@ final class FullTargetScenarioTest {
     scenario.cluster.addNode();
     scenario.simulator.waitFor(scenario.getAdmin().drainNodes(List.of(follower.getName())));
     scenario.waitUntilMovesEnd();
+  }
+
+  @Test
+  void moveEndsWhenItsFullReplicaIsDrainedWithoutAReplacement() {
+    Scenario scenario = new Scenario(/* seed= */ 1);
+    SimulatedNode follower = scenario.getFollower(scenario.target);
+    follower.getMachine().fillDisk(/* freeBytes= */ 20 << 10);
+    scenario.startMove(scenario.target);
+    scenario.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(scenario.cluster.getNewestMap().getMoves()).singleElement().matches(move -> move.failure() != null);
+
+    List<NodeId> drainedIds = new ArrayList<>(scenario.cluster.getNewestMap().getShard(scenario.source).getVoters());
+    drainedIds.add(follower.getId());
+    scenario.simulator.waitFor(
+        scenario.getAdmin().drainNodes(scenario.cluster.getNewestMap().getSortedNodeNames(drainedIds)));
+    scenario.simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(drainedIds).allMatch(scenario.cluster.getNewestMap()::isDrained);
   }
 
   @Test

@@ -7,12 +7,43 @@ import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Two of three voters are drained, and one of their two replacements has a lasting fault. */
 final class JoinerFaultScenarioTest {
+  @Test
+  void joinerWithAHungDiskStopsRenewingItsLease() {
+    SingleShardScenario scenario = new SingleShardScenario(/* seed= */ 1, 4);
+    scenario.writeDocuments(200);
+    SimulatedNode joiner =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> !scenario.getVoters().contains(node))
+            .findFirst()
+            .orElseThrow();
+    List<Object> renewals = new ArrayList<>();
+    scenario.cluster.getNetwork().addListener(
+        message -> {
+          if (message.fromHost().equals(joiner.getName()) && message.typeName().equals("files.list")) {
+            joiner.getProcess().blockDisk();
+          } else if (message.typeName().equals("group.renew_checkpoint_lease")) {
+            renewals.add(message);
+          }
+        });
+
+    scenario.drainNodes(List.of(scenario.getVoters().getFirst()));
+    scenario.simulator.waitUntil(() -> !renewals.isEmpty());
+    scenario.runSeconds(10);
+    renewals.clear();
+    scenario.runSeconds(30);
+
+    assertThat(joiner.getProcess().isDiskBlocked()).isTrue();
+    assertThat(renewals).isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource
   void threeNodesKeepEveryDocument(LastingFault fault) {

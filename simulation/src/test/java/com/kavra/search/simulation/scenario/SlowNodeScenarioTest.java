@@ -56,6 +56,22 @@ final class SlowNodeScenarioTest {
   }
 
   @Test
+  void nodeReturnsIfItsUsualSyncTimeIsBetweenTheThresholds() {
+    scenario = new SingleShardScenario(/* seed= */ 1, 3);
+    SimulatedNode leader = scenario.getLeader();
+    leader.getProcess().setMinDiskDelay(SLOW_SYNC_TIME);
+    runSeconds(DETECTION_SECONDS);
+    assertThat(listSlowNodes()).containsExactly(leader);
+
+    leader.getProcess().setMinDiskDelay(Duration.ofMillis(45));
+    runSeconds(30);
+    assertThat(listSlowNodes()).containsExactly(leader);
+    runSeconds(30);
+
+    assertThat(listSlowNodes()).isEmpty();
+  }
+
+  @Test
   void excludesNoNodeBeforeFinalization() {
     SimulatedCluster cluster =
         SimulatedCluster.start(

@@ -32,6 +32,9 @@ final class CheckpointDownloader {
 
   private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
+  /** Syncing and loading report no progress. A copy that is slower than this loses its lease. */
+  private static final long MIN_LOAD_BYTES_PER_SECOND = 10 << 20;
+
   /** A complete and durable copy of the checkpoint at {@code index}. */
   record DownloadedCheckpoint(Path directory, long index) {}
 
@@ -39,6 +42,12 @@ final class CheckpointDownloader {
   private @Nullable ScheduledTask leaseRenewal;
   private @Nullable FileDownload download;
   private CompletableFuture<Void> lastFileWork = CompletableFuture.completedFuture(null);
+  private long lastCopiedBytes;
+  private long lastProgressNanos;
+
+  /** The size of the last download, if all its bytes have arrived, and otherwise 0. */
+  private long loadingBytes;
+
   private boolean isClosed;
 
   CheckpointDownloader(GroupContext context) {
@@ -49,6 +58,7 @@ final class CheckpointDownloader {
       NodeId peer, long minimumIndex, @Nullable LogPosition committedPosition) {
     CheckpointRequest request =
         new CheckpointRequest(context.groupId(), minimumIndex, committedPosition);
+    lastProgressNanos = context.getMonotonicNanos();
     scheduleLeaseRenewal(peer);
     return context
         .transport()
@@ -62,6 +72,7 @@ final class CheckpointDownloader {
    * Ends the lease of a copy that does not fit: it retains files that the peer's merges replace.
    */
   private void finishDownload(NodeId peer, @Nullable Throwable failure) {
+    checkProgress();
     download = null;
     if (failure != null && KavraException.unwrap(failure) instanceof InsufficientSpaceException) {
       context.transport().sendOneWay(peer, GroupMessages.END_CHECKPOINT_LEASE, context.groupId());
@@ -107,11 +118,28 @@ final class CheckpointDownloader {
             .schedule(
                 LEASE_RENEWAL_INTERVAL,
                 () -> {
-                  context
-                      .transport()
-                      .sendOneWay(peer, GroupMessages.RENEW_CHECKPOINT_LEASE, context.groupId());
+                  if (checkProgress()) {
+                    context
+                        .transport()
+                        .sendOneWay(peer, GroupMessages.RENEW_CHECKPOINT_LEASE, context.groupId());
+                  }
                   scheduleLeaseRenewal(peer);
                 });
+  }
+
+  /**
+   * Records the progress of the copy, and returns whether it is recent. A lease keeps the peer from
+   * truncating its log, so that of a copy on a hung disk must expire.
+   */
+  private boolean checkProgress() {
+    long nowNanos = context.getMonotonicNanos();
+    if (download != null && download.getCopiedBytes() != lastCopiedBytes) {
+      lastCopiedBytes = download.getCopiedBytes();
+      lastProgressNanos = nowNanos;
+      loadingBytes = lastCopiedBytes == download.getTotalBytes() ? lastCopiedBytes : 0;
+    }
+    return nowNanos - lastProgressNanos
+        < LEASE_REQUEST_TIMEOUT.plusSeconds(loadingBytes / MIN_LOAD_BYTES_PER_SECOND).toNanos();
   }
 
   private void stopLeaseRenewal() {

@@ -1,0 +1,52 @@
+package com.kavra.search.cluster.node;
+
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.planner.VoterPlanner;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
+import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.ReplicatedGroup;
+import java.util.List;
+
+/** Tells whether groups still wait for the copies of a node that has returned without them. */
+public final class MissingCopies {
+  private MissingCopies() {}
+
+  /**
+   * Returns whether the node is copying a group in which it votes, or a group lacks a voter that
+   * the node is to replace. A group without a majority does not count, since it cannot be copied.
+   */
+  public static boolean isAnyCopyMissing(ClusterNode node) {
+    ClusterMap map = node.getMapSource().getMap();
+    return isCopyMissing(node, map, MetadataReplica.GROUP_ID, map.getMetadataGroup(), VoterPlanner.planMetadataVoters(map))
+        || map.getShards().stream()
+            .filter(shard -> map.isInUse(shard) && !map.isShardAbandoned(shard.id()))
+            .anyMatch(
+                shard ->
+                    isCopyMissing(node, map, ShardService.toGroupId(shard.id()), shard.membership(), shard.plannedVoters()));
+  }
+
+  private static boolean isCopyMissing(
+      ClusterNode node, ClusterMap map, GroupId groupId, GroupMembership membership, List<NodeId> plannedVoters) {
+    NodeInfo localNode = map.findNode(node.getEnvironment().getLocalNodeId());
+    List<NodeId> voters = membership.voters();
+    if (localNode == null || !VoterPlanner.hasReachableMajority(map, voters)) {
+      return false;
+    }
+    if (voters.contains(localNode.id())) {
+      ReplicatedGroup<?> group = node.findGroup(groupId);
+      return group == null || group.isCopyingCheckpoint();
+    }
+    return (plannedVoters.contains(localNode.id()) && voters.size() < plannedVoters.size())
+        || voters.stream()
+            .map(map::getNode)
+            .anyMatch(
+                voter ->
+                    voter.state() == NodeState.SUPERSEDED
+                        && (voter.name().equals(localNode.name()) || voter.hasSameAddress(localNode)));
+  }
+}
