@@ -122,7 +122,8 @@ public final class SearchReplicaPlanner {
     GroupId groupId = ShardService.toGroupId(shard.id());
     Predicate<NodeId> isIntact = host -> !states.needsReplacement(host, groupId);
     ShardInfo planned = substituteFullHosts(omitFullHosts(map, shard, states), groupId);
-    List<NodeId> neededHosts = findNeededHosts(planned, groupId);
+    List<NodeId> neededHosts = new ArrayList<>(findNeededHosts(planned, groupId));
+    neededHosts.removeIf(host -> isReplacedJoiner(shard, host, groupId));
     SearchReplicas retained =
         shard.membership().searchReplicas().retainHosts(isIntact.and(neededHosts::contains));
     List<NodeId> hosts = new ArrayList<>(retained.hosts());
@@ -143,6 +144,15 @@ public final class SearchReplicaPlanner {
       }
     }
     return new SearchReplicas(hosts, serving);
+  }
+
+  /** Returns whether a planned voter lacks the memory for its search replica, and another votes. */
+  private boolean isReplacedJoiner(ShardInfo shard, NodeId host, GroupId groupId) {
+    return shard.plannedVoters().contains(host)
+        && !shard.membership().getVotersAndJoiners().contains(host)
+        && !states.isUsable(host, groupId)
+        && states.getColumnUsage().lacksRoomFor(host, groupId)
+        && VoterPlanner.hasPlannedVotersOrSubstitutes(map, shard, states);
   }
 
   /**

@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The planner's choice between copies and partitions, from real reports and with clients running.
@@ -106,10 +106,10 @@ final class LayoutScenarioTest {
     assertThat(cluster.getNewestMap().getPlacement(cluster.getIndex().id()).choice()).isNull();
   }
 
-  @ParameterizedTest(name = "{0} is drained")
-  @ValueSource(strings = {"node-1", "node-3"})
-  void furtherCopyThatDoesNotFitItsNodeIsOmittedAndBlocksNoDrain(String drainedName) {
-    SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
+  @ParameterizedTest(name = "{0} is drained, seed {1}")
+  @CsvSource({"node-3, 1", "node-1, 1", "node-1, 2", "node-1, 3", "node-1, 4", "node-1, 5", "node-1, 6", "node-1, 7", "node-1, 8", "node-1, 9", "node-1, 10"})
+  void furtherCopyThatDoesNotFitItsNodeIsOmittedAndBlocksNoDrain(String drainedName, long seed) {
+    SimulatedCluster cluster = SimulatedCluster.start(seed, 3, SimulationSettings.DEFAULT);
     cluster.createIndex(8, 1);
     Workload workload = new Workload(cluster);
     workload.start(Duration.ofMillis(100));
