@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the engines of a node's replicas. */
@@ -16,6 +17,9 @@ public interface EngineFactory {
 
   /** Returns the heap that counts against that limit now. */
   long getLimitedColumnBytes();
+
+  /** Makes merges leave the disk space that the node's running downloads have yet to fill. */
+  default void setIncomingBytesSupplier(LongSupplier supplier) {}
 
   /**
    * Returns the state that was passed to {@link ShardEngine#writeCheckpoint}. Blocks on file I/O.

@@ -169,6 +169,7 @@ public final class ClusterNode {
             replication::setNodeHealthy,
             this::transferLeaderships);
     slowNodeDetector = new SlowNodeDetector(environment, mapSource, health);
+    resources.engineFactory().setIncomingBytesSupplier(replication.getFileTransfer()::getIncomingBytes);
     MoveService.start(
         shardService,
         shardClient,

@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.NIOFSDirectory;
@@ -85,6 +86,11 @@ public final class LeafEngineFactory implements EngineFactory {
   @Override
   public long getColumnLimitBytes() {
     return memory.getColumnLimitBytes();
+  }
+
+  @Override
+  public void setIncomingBytesSupplier(LongSupplier supplier) {
+    memory.getMergeBudget().setIncomingBytesSupplier(supplier);
   }
 
   @Override

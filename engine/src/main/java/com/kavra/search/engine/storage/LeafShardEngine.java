@@ -30,6 +30,7 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.LeafSnapshot;
 import com.kavra.search.engine.storage.state.LeafView;
+import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.engine.storage.state.PartitionTotals;
@@ -277,7 +278,8 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public long getNodeReclaimingBytes() {
-    return context.memory().getMergeBudget().getReclaimingBytes();
+    MergeBudget budget = context.memory().getMergeBudget();
+    return Math.max(budget.getReclaimingBytes(), budget.getReservedDiskBytes());
   }
 
   @Override
@@ -406,6 +408,7 @@ final class LeafShardEngine implements ShardEngine {
                     leaf ->
                         leaf.prepareForSearches(
                             searchedColumns, StepRunner.createSerial(() -> {})));
+            mergeScheduler.measureDisk();
             preparedImports.add(content);
             if (context.closed().get()) {
               content.discard();

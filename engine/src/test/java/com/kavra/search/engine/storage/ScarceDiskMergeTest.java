@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dead documents are removed from a segment whose copy does not fit the free disk space. */
 final class ScarceDiskMergeTest {
@@ -90,6 +93,45 @@ final class ScarceDiskMergeTest {
       assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(1);
       assertThat(measureUsedBytes(directory)).isLessThan(capacityBytes);
       assertThat(harness.getSource("3999")).isEqualTo(createSource(3_999));
+    }
+  }
+
+  @ParameterizedTest(name = "a running download takes the space: {0}")
+  @ValueSource(booleans = {false, true})
+  void importsStartNoMergeInSpaceThatWasTakenSinceTheLastFlush(boolean isDownloading, @TempDir Path directory)
+      throws IOException {
+    EngineSettings settings =
+        new EngineSettings(
+            DOCUMENT_COUNT, 128 << 20, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30);
+    try (EngineHarness harness =
+        new EngineHarness(ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes), settings)) {
+      List<Path> exports = new ArrayList<>();
+      for (int slot = 0; slot < 6; slot++) {
+        PartitionId partition = new PartitionId(0, slot);
+        for (int number = 0; number < 200; number++) {
+          harness.apply(partition, EngineHarness.createIndex(slot + "-" + number, createSource(number)), 0);
+        }
+        exports.add(harness.export(partition));
+        harness.getEngine().dropPartition(partition);
+      }
+      harness.runAllTasks();
+      if (isDownloading) {
+        harness.getFactory().setIncomingBytesSupplier(() -> freeDiskBytes);
+      } else {
+        freeDiskBytes = 0;
+      }
+
+      exports.forEach(harness::attach);
+      harness.runAllTasks();
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(6);
+
+      harness.getFactory().setIncomingBytesSupplier(() -> 0);
+      freeDiskBytes = 1L << 30;
+      for (int second = 0; second < 120; second++) {
+        harness.getEngine().runPeriodicChecks(Duration.ofSeconds(second).toNanos());
+        harness.runAllTasks();
+      }
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isLessThan(6);
     }
   }
 

@@ -77,6 +77,11 @@ public final class FileTransfer {
     transport.register(FileMessages.RELAY_CHUNK, (_, request) -> relayChunk(request));
   }
 
+  /** Returns the disk space that the running downloads have yet to fill. */
+  public long getIncomingBytes() {
+    return reservations.getRemainingBytes();
+  }
+
   /** Divides the rate limit between {@code nodeCount} downloading nodes that share a disk. */
   public void shareRateLimit(int nodeCount) {
     rateLimiter.setRateDivisor(Math.max(1, nodeCount));

@@ -24,12 +24,16 @@ final class SpaceReservations {
       throws IOException {
     long marginBytes = Math.max(sizeBytes / 10, Math.min(sizeBytes, DISK_RESERVE_BYTES));
     long requiredBytes = sizeBytes == 0 ? 0 : sizeBytes + Math.max(marginBytes, minFreeBytes);
-    long reservedBytes = remainingBytesByCopy.values().stream().mapToLong(Long::longValue).sum();
+    long reservedBytes = getRemainingBytes();
     long freeBytes = Math.max(0, Files.getFileStore(directory).getUsableSpace() - reservedBytes);
     if (requiredBytes > freeBytes) {
       throw new InsufficientSpaceException(directory, requiredBytes, freeBytes);
     }
     remainingBytesByCopy.put(copy, sizeBytes);
+  }
+
+  synchronized long getRemainingBytes() {
+    return remainingBytesByCopy.values().stream().mapToLong(Long::longValue).sum();
   }
 
   synchronized void recordWrite(DownloadDirectory copy, long addedBytes) {

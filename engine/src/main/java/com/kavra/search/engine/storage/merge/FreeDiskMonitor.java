@@ -31,11 +31,13 @@ final class FreeDiskMonitor {
     measure();
   }
 
-  /** Blocks. Thread-safe. */
+  /** Counts the running downloads as complete. Blocks. Thread-safe. */
   void measure() {
+    // Read first, so that bytes that arrive in between count twice and not never.
+    long incomingBytes = context.memory().getMergeBudget().getIncomingBytes();
     measurement =
         new Measurement(
-            context.workingDirectory().readFreeBytes(), context.memory().getUnflushedBytes());
+            Math.max(0, context.workingDirectory().readFreeBytes() - incomingBytes), context.memory().getUnflushedBytes());
   }
 
   void startMeasurement() {

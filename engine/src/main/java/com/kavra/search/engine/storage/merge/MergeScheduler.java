@@ -154,13 +154,19 @@ public final class MergeScheduler {
     reclaimer.recordSample();
     long searchCount = context.searchCounter().sumThenReset();
     leaves.getLeaves().forEach(leaf -> leaf.addSearches(searchCount));
-    if (planner.mayLackDiskSpace()) {
+    // Other replicas and downloads fill the disk too, so the next merge needs a recent figure.
+    if (segmentCount > 1 || planner.mayLackDiskSpace()) {
       disk.startMeasurement();
     }
   }
 
   public WorkloadDetector getWorkloadDetector() {
     return workloadDetector;
+  }
+
+  /** Measures the free disk space after files have arrived from elsewhere. Blocks. Thread-safe. */
+  public void measureDisk() {
+    disk.measure();
   }
 
   /** Returns the free disk space as of the last flush or merge, or later. */

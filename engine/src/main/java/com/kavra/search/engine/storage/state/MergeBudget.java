@@ -50,6 +50,8 @@ public final class MergeBudget {
   private final AtomicLong reclaimingBytes = new AtomicLong();
   private final AtomicLong diskSpaceRequestCount = new AtomicLong();
 
+  private volatile LongSupplier incomingBytesSupplier = () -> 0;
+
   /** Changed only under the lock of this object. */
   private volatile Cost reserved = Cost.NONE;
 
@@ -77,6 +79,20 @@ public final class MergeBudget {
   /** Returns the merges that run or wait for a thread. */
   public synchronized int getMergeCount() {
     return mergeCount;
+  }
+
+  /** Returns the disk space that the running merges may take. */
+  public long getReservedDiskBytes() {
+    return reserved.diskBytes;
+  }
+
+  /** Sets the source of the bytes that the node's running downloads have yet to write. */
+  public void setIncomingBytesSupplier(LongSupplier supplier) {
+    incomingBytesSupplier = supplier;
+  }
+
+  public long getIncomingBytes() {
+    return incomingBytesSupplier.getAsLong();
   }
 
   /** Returns the free disk space that incoming moves must leave to rewrites that free more. */
