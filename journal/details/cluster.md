@@ -52,12 +52,13 @@ One or two nodes left over join the last group, which then has four or five smal
 - Add or drain nodes in one batch where you can. Each intermediate size is a layout of its own, and
   passing through it copies more data.
 - Drain to a multiple of three for the fewest shards.
-- Nodes get equal shares, whatever their heaps. After 30 s at its column limit, a node gives whole replicas to nodes with room, and `rebalancing` stays true.
+- Nodes get equal shares, whatever their heaps. After 30 s at its column limit, or of blocking moves, a node gives whole replicas to nodes with room, and `rebalancing` stays true.
+- A copy may fill a node's column memory to 90%, and a repair to its limit. Moves fill it to 95%, and then run one at a time if the layout fits.
 
 | Health | Meaning |
 |---|---|
 | green | The metadata group, and every shard that owns or receives a partition, has all its copies and voters. Each is up to date and in contact with its leader. |
-| yellow | Some copy is missing, is recovering, is on a cold, slow or stopping node, has a stalled or failing disk, is cut off from its leader, or lags by more than 5 to 10 s. Or an index is being created or restored, a change of one has been pending for 25 s, a move reports a `failure`, or a recovery is unfinished. |
+| yellow | Some copy is missing, is recovering, is on a cold, slow or stopping node, has a stalled or failing disk, is cut off from its leader, or lags by more than 5 to 10 s. Or an index is being created or restored, a change of one has been pending for 25 s, a move reports a `failure`, or a recovery is unfinished. Or a voter is at its column limit, a repair or move waits for column memory, or a group lacks its planned spread over zones. |
 | red | Some shard that holds a partition has no leader or no majority, or the controller reaches none of its nodes. |
 
 The health of named indices covers only their shards.

@@ -99,7 +99,10 @@ public interface ShardEngine extends AutoCloseable {
     return 0;
   }
 
-  /** Returns the free disk space that the node's engines are using to merge, or to free dropped partitions. */
+  /**
+   * Returns the free disk space that the node's engines are using to merge, or to free dropped
+   * partitions.
+   */
   default long getNodeReclaimingBytes() {
     return 0;
   }

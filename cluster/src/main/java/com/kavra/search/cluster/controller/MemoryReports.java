@@ -58,7 +58,9 @@ final class MemoryReports {
   void startPollInterval() {
     fullIntervalCounts.replaceAll((_, intervalCount) -> intervalCount + 1);
     intervalNumber++;
-    blockages.values().removeIf(it -> intervalNumber - it.lastInterval() > BLOCKAGE_RETENTION_INTERVALS);
+    blockages
+        .values()
+        .removeIf(it -> intervalNumber - it.lastInterval() > BLOCKAGE_RETENTION_INTERVALS);
   }
 
   void setMap(ClusterMap newMap) {
@@ -92,7 +94,8 @@ final class MemoryReports {
             entry ->
                 entry.getKey().voter().equals(nodeId)
                     && ShardService.toGroupId(entry.getKey().target()).equals(groupId)
-                    && entry.getValue().lastInterval() - entry.getValue().firstInterval() > MAX_FULL_INTERVALS);
+                    && entry.getValue().lastInterval() - entry.getValue().firstInterval()
+                        > MAX_FULL_INTERVALS);
   }
 
   boolean lacksRoomFor(NodeId nodeId, GroupId groupId) {
@@ -103,7 +106,10 @@ final class MemoryReports {
     return fullIntervalCounts.containsKey(nodeId);
   }
 
-  /** Selects a replica that another node can take: one that blocks moves, or the largest on a node that stays at its limit. */
+  /**
+   * Selects a replica that another node can take: one that blocks moves, or the largest on a node
+   * that stays at its limit.
+   */
   boolean shouldFreeMemory(NodeId nodeId, GroupId groupId) {
     if (hasBlockedMoves(nodeId, groupId) && canLeave(nodeId, groupId)) {
       return true;
@@ -119,6 +125,8 @@ final class MemoryReports {
 
   private boolean canLeave(NodeId nodeId, GroupId groupId) {
     ShardInfo shard = map.findShard(ShardService.toShardId(groupId));
-    return shard != null && shard.getVoters().contains(nodeId) && getUsage().fitsAnotherNode(map, shard);
+    return shard != null
+        && shard.getVoters().contains(nodeId)
+        && getUsage().fitsAnotherNode(map, shard);
   }
 }

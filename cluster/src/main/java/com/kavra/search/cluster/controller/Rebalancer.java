@@ -81,7 +81,8 @@ final class Rebalancer {
     trackNodeChanges(map);
     context.commitIfNeeded(
         "start voter changes",
-        current -> VoterPlanner.startVoterChanges(current, context.reports().prepareStates(current)));
+        current ->
+            VoterPlanner.startVoterChanges(current, context.reports().prepareStates(current)));
     context.commitIfNeeded("change search replicas", this::planSearchReplicas);
     context.commitIfNeeded("remove empty shards", this::planShardRemovals);
     if (isWaitingForNodes()) {
@@ -123,7 +124,8 @@ final class Rebalancer {
   /** Returns what kept partitions from moving to {@code shard} in the last run of the planner. */
   List<BlockedMove> getBlockedMoves(ShardInfo shard) {
     return blockedMovesByIndex.getOrDefault(shard.indexId(), List.of()).stream()
-        .filter(move -> move.target().equals(shard.id()) && shard.getVoters().contains(move.voter()))
+        .filter(
+            move -> move.target().equals(shard.id()) && shard.getVoters().contains(move.voter()))
         .toList();
   }
 
@@ -204,14 +206,15 @@ final class Rebalancer {
     }
     List<PlannedMove> moves = planMoves(map, index, sizes);
     ReplicaStates states = context.reports().prepareStates(map);
-    List<MapChange> starts = MoveScheduler.startMoves(
-        map,
-        moves,
-        states,
-        sizes,
-        new MoveScheduler.Limits(
-            context.settings().maxMovesPerNode(), context.settings().maxMovesPerHost()),
-        context.getExecutor().getEpochMillis());
+    List<MapChange> starts =
+        MoveScheduler.startMoves(
+            map,
+            moves,
+            states,
+            sizes,
+            new MoveScheduler.Limits(
+                context.settings().maxMovesPerNode(), context.settings().maxMovesPerHost()),
+            context.getExecutor().getEpochMillis());
     if (starts.isEmpty()) {
       List<BlockedMove> blockedMoves = BlockedMove.findAll(map, moves, states, sizes);
       blockedMovesByIndex.put(indexId, blockedMoves);
@@ -225,7 +228,9 @@ final class Rebalancer {
   }
 
   private GenerationSizes smoothSizes(IndexMetadata index, GenerationSizes sizes) {
-    return weightsByIndex.computeIfAbsent(index.id(), _ -> new GenerationWeights()).smoothSizes(sizes);
+    return weightsByIndex
+        .computeIfAbsent(index.id(), _ -> new GenerationWeights())
+        .smoothSizes(sizes);
   }
 
   private List<MapChange> planShardRemovals(ClusterMap map) {

@@ -123,7 +123,12 @@ final class StatusBuilder {
                 .toList()
             : List.of();
     return new HealthSummary(
-        health, unavailableShards, divergentShards, degradedNodes, uncomparedShards, placementProblems);
+        health,
+        unavailableShards,
+        divergentShards,
+        degradedNodes,
+        uncomparedShards,
+        placementProblems);
   }
 
   /** Returns the part of the cluster's health that belongs to no shard. */
@@ -146,8 +151,10 @@ final class StatusBuilder {
 
   private List<String> listPlacementProblems(ClusterMap map, ShardInfo shard) {
     return Stream.concat(
-            PlacementProblems.describeShard(map, shard, context.reports().prepareStates(map)).stream(),
-            rebalancer.getBlockedMoves(shard).stream().map(move -> PlacementProblems.describeMove(map, move)))
+            PlacementProblems.describeShard(map, shard, context.reports().prepareStates(map))
+                .stream(),
+            rebalancer.getBlockedMoves(shard).stream()
+                .map(move -> PlacementProblems.describeMove(map, move)))
         .toList();
   }
 

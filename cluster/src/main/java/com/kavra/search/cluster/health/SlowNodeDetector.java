@@ -34,7 +34,9 @@ public final class SlowNodeDetector {
   private static final Duration SYNC_TIME_LIMIT = Duration.ofMillis(150);
   private static final int SYNC_SAMPLE_COUNT = 3;
 
-  /** A slow node stays slow down to this share of a limit, for at most {@link #MAX_RETURN_DELAY}. */
+  /**
+   * A slow node stays slow down to this share of a limit, for at most {@link #MAX_RETURN_DELAY}.
+   */
   private static final double RETURN_THRESHOLD = 0.25;
 
   private static final Duration MIN_RETURN_DELAY = Duration.ofSeconds(5);

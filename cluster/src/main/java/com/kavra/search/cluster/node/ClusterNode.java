@@ -169,7 +169,9 @@ public final class ClusterNode {
             replication::setNodeHealthy,
             this::transferLeaderships);
     slowNodeDetector = new SlowNodeDetector(environment, mapSource, health);
-    resources.engineFactory().setIncomingBytesSupplier(replication.getFileTransfer()::getIncomingBytes);
+    resources
+        .engineFactory()
+        .setIncomingBytesSupplier(replication.getFileTransfer()::getIncomingBytes);
     MoveService.start(
         shardService,
         shardClient,

@@ -22,16 +22,30 @@ public final class MissingCopies {
    */
   public static boolean isAnyCopyMissing(ClusterNode node) {
     ClusterMap map = node.getMapSource().getMap();
-    return isCopyMissing(node, map, MetadataReplica.GROUP_ID, map.getMetadataGroup(), VoterPlanner.planMetadataVoters(map))
+    return isCopyMissing(
+            node,
+            map,
+            MetadataReplica.GROUP_ID,
+            map.getMetadataGroup(),
+            VoterPlanner.planMetadataVoters(map))
         || map.getShards().stream()
             .filter(shard -> map.isInUse(shard) && !map.isShardAbandoned(shard.id()))
             .anyMatch(
                 shard ->
-                    isCopyMissing(node, map, ShardService.toGroupId(shard.id()), shard.membership(), shard.plannedVoters()));
+                    isCopyMissing(
+                        node,
+                        map,
+                        ShardService.toGroupId(shard.id()),
+                        shard.membership(),
+                        shard.plannedVoters()));
   }
 
   private static boolean isCopyMissing(
-      ClusterNode node, ClusterMap map, GroupId groupId, GroupMembership membership, List<NodeId> plannedVoters) {
+      ClusterNode node,
+      ClusterMap map,
+      GroupId groupId,
+      GroupMembership membership,
+      List<NodeId> plannedVoters) {
     NodeInfo localNode = map.findNode(node.getEnvironment().getLocalNodeId());
     List<NodeId> voters = membership.voters();
     if (localNode == null || !VoterPlanner.hasReachableMajority(map, voters)) {
@@ -47,6 +61,7 @@ public final class MissingCopies {
             .anyMatch(
                 voter ->
                     voter.state() == NodeState.SUPERSEDED
-                        && (voter.name().equals(localNode.name()) || voter.hasSameAddress(localNode)));
+                        && (voter.name().equals(localNode.name())
+                            || voter.hasSameAddress(localNode)));
   }
 }

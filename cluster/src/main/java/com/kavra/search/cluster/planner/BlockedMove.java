@@ -10,14 +10,16 @@ public record BlockedMove(ShardId target, NodeId voter) {
   /** Returns what blocks {@code plannedMoves}, unless running moves may still free memory. */
   public static List<BlockedMove> findAll(
       ClusterMap map, List<PlannedMove> plannedMoves, ReplicaStates states, GenerationSizes sizes) {
-    if (plannedMoves.isEmpty() || map.getMoves().stream().anyMatch(move -> move.failure() == null)) {
+    if (plannedMoves.isEmpty()
+        || map.getMoves().stream().anyMatch(move -> move.failure() == null)) {
       return List.of();
     }
     MoveMemory memory = new MoveMemory(map, states.getColumnUsage(), sizes, plannedMoves);
     return plannedMoves.stream()
         .flatMap(
             move ->
-                memory.listBlockingVoters(move).stream().map(voter -> new BlockedMove(move.target(), voter)))
+                memory.listBlockingVoters(move).stream()
+                    .map(voter -> new BlockedMove(move.target(), voter)))
         .distinct()
         .toList();
   }

@@ -55,7 +55,9 @@ public final class ColumnUsage {
     reportsByNode.forEach(
         (nodeId, report) -> {
           usagesByNode.put(nodeId, new NodeUsage(report));
-          report.replicas().forEach(it -> bytesByGroup.merge(it.groupId(), it.byteCount(), Math::max));
+          report
+              .replicas()
+              .forEach(it -> bytesByGroup.merge(it.groupId(), it.byteCount(), Math::max));
         });
     for (ShardInfo shard : map.getShards()) {
       GroupId groupId = ShardService.toGroupId(shard.id());
@@ -112,8 +114,8 @@ public final class ColumnUsage {
 
   /**
    * Returns whether a voter on the node would stop new documents, which forbids even a repair. A
-   * node that would hold no more than a full one of {@code voters} is exempt, so that full nodes can be
-   * replaced by equal ones.
+   * node that would hold no more than a full one of {@code voters} is exempt, so that full nodes
+   * can be replaced by equal ones.
    */
   boolean wouldReachLimit(NodeId nodeId, GroupId groupId, List<NodeId> voters) {
     NodeUsage usage = usagesByNode.get(nodeId);

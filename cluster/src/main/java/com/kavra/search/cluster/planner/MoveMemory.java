@@ -11,7 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The column memory that moves take on the voters of their targets. Used for one run of the planner. */
+/**
+ * The column memory that moves take on the voters of their targets. Used for one run of the
+ * planner.
+ */
 final class MoveMemory {
   /** Above the share at which nodes merge away the columns of partitions that have left. */
   private static final double MAX_SHARE_AFTER_MOVE = 0.95;
@@ -37,7 +40,8 @@ final class MoveMemory {
     }
     plannedMoves.forEach(this::addPlannedGrowth);
     for (MoveInfo move : map.getMoves()) {
-      PlannedMove running = new PlannedMove(List.of(move.partition()), move.source(), move.target());
+      PlannedMove running =
+          new PlannedMove(List.of(move.partition()), move.source(), move.target());
       addPlannedGrowth(running);
       if (move.failure() == null) {
         addRunningMove(running);
@@ -73,12 +77,15 @@ final class MoveMemory {
                 !map.getShard(move.source()).getServingReplicas().contains(voter)
                     && usage.computeShare(
                             voter,
-                            Math.max(estimateBytes(move), plannedGrowthByNode.getOrDefault(voter, 0L)))
+                            Math.max(
+                                estimateBytes(move), plannedGrowthByNode.getOrDefault(voter, 0L)))
                         >= 1)
         .toList();
   }
 
-  /** Returns the share of its limit that the fullest voter of the target uses after {@code move}. */
+  /**
+   * Returns the share of its limit that the fullest voter of the target uses after {@code move}.
+   */
   double computeHighestShare(PlannedMove move) {
     return map.getShard(move.target()).getVoters().stream()
         .mapToDouble(voter -> usage.computeShare(voter, estimateBytes(move)))

@@ -152,7 +152,8 @@ public final class MoveScheduler {
             move ->
                 !move.abortRequested()
                     && (plannedMoves.stream().noneMatch(it -> it.source().equals(move.source()))
-                        || plannedMoves.stream().noneMatch(it -> it.target().equals(move.target()))))
+                        || plannedMoves.stream()
+                            .noneMatch(it -> it.target().equals(move.target()))))
         .toList();
   }
 

@@ -8,7 +8,9 @@ import com.kavra.search.replication.GroupId;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Explains what keeps a shard from green health, in sentences that stay the same while it lasts. */
+/**
+ * Explains what keeps a shard from green health, in sentences that stay the same while it lasts.
+ */
 public final class PlacementProblems {
   private PlacementProblems() {}
 
@@ -46,7 +48,9 @@ public final class PlacementProblems {
         .formatted(formatShard(map, map.getShard(move.target())), map.getNodeName(move.voter()));
   }
 
-  /** Returns whether {@code plannedVoters} survive the loss of any zone, and {@code voters} do not. */
+  /**
+   * Returns whether {@code plannedVoters} survive the loss of any zone, and {@code voters} do not.
+   */
   public static boolean lacksZoneSpread(
       ClusterMap map, List<NodeId> voters, List<NodeId> plannedVoters) {
     return !voters.equals(plannedVoters)

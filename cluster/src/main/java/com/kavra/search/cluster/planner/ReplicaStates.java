@@ -41,7 +41,10 @@ public interface ReplicaStates {
   /** Returns whether the node could receive the data of its replica of the shard a second time. */
   boolean hasRoomToDuplicate(NodeId nodeId, ShardId shardId);
 
-  /** Returns whether the node stays at its column limit or blocks moves, and this replica should leave it. */
+  /**
+   * Returns whether the node stays at its column limit or blocks moves, and this replica should
+   * leave it.
+   */
   boolean shouldFreeMemory(NodeId nodeId, GroupId groupId);
 
   /**

@@ -103,7 +103,8 @@ public final class SearchReplicaPlanner {
     List<NodeId> hosts = new ArrayList<>(shard.getPlannedHosts());
     for (NodeId host : shard.plannedSearchReplicas()) {
       if (!states.isUsable(host, groupId)
-          && (states.getColumnUsage().lacksRoomFor(host, groupId) || states.hasLastingFullDisk(host))
+          && (states.getColumnUsage().lacksRoomFor(host, groupId)
+              || states.hasLastingFullDisk(host))
           && hosts.size() > map.getIndex(shard.indexId()).getCopyCount()) {
         hosts.remove(host);
       }

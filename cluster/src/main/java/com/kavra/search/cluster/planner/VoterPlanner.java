@@ -71,10 +71,11 @@ public final class VoterPlanner {
               groupId,
               states,
               nodeId ->
-                  !loadingCopyCounts.containsKey(nodeId) && incomingCopyCounts.getOrDefault(nodeId, 0)
-                      < (states.hasFailedToJoin(nodeId, groupId)
-                          ? MAX_RETRIED_COPIES_PER_NODE
-                          : MAX_INCOMING_COPIES_PER_NODE))
+                  !loadingCopyCounts.containsKey(nodeId)
+                      && incomingCopyCounts.getOrDefault(nodeId, 0)
+                          < (states.hasFailedToJoin(nodeId, groupId)
+                              ? MAX_RETRIED_COPIES_PER_NODE
+                              : MAX_INCOMING_COPIES_PER_NODE))
           .ifPresent(
               membership -> {
                 countIncomingCopies(membership, incomingCopyCounts);
@@ -201,7 +202,8 @@ public final class VoterPlanner {
           nodeId -> candidates.contains(nodeId) && !repaired.contains(nodeId);
       Optional<NodeId> joiner =
           candidates.stream()
-              .filter(isCandidate.and(ZoneSpread.createSubstituteFilter(map, repaired, isCandidate)))
+              .filter(
+                  isCandidate.and(ZoneSpread.createSubstituteFilter(map, repaired, isCandidate)))
               .findFirst();
       if (joiner.isEmpty()) {
         return shard.plannedVoters();
@@ -227,7 +229,7 @@ public final class VoterPlanner {
       Predicate<NodeId> canReceiveCopy) {
     List<NodeId> voters = membership.voters();
     Predicate<NodeId> needsReplacement = nodeId -> states.needsReplacement(nodeId, groupId);
-    VoterStep  step =
+    VoterStep step =
         new VoterStep(map, membership, plannedVoters, plannedSearchReplicas, groupId, states);
     Predicate<NodeId> canVote = step::canVote;
     Optional<NodeId> damagedVoter = voters.stream().filter(needsReplacement).findFirst();
@@ -298,7 +300,9 @@ public final class VoterPlanner {
                         findSubstitute
                             .get()
                             // A node that is near its limit would soon have to give the copy back.
-                            .filter(substitute -> !states.getColumnUsage().lacksRoomFor(substitute, groupId))
+                            .filter(
+                                substitute ->
+                                    !states.getColumnUsage().lacksRoomFor(substitute, groupId))
                             .flatMap(substitute -> step.replaceFullVoter(leaver, substitute))))
         .map(membership::withNextVoters);
   }
@@ -308,7 +312,10 @@ public final class VoterPlanner {
    * active nodes. Another node then joins, and stays until a planned one succeeds.
    */
   private static boolean needsSubstitute(
-      ClusterMap map, List<NodeId> voters, List<NodeId> plannedVoters, Predicate<NodeId> hasFailedToJoin) {
+      ClusterMap map,
+      List<NodeId> voters,
+      List<NodeId> plannedVoters,
+      Predicate<NodeId> hasFailedToJoin) {
     return voters.stream()
                 .filter(nodeId -> plannedVoters.contains(nodeId) || isActive(map, nodeId))
                 .count()

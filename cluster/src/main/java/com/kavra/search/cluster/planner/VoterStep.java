@@ -65,7 +65,8 @@ record VoterStep(
         unplannedVoters.stream()
             .filter(
                 voter ->
-                    !ZoneCoverage.compute(map, omitVoter(voters, voter)).isWorseThan(current, planned))
+                    !ZoneCoverage.compute(map, omitVoter(voters, voter))
+                        .isWorseThan(current, planned))
             .min(
                 Comparator.comparing(this::canVote)
                     .thenComparing(voter -> VoterPlanner.isActive(map, voter))
@@ -74,7 +75,10 @@ record VoterStep(
       return Optional.empty();
     }
     return Optional.of(
-        leaver.filter(voter -> isSpare(voters, voter)).map(voter -> omitVoter(voters, voter)).orElse(voters));
+        leaver
+            .filter(voter -> isSpare(voters, voter))
+            .map(voter -> omitVoter(voters, voter))
+            .orElse(voters));
   }
 
   private boolean isSpare(List<NodeId> voters, NodeId leaver) {

@@ -14,13 +14,17 @@ record ZoneCoverage(int voterCount, int zoneCount, boolean survivesZoneLoss) {
     Multiset<String> zones = HashMultiset.create();
     for (NodeId voter : voters) {
       NodeInfo node = map.findNode(voter);
-      if (node != null && (node.state() == NodeState.ACTIVE || node.state() == NodeState.DRAINING)) {
+      if (node != null
+          && (node.state() == NodeState.ACTIVE || node.state() == NodeState.DRAINING)) {
         zones.add(node.zone());
       }
     }
-    int largestZoneSize = zones.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElse(0);
+    int largestZoneSize =
+        zones.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElse(0);
     return new ZoneCoverage(
-        voters.size(), zones.elementSet().size(), zones.size() - largestZoneSize > voters.size() / 2);
+        voters.size(),
+        zones.elementSet().size(),
+        zones.size() - largestZoneSize > voters.size() / 2);
   }
 
   /**

@@ -69,7 +69,9 @@ public final class LeaderDirectory {
         .toList();
   }
 
-  /** Returns the number of voters that the map plans for the shard, or the maximum if it lacks it. */
+  /**
+   * Returns the number of voters that the map plans for the shard, or the maximum if it lacks it.
+   */
   public int getPlannedVoterCount(ShardId shardId) {
     ShardInfo shard = mapSource.getMap().findShard(shardId);
     return shard == null ? Integer.MAX_VALUE : shard.plannedVoters().size();

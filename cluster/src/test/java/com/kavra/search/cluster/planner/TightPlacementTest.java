@@ -43,7 +43,8 @@ final class TightPlacementTest {
   @MethodSource("generateSeeds")
   void planKeepsZonesAndLimitsAndEndsOrNamesItsCause(int seed) {
     Random random = new Random(seed * 7919L);
-    createCluster(seed, 4 + random.nextInt(9), random.nextBoolean() ? 3 : 1, random.nextDouble(0.4, 0.95));
+    createCluster(
+        seed, 4 + random.nextInt(9), random.nextBoolean() ? 3 : 1, random.nextDouble(0.4, 0.95));
     for (int event = 0; event < 4; event++) {
       List<NodeInfo> nodes = new ArrayList<>(model.getActiveNodes());
       Collections.shuffle(nodes, random);
@@ -70,7 +71,9 @@ final class TightPlacementTest {
     limitBytes = LARGE_LIMIT_BYTES;
     model.getMap().getNodes().forEach(node -> model.setColumnLimit(node.id(), limitBytes));
     assertThat(runSteps(MAX_STEP_COUNT)).isTrue();
-    assertThat(model.getMap().getShards()).as(this::describePlacement).allMatch(ShardInfo::hasPlannedVoters);
+    assertThat(model.getMap().getShards())
+        .as(this::describePlacement)
+        .allMatch(ShardInfo::hasPlannedVoters);
     assertThat(listProblems()).isEmpty();
   }
 
@@ -82,7 +85,8 @@ final class TightPlacementTest {
     runSteps(MAX_STEP_COUNT);
 
     assertThat(model.getActiveNodes()).noneMatch(node -> model.hasReachedColumnLimit(node.id()));
-    assertThat(listProblems()).anyMatch(problem -> problem.contains("column memory on node [node-2]"));
+    assertThat(listProblems())
+        .anyMatch(problem -> problem.contains("column memory on node [node-2]"));
   }
 
   @Test
@@ -105,19 +109,26 @@ final class TightPlacementTest {
     ShardInfo copied = shards.getFirst();
     SearchReplicas loading = new SearchReplicas(List.of(joiner), List.of());
     model.apply(
-        List.of(new MapChange.PutShard(copied.withMembership(copied.membership().withSearchReplicas(loading)))));
+        List.of(
+            new MapChange.PutShard(
+                copied.withMembership(copied.membership().withSearchReplicas(loading)))));
     GroupId groupId = ShardService.toGroupId(copied.id());
     NodeId voter = copied.getVoters().getFirst();
     ColumnMemory voterReport = model.measureColumns(voter);
     ColumnMemory loadingReport =
         new ColumnMemory(
-            limitBytes, voterReport.usedBytes(), List.of(new ColumnMemory.ReplicaBytes(groupId, 0)));
+            limitBytes,
+            voterReport.usedBytes(),
+            List.of(new ColumnMemory.ReplicaBytes(groupId, 0)));
 
     assertThat(
             new ColumnUsage(model.getMap(), Map.of(voter, voterReport, joiner, loadingReport))
                 .lacksRoomFor(joiner, groupId))
         .isFalse();
-    assertThat(model.getColumnUsage().lacksRoomFor(joiner, ShardService.toGroupId(shards.getLast().id())))
+    assertThat(
+            model
+                .getColumnUsage()
+                .lacksRoomFor(joiner, ShardService.toGroupId(shards.getLast().id())))
         .isTrue();
   }
 
@@ -127,20 +138,26 @@ final class TightPlacementTest {
     createCluster(/* seed= */ 1, /* nodeCount= */ 6, /* zones= */ 1, /* share= */ 0.1);
     ClusterMap map = model.getMap();
     List<NodeInfo> drained =
-        map.getShards(model.getIndex().id()).getLast().getVoters().stream().map(map::getNode).toList();
+        map.getShards(model.getIndex().id()).getLast().getVoters().stream()
+            .map(map::getNode)
+            .toList();
     model.setState(drained, NodeState.DRAINING);
     model.runStep();
     model.runStep();
     model.apply(model.planMoveStarts(limits));
     model.apply(
-        model.getMap().getMoves().stream().map(move -> new MapChange.PutMove(move.withFailure("no space"))).toList());
+        model.getMap().getMoves().stream()
+            .map(move -> new MapChange.PutMove(move.withFailure("no space")))
+            .toList());
     List<MoveInfo> failingMoves = List.copyOf(model.getMap().getMoves());
     assertThat(failingMoves).isNotEmpty();
     assertThat(findObsoleteMoves()).isEmpty();
     assertThat(model.planMoveStarts(limits)).isEmpty();
 
     model.setState(drained, NodeState.ACTIVE);
-    model.apply(LayoutPlanner.planLayout(model.getMap(), model.getIndex(), PlacementModel.EQUAL_SIZES, null));
+    model.apply(
+        LayoutPlanner.planLayout(
+            model.getMap(), model.getIndex(), PlacementModel.EQUAL_SIZES, null));
     model.apply(
         model.getMap().getShards().stream()
             .filter(shard -> shard.state() == ShardState.CREATING)
@@ -152,7 +169,8 @@ final class TightPlacementTest {
   }
 
   private List<MoveInfo> findObsoleteMoves() {
-    return MoveScheduler.findObsoleteMoves(model.getMap(), model.getIndex(), PlacementModel.EQUAL_SIZES);
+    return MoveScheduler.findObsoleteMoves(
+        model.getMap(), model.getIndex(), PlacementModel.EQUAL_SIZES);
   }
 
   /** The fullest node uses {@code share} of its limit. */
@@ -162,14 +180,20 @@ final class TightPlacementTest {
     model.addNodes(nodeCount, zoneCount);
     model.createIndex("{\"number_of_replicas\": 2}", 1);
     limitBytes =
-        (long) ((double) (PlacementModel.PARTITION_COLUMN_BYTES * model.summarizeActiveNodeLoads().getMax()) / share);
+        (long)
+            ((double)
+                    (PlacementModel.PARTITION_COLUMN_BYTES
+                        * model.summarizeActiveNodeLoads().getMax())
+                / share);
     model.getActiveNodes().forEach(node -> model.setColumnLimit(node.id(), limitBytes));
   }
 
   private void addNodes(int count, long nodeLimitBytes) {
     int oldCount = model.getActiveNodes().size();
     model.addNodes(count, zoneCount);
-    model.getActiveNodes().stream().skip(oldCount).forEach(node -> model.setColumnLimit(node.id(), nodeLimitBytes));
+    model.getActiveNodes().stream()
+        .skip(oldCount)
+        .forEach(node -> model.setColumnLimit(node.id(), nodeLimitBytes));
   }
 
   /** Checks each step, and returns whether the planner had nothing left to do. */
@@ -177,7 +201,10 @@ final class TightPlacementTest {
     for (int step = 0; step < maxStepCount; step++) {
       ClusterMap before = model.getMap();
       List<NodeId> nodesWithRoom =
-          before.getNodes().stream().map(NodeInfo::id).filter(id -> !model.hasReachedColumnLimit(id)).toList();
+          before.getNodes().stream()
+              .map(NodeInfo::id)
+              .filter(id -> !model.hasReachedColumnLimit(id))
+              .toList();
       if (!model.runStep()) {
         return true;
       }
@@ -188,9 +215,11 @@ final class TightPlacementTest {
         if (next != null && after.isInUse(next)) {
           assertThat(countZones(next.getVoters()))
               .as("zones of %s", next)
-              .isGreaterThanOrEqualTo(Math.min(countZones(shard.getVoters()), countZones(next.plannedVoters())));
+              .isGreaterThanOrEqualTo(
+                  Math.min(countZones(shard.getVoters()), countZones(next.plannedVoters())));
           assertThat(next.getVoters().stream().filter(after::isReachable).count())
-              .isGreaterThanOrEqualTo(Math.min(3, shard.getVoters().stream().filter(after::isReachable).count()));
+              .isGreaterThanOrEqualTo(
+                  Math.min(3, shard.getVoters().stream().filter(after::isReachable).count()));
         }
       }
     }
@@ -201,15 +230,33 @@ final class TightPlacementTest {
     ClusterMap map = model.getMap();
     return Stream.concat(
             map.getNodes().stream()
-                .map(node -> "%s %s %s %.2f".formatted(node.name(), node.zone(), node.state(), model.getColumnUsage().computeShare(node.id(), 0))),
+                .map(
+                    node ->
+                        "%s %s %s %.2f"
+                            .formatted(
+                                node.name(),
+                                node.zone(),
+                                node.state(),
+                                model.getColumnUsage().computeShare(node.id(), 0))),
             map.getShards().stream()
-                .map(shard -> "%s with %d partitions on %s, planned on %s".formatted(shard.state(), model.countPartitions(shard), map.getSortedNodeNames(shard.getVoters()), map.getSortedNodeNames(shard.plannedVoters()))))
+                .map(
+                    shard ->
+                        "%s with %d partitions on %s, planned on %s"
+                            .formatted(
+                                shard.state(),
+                                model.countPartitions(shard),
+                                map.getSortedNodeNames(shard.getVoters()),
+                                map.getSortedNodeNames(shard.plannedVoters()))))
         .collect(Collectors.joining("; "));
   }
 
   private long countZones(List<NodeId> voters) {
     ClusterMap map = model.getMap();
-    return voters.stream().filter(map::isReachable).map(voter -> map.getNode(voter).zone()).distinct().count();
+    return voters.stream()
+        .filter(map::isReachable)
+        .map(voter -> map.getNode(voter).zone())
+        .distinct()
+        .count();
   }
 
   private boolean hasOnlyReachableVoters(ShardInfo shard) {
@@ -217,15 +264,19 @@ final class TightPlacementTest {
   }
 
   private boolean hasOnlyActiveVoters(ShardInfo shard) {
-    return shard.getVoters().stream().allMatch(voter -> VoterPlanner.isActive(model.getMap(), voter));
+    return shard.getVoters().stream()
+        .allMatch(voter -> VoterPlanner.isActive(model.getMap(), voter));
   }
 
   private List<String> listProblems() {
     ClusterMap map = model.getMap();
-    List<PlannedMove> moves = PartitionBalancer.planMoves(map, model.getIndex(), PlacementModel.EQUAL_SIZES);
+    List<PlannedMove> moves =
+        PartitionBalancer.planMoves(map, model.getIndex(), PlacementModel.EQUAL_SIZES);
     return Stream.concat(
-            map.getShards().stream().flatMap(shard -> PlacementProblems.describeShard(map, shard, model).stream()),
-            BlockedMove.findAll(map, moves, model, PlacementModel.EQUAL_SIZES).stream().map(move -> PlacementProblems.describeMove(map, move)))
+            map.getShards().stream()
+                .flatMap(shard -> PlacementProblems.describeShard(map, shard, model).stream()),
+            BlockedMove.findAll(map, moves, model, PlacementModel.EQUAL_SIZES).stream()
+                .map(move -> PlacementProblems.describeMove(map, move)))
         .toList();
   }
 }

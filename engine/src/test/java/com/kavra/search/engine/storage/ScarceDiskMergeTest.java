@@ -98,8 +98,8 @@ final class ScarceDiskMergeTest {
 
   @ParameterizedTest(name = "a running download takes the space: {0}")
   @ValueSource(booleans = {false, true})
-  void importsStartNoMergeInSpaceThatWasTakenSinceTheLastFlush(boolean isDownloading, @TempDir Path directory)
-      throws IOException {
+  void importsStartNoMergeInSpaceThatWasTakenSinceTheLastFlush(
+      boolean isDownloading, @TempDir Path directory) throws IOException {
     EngineSettings settings =
         new EngineSettings(
             DOCUMENT_COUNT, 128 << 20, Duration.ZERO, 1 << 28, 16, 3, 0.3, 1_000_000, 1 << 30);
@@ -109,7 +109,8 @@ final class ScarceDiskMergeTest {
       for (int slot = 0; slot < 6; slot++) {
         PartitionId partition = new PartitionId(0, slot);
         for (int number = 0; number < 200; number++) {
-          harness.apply(partition, EngineHarness.createIndex(slot + "-" + number, createSource(number)), 0);
+          harness.apply(
+              partition, EngineHarness.createIndex(slot + "-" + number, createSource(number)), 0);
         }
         exports.add(harness.export(partition));
         harness.getEngine().dropPartition(partition);

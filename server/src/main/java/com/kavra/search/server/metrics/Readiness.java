@@ -8,9 +8,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Decides whether a load balancer should send requests to this node. Thread-safe. */
 public record Readiness(
-    ClusterNode node, HealthMonitor healthMonitor, StopAnnouncement stopAnnouncement, AtomicBoolean hadAllCopies) {
+    ClusterNode node,
+    HealthMonitor healthMonitor,
+    StopAnnouncement stopAnnouncement,
+    AtomicBoolean hadAllCopies) {
 
-  public Readiness(ClusterNode node, HealthMonitor healthMonitor, StopAnnouncement stopAnnouncement) {
+  public Readiness(
+      ClusterNode node, HealthMonitor healthMonitor, StopAnnouncement stopAnnouncement) {
     this(node, healthMonitor, stopAnnouncement, new AtomicBoolean());
   }
 

@@ -49,16 +49,26 @@ final class ColumnLimitPlacementTest {
     NodeClient.connectToController(cluster).fillIndex(SimulatedCluster.INDEX_NAME, 180);
     ClusterMap map = cluster.getNewestMap();
     List<ShardInfo> shards = map.getShards(cluster.getIndex().id());
-    SimulatedNode smallNode = cluster.getNode(map.getNodeName(shards.getFirst().getVoters().getFirst()));
+    SimulatedNode smallNode =
+        cluster.getNode(map.getNodeName(shards.getFirst().getVoters().getFirst()));
     long limit = smallNode.getReplicas().getFirst().getReport().documentCount() + 5;
     setColumnLimit(smallNode, limit);
     List<NodeId> drainedIds = shards.getLast().getVoters();
 
-    cluster.getSimulator().waitFor(
-        NodeClient.connectToController(cluster).getAdmin().drainNodes(map.getSortedNodeNames(drainedIds)));
+    cluster
+        .getSimulator()
+        .waitFor(
+            NodeClient.connectToController(cluster)
+                .getAdmin()
+                .drainNodes(map.getSortedNodeNames(drainedIds)));
     for (int second = 0; second < 120; second++) {
       cluster.getSimulator().runFor(Duration.ofSeconds(1));
-      assertThat(smallNode.getClusterNode().getShardService().getEngineFactory().getLimitedColumnBytes())
+      assertThat(
+              smallNode
+                  .getClusterNode()
+                  .getShardService()
+                  .getEngineFactory()
+                  .getLimitedColumnBytes())
           .isLessThan(limit);
     }
 
@@ -67,7 +77,8 @@ final class ColumnLimitPlacementTest {
 
   /** Each document takes one byte. */
   private static void setColumnLimit(SimulatedNode node, long limitBytes) {
-    ((MemoryEngine) node.getReplicas().getFirst().getStateMachine().getEngine()).setMaxDocumentCount(limitBytes);
+    ((MemoryEngine) node.getReplicas().getFirst().getStateMachine().getEngine())
+        .setMaxDocumentCount(limitBytes);
   }
 
   @Test

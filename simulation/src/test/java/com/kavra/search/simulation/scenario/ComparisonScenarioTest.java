@@ -189,7 +189,8 @@ final class ComparisonScenarioTest {
 
     assertThat(fetchHealthSummary())
         .isEqualTo(
-            new HealthSummary(Health.YELLOW, List.of(), List.of(), List.of(), List.of(shardId), List.of()));
+            new HealthSummary(
+                Health.YELLOW, List.of(), List.of(), List.of(), List.of(shardId), List.of()));
     hold.release();
     assertReplicasConverge();
   }
@@ -283,7 +284,8 @@ final class ComparisonScenarioTest {
     assertThat(replicas).noneMatch(ShardReplica::isClosed);
     assertThat(fetchHealthSummary())
         .isEqualTo(
-            new HealthSummary(Health.YELLOW, List.of(), List.of(shardId), List.of(), List.of(), List.of()));
+            new HealthSummary(
+                Health.YELLOW, List.of(), List.of(shardId), List.of(), List.of(), List.of()));
 
     changeDocument(nodes.get(1), 0);
     assertReplicasConverge();

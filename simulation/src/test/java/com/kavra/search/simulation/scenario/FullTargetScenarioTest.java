@@ -84,12 +84,17 @@ final class FullTargetScenarioTest {
     follower.getMachine().fillDisk(/* freeBytes= */ 20 << 10);
     scenario.startMove(scenario.target);
     scenario.simulator.runFor(Duration.ofSeconds(10));
-    assertThat(scenario.cluster.getNewestMap().getMoves()).singleElement().matches(move -> move.failure() != null);
+    assertThat(scenario.cluster.getNewestMap().getMoves())
+        .singleElement()
+        .matches(move -> move.failure() != null);
 
-    List<NodeId> drainedIds = new ArrayList<>(scenario.cluster.getNewestMap().getShard(scenario.source).getVoters());
+    List<NodeId> drainedIds =
+        new ArrayList<>(scenario.cluster.getNewestMap().getShard(scenario.source).getVoters());
     drainedIds.add(follower.getId());
     scenario.simulator.waitFor(
-        scenario.getAdmin().drainNodes(scenario.cluster.getNewestMap().getSortedNodeNames(drainedIds)));
+        scenario
+            .getAdmin()
+            .drainNodes(scenario.cluster.getNewestMap().getSortedNodeNames(drainedIds)));
     scenario.simulator.runFor(Duration.ofMinutes(2));
 
     assertThat(drainedIds).allMatch(scenario.cluster.getNewestMap()::isDrained);

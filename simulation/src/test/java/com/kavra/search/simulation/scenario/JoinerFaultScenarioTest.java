@@ -25,14 +25,18 @@ final class JoinerFaultScenarioTest {
             .findFirst()
             .orElseThrow();
     List<Object> renewals = new ArrayList<>();
-    scenario.cluster.getNetwork().addListener(
-        message -> {
-          if (message.fromHost().equals(joiner.getName()) && message.typeName().equals("files.list")) {
-            joiner.getProcess().blockDisk();
-          } else if (message.typeName().equals("group.renew_checkpoint_lease")) {
-            renewals.add(message);
-          }
-        });
+    scenario
+        .cluster
+        .getNetwork()
+        .addListener(
+            message -> {
+              if (message.fromHost().equals(joiner.getName())
+                  && message.typeName().equals("files.list")) {
+                joiner.getProcess().blockDisk();
+              } else if (message.typeName().equals("group.renew_checkpoint_lease")) {
+                renewals.add(message);
+              }
+            });
 
     scenario.drainNodes(List.of(scenario.getVoters().getFirst()));
     scenario.simulator.waitUntil(() -> !renewals.isEmpty());

@@ -107,7 +107,19 @@ final class LayoutScenarioTest {
   }
 
   @ParameterizedTest(name = "{0} is drained, seed {1}")
-  @CsvSource({"node-3, 1", "node-1, 1", "node-1, 2", "node-1, 3", "node-1, 4", "node-1, 5", "node-1, 6", "node-1, 7", "node-1, 8", "node-1, 9", "node-1, 10"})
+  @CsvSource({
+    "node-3, 1",
+    "node-1, 1",
+    "node-1, 2",
+    "node-1, 3",
+    "node-1, 4",
+    "node-1, 5",
+    "node-1, 6",
+    "node-1, 7",
+    "node-1, 8",
+    "node-1, 9",
+    "node-1, 10"
+  })
   void furtherCopyThatDoesNotFitItsNodeIsOmittedAndBlocksNoDrain(String drainedName, long seed) {
     SimulatedCluster cluster = SimulatedCluster.start(seed, 3, SimulationSettings.DEFAULT);
     cluster.createIndex(8, 1);

@@ -37,7 +37,8 @@ final class FreeDiskMonitor {
     long incomingBytes = context.memory().getMergeBudget().getIncomingBytes();
     measurement =
         new Measurement(
-            Math.max(0, context.workingDirectory().readFreeBytes() - incomingBytes), context.memory().getUnflushedBytes());
+            Math.max(0, context.workingDirectory().readFreeBytes() - incomingBytes),
+            context.memory().getUnflushedBytes());
   }
 
   void startMeasurement() {
