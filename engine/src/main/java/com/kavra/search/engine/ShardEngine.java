@@ -63,6 +63,14 @@ public interface ShardEngine extends AutoCloseable {
   EngineStatistics getStatistics();
 
   /**
+   * Returns the heap of this engine that counts against the column limit, its buffer included.
+   * Thread-safe.
+   */
+  default long getLimitedColumnBytes() {
+    return getStatistics().columnBytes();
+  }
+
+  /**
    * Returns whether the write buffer is at its memory limit. Writes are still applied: it is for
    * the leader to refuse those that are not {@link WriteOperation#isColumnUpdate}. Thread-safe.
    */

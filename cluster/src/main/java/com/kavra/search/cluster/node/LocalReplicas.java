@@ -43,7 +43,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +169,7 @@ final class LocalReplicas implements ReplicaHost {
                 replica ->
                     new ColumnMemory.ReplicaBytes(
                         ShardService.toGroupId(replica.getShardId()),
-                        replica.getStateMachine().getEngine().getStatistics().columnBytes()))
+                        replica.getStateMachine().getEngine().getLimitedColumnBytes()))
             .toList());
   }
 

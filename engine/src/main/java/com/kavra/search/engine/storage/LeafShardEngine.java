@@ -247,6 +247,11 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
+  public long getLimitedColumnBytes() {
+    return meter.getLimitedColumnBytes();
+  }
+
+  @Override
   public boolean hasUncachedSources() {
     return context.sourceLoader().hasRecentMiss();
   }

@@ -14,6 +14,7 @@ import com.kavra.search.engine.storage.state.PartitionTotals;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,7 @@ final class ResourceMeter {
   private final EngineMemory.Account account;
   private Map<Object, Long> checkpointedFileSizes = new HashMap<>();
   private long checkpointedCooccurrenceBytes;
+  private volatile long limitedColumnBytes;
   private volatile Measurement measurement = new Measurement(EngineStatistics.EMPTY, false, 0);
 
   ResourceMeter(
@@ -114,6 +116,11 @@ final class ResourceMeter {
         > Math.max(MIN_WASTED_BYTES, measurement.statistics.diskBytes() / 10);
   }
 
+  /** Returns this engine's part of {@link EngineMemory#getLimitedColumnBytes}. Thread-safe. */
+  long getLimitedColumnBytes() {
+    return limitedColumnBytes;
+  }
+
   void measure() {
     long bufferedColumnBytes = 0;
     long columnIndexBytes = 0;
@@ -157,6 +164,11 @@ final class ResourceMeter {
       account.setColumnBytes(
           columnBytes - excessUndoBytes + totals.getMemoryBytes(), bufferedColumnBytes);
     }
+    long countedBytes = columnBytes + bufferedColumnBytes - columnIndexBytes;
+    limitedColumnBytes =
+        Math.max(
+            countedBytes,
+            (countedBytes + wideningBytes) * 100 / HeapAccounts.MAX_WIDENED_COLUMN_PERCENT);
     measurement =
         new Measurement(
             new EngineStatistics(
