@@ -37,7 +37,14 @@ final class RepeatedDiskLossScenarioTest {
     scenario.restartWithEmptyDisk(voters.getFirst());
     scenario.simulator.waitUntil(() -> scenario.getShard().membership().isChanging());
     // The superseded voter has then left the Raft log, whose majority the new node completes.
-    scenario.simulator.runFor(Duration.ofMillis(20));
+    // The new node does not count for acknowledgements until several round trips later.
+    List<SimulatedNode> intactVoters = voters.subList(1, voters.size());
+    scenario.simulator.waitUntil(
+        () ->
+            scenario.cluster.getNodes().stream()
+                .filter(node -> !intactVoters.contains(node))
+                .flatMap(node -> node.getReplicas().stream())
+                .anyMatch(replica -> replica.getGroup().hasCaughtUp()));
 
     voters.get(1).crash();
     scenario.runSeconds(10);
