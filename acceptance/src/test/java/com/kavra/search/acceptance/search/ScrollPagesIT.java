@@ -80,6 +80,23 @@ final class ScrollPagesIT {
     assertThat(paths).hasSize(DOCUMENT_COUNT).doesNotHaveDuplicates();
   }
 
+  /** A search of one id for each index would pass the window. */
+  @Test
+  void pageOfManyIndicesTakesItsHitsInOneSearch() {
+    for (int id = 0; id < 3; id++) {
+      cluster
+          .getClient(0)
+          .put("/narrow-" + id, "{\"settings\": {\"max_result_window\": 2}}")
+          .requireSuccess();
+    }
+    post("/narrow-0/_doc/a", "{}");
+    post("/narrow-2/_doc/b", "{}");
+
+    JsonNode page = post("/narrow-*/_search?scroll=1m", "{\"size\": 2, \"sort\": \"_score\"}");
+
+    assertThat(page.get("hits").findValuesAsString("_id")).containsExactlyInAnyOrder("a", "b");
+  }
+
   /** Elasticdump stops at the total. */
   @ParameterizedTest
   @CsvSource({"1, 7, []", "2, 5, [\"_id\"]", "3, 1, []", "4, 20, [\"_doc\"]"})

@@ -3,16 +3,17 @@ package com.kavra.search.server.rest.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Ints;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SortKey;
 import com.kavra.search.server.rest.search.ScrollCursor.HitKey;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,6 +33,9 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
   private static final int MAX_ID_CHAR_COUNT = 600_000;
 
   private static final int MIN_SPARE_HIT_COUNT = 1000;
+
+  /** A response that has every hit of the first {@code keyCount} keys. */
+  private record Batch(SearchResponse response, int keyCount) {}
 
   /** Returns whether an update or a change of statistics can reorder the hits of {@code sort}. */
   static boolean isNeeded(List<SortKey> sort) {
@@ -79,16 +83,11 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
       List<SearchResponse.Hit> hits,
       UnaryOperator<SearchResponse> responseSelector) {
     int pageSize = search.request().size();
-    int indexCount = Ints.max(1, cursor.indices().indices().size(), searches.getIndices().size());
-    // An id can have a hit in each index.
-    int maxKeyCount = Math.min(keys.size(), Math.clamp(pageSize / indexCount, 1, MAX_ID_COUNT));
-    int maxIdLength =
-        keys.subList(0, maxKeyCount).stream().mapToInt(key -> key.id().length()).max().orElse(1);
-    int keyCount = Math.min(maxKeyCount, MAX_ID_CHAR_COUNT / maxIdLength);
-    return searches
-        .runSearch(cursor.createBodyForKeys(keys.subList(0, keyCount), indexCount))
+    return fetchBatch(keys)
         .thenCompose(
-            response -> {
+            batch -> {
+              SearchResponse response = batch.response();
+              int keyCount = batch.keyCount();
               Map<HitKey, SearchResponse.Hit> hitsByKey =
                   Maps.uniqueIndex(response.hits(), this::createKey);
               int usedCount = 0;
@@ -106,6 +105,43 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
                           cursor.createNextBody(),
                           laterKeys));
             });
+  }
+
+  /** Tries a page of keys at once, which fails only if an id has hits in several indices. */
+  private CompletableFuture<Batch> fetchBatch(List<HitKey> keys) {
+    int pageSize = search.request().size();
+    List<HitKey> pageKeys = selectKeys(keys, pageSize);
+    return searches
+        .runSearch(cursor.createBodyForKeys(pageKeys, pageKeys.size()))
+        .thenCompose(
+            response -> {
+              if (response.hits().size() < pageKeys.size()
+                  || response.hits().stream()
+                      .map(this::createKey)
+                      .allMatch(Set.copyOf(pageKeys)::contains)) {
+                return completedFuture(new Batch(response, pageKeys.size()));
+              }
+              int indexCount = response.indices().size();
+              List<HitKey> fewerKeys = selectIds(pageKeys, Math.max(1, pageSize / indexCount));
+              int idCount = (int) fewerKeys.stream().map(HitKey::id).distinct().count();
+              return searches
+                  .runSearch(cursor.createBodyForKeys(fewerKeys, idCount * indexCount))
+                  .thenApply(all -> new Batch(all, fewerKeys.size()));
+            });
+  }
+
+  /** Returns the first of {@code keys}, at most {@code maxCount} and as many as fit one search. */
+  private static List<HitKey> selectKeys(List<HitKey> keys, int maxCount) {
+    List<HitKey> first =
+        keys.subList(0, Math.min(keys.size(), Math.clamp(maxCount, 1, MAX_ID_COUNT)));
+    int maxIdLength = first.stream().mapToInt(key -> key.id().length()).max().orElse(1);
+    return first.subList(0, Math.min(first.size(), MAX_ID_CHAR_COUNT / maxIdLength));
+  }
+
+  /** Returns the first of {@code keys} that have at most {@code maxIdCount} distinct ids. */
+  private static List<HitKey> selectIds(List<HitKey> keys, int maxIdCount) {
+    Set<String> ids = new HashSet<>();
+    return keys.stream().takeWhile(key -> !ids.add(key.id()) || ids.size() <= maxIdCount).toList();
   }
 
   /** Returns a size that leaves room for concurrent inserts, or throws a 400. */

@@ -172,11 +172,11 @@ record ScrollCursor(
   }
 
   /** Returns the search for every document that has the id of one of {@code keys}. */
-  ObjectNode createBodyForKeys(List<HitKey> keys, int indexCount) {
-    ObjectNode restricted = createNextBody().put("size", keys.size() * indexCount);
+  ObjectNode createBodyForKeys(List<HitKey> keys, int size) {
+    ObjectNode restricted = createNextBody().put("size", size);
     JsonNode query = restricted.remove("query");
     ArrayNode ids = restricted.withArray("/query/bool/filter/ids/values");
-    keys.forEach(key -> ids.add(key.id));
+    keys.stream().map(HitKey::id).distinct().forEach(ids::add);
     Optional.ofNullable(query)
         .ifPresentOrElse(
             restricted.withArray("/query/bool/must")::add,
