@@ -16,8 +16,9 @@ collection at once.
 
 ## Rule
 
-`AllocationGuard` runs where the heap was already checked: every 5 ms in a step that has overrun, and before each slice of a search
-that has used 10 ms. The search gets 429 if all of these hold:
+Every 256th poll reads the allocation of its thread, and runs `AllocationGuard` after each megabyte. So do the earlier checks of the
+heap: every 5 ms in a step that has overrun, and before each slice of a search that has used 10 ms. With only those, six concurrent
+searches exhausted the heap in 7 of 8 runs on a busy machine. The search gets 429 if all of these hold:
 
 - It has allocated 1/128 of the heap more than it has reserved.
 - The old generation is 70% full.

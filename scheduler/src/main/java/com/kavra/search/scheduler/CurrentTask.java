@@ -47,16 +47,19 @@ public final class CurrentTask {
    * return to the scheduler. Within the slice it costs about a nanosecond.
    *
    * @throws CancellationException if the task was cancelled or its deadline has passed
-   * @throws KavraException a 429 if the scheduler has evicted the task
+   * @throws KavraException a 429 if the scheduler has evicted the task, or it fills the heap
    */
   public static void pollPreemption() {
     if (!(Thread.currentThread() instanceof WorkerThread thread)) {
       if (InlineStep.isExpired()) {
         throwUnlessInitializingClass(new InlineStep.WorkerRequiredException());
       }
-    } else if (thread.isDetached()) {
+    } else if (thread.countPoll() || thread.isDetached()) {
       try {
-        thread.yieldToScheduler();
+        thread.checkAllocationIfDue();
+        if (thread.isDetached()) {
+          thread.yieldToScheduler();
+        }
       } catch (KavraException | CancellationException e) {
         throwUnlessInitializingClass(e);
       }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerThread extends Thread {
   private static final long DETACHED = -2;
   private static final long UNMEASURED = -1;
+  private static final int POLLS_PER_MEASUREMENT = 256;
+  private static final long BYTES_PER_HEAP_CHECK = 1 << 20;
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
@@ -56,6 +58,9 @@ public final class WorkerThread extends Thread {
 
   /** What the thread had allocated at the last check of this slice. Confined to this thread. */
   private long lastAllocatedBytes = UNMEASURED;
+
+  /** The polls since the last measurement of the allocation. Confined to this thread. */
+  private int pollCount;
 
   public WorkerThread(String name, KernelPriority priority, Consumer<WorkerThread> body) {
     super(name);
@@ -182,6 +187,28 @@ public final class WorkerThread extends Thread {
     return sharedWorkAccount != null || runningTask == null
         ? sharedWorkAccount
         : runningTask.getMemoryAccount();
+  }
+
+  /** Returns whether {@link #checkAllocationIfDue} has work. */
+  boolean countPoll() {
+    return ++pollCount >= POLLS_PER_MEASUREMENT;
+  }
+
+  /** Checks the heap after each megabyte, since a busy machine may delay the monitor's request. */
+  void checkAllocationIfDue() {
+    if (pollCount < POLLS_PER_MEASUREMENT) {
+      return;
+    }
+    pollCount = 0;
+    if (runningTask == null || isInSharedWork()) {
+      return;
+    }
+    if (lastAllocatedBytes == UNMEASURED) {
+      recordAllocation();
+    } else if (THREADS.getCurrentThreadAllocatedBytes() - lastAllocatedBytes
+        > BYTES_PER_HEAP_CHECK) {
+      CurrentTask.checkHeap();
+    }
   }
 
   /** Charges the running task for the allocation since the previous call in this slice. */
