@@ -53,7 +53,8 @@ public final class MissingCopies {
     }
     if (voters.contains(localNode.id())) {
       ReplicatedGroup<?> group = node.findGroup(groupId);
-      return group == null || group.isCopyingCheckpoint();
+      // A sole voter that cannot open has no source, and must not keep the node's other shards out.
+      return group == null ? voters.size() > 1 : group.isCopyingCheckpoint();
     }
     return (plannedVoters.contains(localNode.id()) && voters.size() < plannedVoters.size())
         || voters.stream()
