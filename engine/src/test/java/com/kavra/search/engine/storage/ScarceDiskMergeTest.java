@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.storage.state.EngineSettings;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dead documents are removed from a segment whose copy does not fit the free disk space. */
 final class ScarceDiskMergeTest {
@@ -133,6 +135,18 @@ final class ScarceDiskMergeTest {
         harness.runAllTasks();
       }
       assertThat(harness.getEngine().getStatistics().segmentCount()).isLessThan(6);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("an export ignores the disk space that merges and downloads have reserved")
+  void exportWaitsForSpaceThatOtherWorkHasReserved(@TempDir Path directory) throws IOException {
+    try (EngineHarness harness =
+        new EngineHarness(ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes), EngineHarness.createSettings(100))) {
+      harness.index("1", createSource(1));
+      harness.getFactory().setIncomingBytesSupplier(() -> freeDiskBytes);
+
+      assertThatThrownBy(() -> harness.export(EngineHarness.PARTITION)).hasMessageContaining("the export needs");
     }
   }
 
