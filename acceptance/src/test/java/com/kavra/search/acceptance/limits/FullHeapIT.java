@@ -98,7 +98,7 @@ final class FullHeapIT {
         .atMost(Duration.ofMinutes(2))
         .untilAsserted(
             () -> assertThat(client.post(RESTORE_PATH, "{}")).matches(RestResponse::isSuccess));
-    cluster.waitUntilGreen();
+    waitUntilAllCopiesServe();
     indices.forEach(RecordedIndex::assertDocumentsReadable);
 
     loadUntilColumnsAreFull();
@@ -166,12 +166,18 @@ final class FullHeapIT {
     assertNodesRun();
     cluster.killAll();
     cluster.getLocalCluster().startNodes(cluster.getLocalCluster().getNodes());
-    // Health stays yellow while a node is at its column limit.
+    waitUntilAllCopiesServe();
+  }
+
+  /** Health stays yellow while a node is at its column limit. */
+  private void waitUntilAllCopiesServe() {
     await()
         .atMost(Duration.ofMinutes(2))
         .ignoreExceptions()
         .untilAsserted(
             () -> {
+              indices.forEach(
+                  index -> client.get("/" + index.getName() + "/_count").requireSuccess());
               JsonNode health = client.get("/_cluster/health").requireSuccess();
               assertThat(health.path("status").asString()).isNotEqualTo("red");
               assertThat(health.path("active_shards_percent_as_number").asDouble()).isEqualTo(100);

@@ -142,11 +142,14 @@ final class ScarceDiskMergeTest {
   @ExpectedToFail("an export ignores the disk space that merges and downloads have reserved")
   void exportWaitsForSpaceThatOtherWorkHasReserved(@TempDir Path directory) throws IOException {
     try (EngineHarness harness =
-        new EngineHarness(ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes), EngineHarness.createSettings(100))) {
+        new EngineHarness(
+            ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes),
+            EngineHarness.createSettings(100))) {
       harness.index("1", createSource(1));
       harness.getFactory().setIncomingBytesSupplier(() -> freeDiskBytes);
 
-      assertThatThrownBy(() -> harness.export(EngineHarness.PARTITION)).hasMessageContaining("the export needs");
+      assertThatThrownBy(() -> harness.export(EngineHarness.PARTITION))
+          .hasMessageContaining("the export needs");
     }
   }
 
