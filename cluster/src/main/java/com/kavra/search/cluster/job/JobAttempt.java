@@ -250,6 +250,7 @@ final class JobAttempt {
         };
     boolean isCheckpointDue =
         receiptBytes >= MAX_RECEIPT_BYTES
+            || getCount(JobCounter.LOST_ATTEMPTS) > 0
             || remainingNanos.getAsLong()
                 >= CHECKPOINT_INTERVAL_NANOS - (getNanos() - checkpointNanos);
     return (isCheckpointDue ? storeCheckpoint() : CompletableFuture.allOf())

@@ -92,9 +92,7 @@ final class LiveReindex {
 
   CompletableFuture<Void> replaceIndex() {
     // Also a cancelled job must fence the earlier attempts. A swap follows their last write.
-    return (isSwapRecorded
-            ? CompletableFuture.allOf()
-            : writer.fenceEarlierAttempts().thenCompose(_ -> attempt.recordLostAttempt()))
+    return (isSwapRecorded ? CompletableFuture.allOf() : writer.fenceEarlierAttempts())
         .thenCompose(
             _ -> context.repeatUntil(() -> isSwapRecorded || attempt.shouldStop(), this::runStep));
   }
