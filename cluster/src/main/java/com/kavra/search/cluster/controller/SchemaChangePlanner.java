@@ -10,7 +10,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -51,7 +50,6 @@ final class SchemaChangePlanner {
   /** Bounds the map, and the threads and files of a node that hosts a shard of every index. */
   private static final int MAX_INDEX_COUNT = 500;
 
-  private static final int MAX_ALIASES_PER_INDEX = 1000;
 
   private final ClusterMap map;
   private final Map<IndexId, IndexMetadata> updatedIndices = new LinkedHashMap<>();
@@ -60,6 +58,9 @@ final class SchemaChangePlanner {
 
   /** The index and alias names whose meaning the request reads or changes. */
   private final Set<String> affectedNames = new HashSet<>();
+
+  /** The aliases that a changed or deleted index has, and whose other indices the request ignores. */
+  private final Set<String> sharedAliases = new HashSet<>();
 
   private boolean refusesPreviousEpoch;
   private boolean opensRestore;
@@ -94,15 +95,9 @@ final class SchemaChangePlanner {
       changeIndex(
           source, source.settings().merge(writeBlock), source.schema().mapping(), List.of());
     }
-    for (String alias : aliases) {
-      addAlias(
-          new AliasAction(
-              AliasAction.Type.ADD,
-              destination.name(),
-              alias,
-              source.getAliasOptions(alias),
-              null));
-    }
+    AliasEdits edits = new AliasEdits();
+    aliases.forEach(alias -> edits.addAlias(destination, alias, source.getAliasOptions(alias)));
+    applyAliasEdits(edits);
     checkWriteIndices();
     refusesPreviousEpoch = true;
   }
@@ -116,7 +111,7 @@ final class SchemaChangePlanner {
 
   void createIndex(IndexMetadata index, List<String> aliases) {
     checkNewIndexName(index);
-    checkAliasCount(index, aliases);
+    AliasEdits.checkAliasCount(index, aliases.size());
     new MappingBuilder(index.schema().mapping()).checkFieldLimit(getFieldLimit(index));
     addIndex(index.withSchema(index.schema().toInitialSchema(map.getFeatureVersion())), aliases);
   }
@@ -152,6 +147,10 @@ final class SchemaChangePlanner {
     preparations.addAll(LayoutPlanner.planNewIndex(map, index));
     putIndex(index.asOpen(aliases));
     aliases.forEach(this::checkNewAlias);
+    if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
+      // SchemaCoordinator adds them once the new shards exist, so a stalled creation holds none.
+      updatedIndices.keySet().removeIf(indexId -> !indexId.equals(index.id()));
+    }
     checkWriteIndices();
   }
 
@@ -199,7 +198,7 @@ final class SchemaChangePlanner {
       updatedIndices.remove(index.id());
       deletedIndices.add(index.id());
       affectedNames.add(index.name());
-      affectedNames.addAll(index.aliases());
+      sharedAliases.addAll(index.aliases());
     }
   }
 
@@ -283,17 +282,25 @@ final class SchemaChangePlanner {
         .forEach(
             action ->
                 deleteIndices(ConcreteIndices.resolveForDeletion(map, action.indexExpression())));
+    AliasEdits edits = new AliasEdits();
     List<String> missingAliases = new ArrayList<>();
+    Map<String, List<IndexMetadata>> targetsByExpression = new HashMap<>();
     for (AliasAction action : actions) {
+      if (action.type() == AliasAction.Type.REMOVE_INDEX) {
+        continue;
+      }
+      List<IndexMetadata> targets =
+          targetsByExpression.computeIfAbsent(action.indexExpression(), this::resolveAliasTargets);
       if (action.type() == AliasAction.Type.ADD) {
-        resolveAliasTargets(action).forEach(map::checkNotReservedByJob);
-        addAlias(action);
-      } else if (action.type() == AliasAction.Type.REMOVE
-          && !removeAliases(action)
-          && action.mustExist() == null) {
+        targets.forEach(map::checkNotReservedByJob);
+        targets.forEach(index -> affectedNames.add(index.name()));
+        AliasOptions options = Objects.requireNonNullElse(action.options(), AliasOptions.NONE);
+        targets.forEach(index -> edits.addAlias(index, action.alias(), options));
+      } else if (!removeAliases(edits, targets, action) && action.mustExist() == null) {
         missingAliases.add(action.alias());
       }
     }
+    applyAliasEdits(edits);
     if (!actions.isEmpty() && missingAliases.size() == actions.size()) {
       throw ErrorType.NOT_FOUND.createException("aliases %s missing", missingAliases);
     }
@@ -312,7 +319,9 @@ final class SchemaChangePlanner {
                     .anyMatch(
                         index ->
                             affectedNames.contains(index.name())
-                                || !Collections.disjoint(affectedNames, index.aliases())))
+                                || !Collections.disjoint(affectedNames, index.aliases())
+                                || (!Collections.disjoint(sharedAliases, index.aliases())
+                                    && !change.canBeAbandoned(map))))
         .findFirst();
   }
 
@@ -358,39 +367,25 @@ final class SchemaChangePlanner {
     return preparations;
   }
 
-  private void addAlias(AliasAction action) {
-    for (IndexMetadata index : resolveAliasTargets(action)) {
-      List<String> aliases =
-          Stream.concat(getPlannedAliases(index).stream(), Stream.of(action.alias()))
-              .distinct()
-              .sorted()
-              .toList();
-      checkAliasCount(index, aliases);
-      changeIndex(index, index.settings(), index.schema().mapping(), aliases);
-      setAliasOptions(
-          index, action.alias(), Objects.requireNonNullElse(action.options(), AliasOptions.NONE));
+  /** Builds one successor for each edited index, whatever the number of actions. */
+  private void applyAliasEdits(AliasEdits edits) {
+    for (AliasEdits.EditedIndex edited : edits.listEditedIndices()) {
+      IndexMetadata index = edited.index();
+      changeIndex(index, index.settings(), index.schema().mapping(), List.copyOf(edited.optionsByAlias().keySet()));
+      setAliasOptions(index, edited.optionsByAlias());
     }
-    checkNewAlias(action.alias());
+    edits.getAddedAliases().forEach(this::checkNewAlias);
   }
 
-  private static void checkAliasCount(IndexMetadata index, List<String> aliases) {
-    if (aliases.size() > MAX_ALIASES_PER_INDEX) {
-      throw ErrorType.VALIDATION.createException(
-          "index [%s] has reached its limit of %d aliases", index.name(), MAX_ALIASES_PER_INDEX);
-    }
-  }
-
-  private void setAliasOptions(IndexMetadata index, String alias, AliasOptions options) {
+  private void setAliasOptions(IndexMetadata index, Map<String, AliasOptions> optionsByAlias) {
     IndexMetadata planned = updatedIndices.get(index.id());
-    if (Objects.requireNonNullElse(planned, index).getAliasOptions(alias).equals(options)) {
-      return;
-    }
     if (planned == null) {
+      if (index.withAliasOptions(optionsByAlias).equals(index)) {
+        return;
+      }
       checkShardsReachable(index);
       planned = index.createSuccessor(index.settings(), index.schema().mapping(), index.aliases());
     }
-    Map<String, AliasOptions> optionsByAlias = new HashMap<>(planned.aliasOptions());
-    optionsByAlias.put(alias, options);
     putIndex(planned.withAliasOptions(optionsByAlias));
   }
 
@@ -413,24 +408,18 @@ final class SchemaChangePlanner {
   }
 
   /** Removes the aliases that matched before the request, and returns whether there were any. */
-  private boolean removeAliases(AliasAction action) {
+  private boolean removeAliases(AliasEdits edits, List<IndexMetadata> targets, AliasAction action) {
     boolean hasMatch = false;
-    for (IndexMetadata index : resolveAliasTargets(action)) {
-      List<String> matches =
-          index.aliases().stream()
-              .filter(
-                  alias ->
-                      action.alias().equals("_all") || NamePatterns.matches(action.alias(), alias))
-              .toList();
+    for (IndexMetadata index : targets) {
+      affectedNames.add(index.name());
+      List<String> matches = AliasEdits.findAliases(index, action.alias());
       if (matches.isEmpty() && Boolean.TRUE.equals(action.mustExist())) {
-        affectedNames.add(index.name());
         throw ErrorType.NOT_FOUND.createException(
             "aliases [%s] missing from index [%s]", action.alias(), index.name());
       }
-      List<String> remaining = new ArrayList<>(getPlannedAliases(index));
-      remaining.removeAll(Set.copyOf(matches));
       hasMatch |= !matches.isEmpty();
-      changeIndex(index, index.settings(), index.schema().mapping(), remaining);
+      affectedNames.addAll(matches);
+      edits.removeAliases(index, matches);
     }
     return hasMatch;
   }
@@ -477,7 +466,7 @@ final class SchemaChangePlanner {
         || !mapping.equals(index.schema().mapping())
         || !aliases.equals(getPlannedAliases(index))
         || map.needsUpgrade(index)) {
-      affectedNames.addAll(index.aliases());
+      sharedAliases.addAll(index.aliases());
       checkShardsReachable(index);
       IndexMetadata successor =
           index
@@ -517,13 +506,13 @@ final class SchemaChangePlanner {
     return updatedIndices.getOrDefault(index.id(), index).aliases();
   }
 
-  private List<IndexMetadata> resolveAliasTargets(AliasAction action) {
+  private List<IndexMetadata> resolveAliasTargets(String expression) {
     List<IndexMetadata> indices =
-        ConcreteIndices.resolveExpression(map, action.indexExpression()).stream()
+        ConcreteIndices.resolveExpression(map, expression).stream()
             .filter(index -> index.open() && !deletedIndices.contains(index.id()))
             .toList();
     if (indices.isEmpty()) {
-      throw IndexNameResolver.createNotFoundException(action.indexExpression());
+      throw IndexNameResolver.createNotFoundException(expression);
     }
     return indices;
   }

@@ -18,6 +18,7 @@ import com.kavra.search.model.cluster.ShardState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -88,7 +89,13 @@ final class SchemaCoordinator {
       }
     }
     for (SchemaChange change : map.getSchemaChanges()) {
-      if (!change.canBeAbandoned(map)) {
+      if (change.canBeAbandoned(map)) {
+        context.commitIfNeeded(
+            "abandon creation " + change.id(), current -> planAbandonment(current, change));
+      } else if (!listMissingAliasHolders(map, change).isEmpty()) {
+        context.commitIfNeeded(
+            "extend creation " + change.id(), current -> planExtension(current, change));
+      } else {
         context
             .tasks()
             .startTask(
@@ -98,9 +105,6 @@ final class SchemaCoordinator {
                         .commitAfter(
                             applyOnShards(map, change), current -> planPublication(current, change))
                         .thenRun(() -> logChange(map, change)));
-      } else {
-        context.commitIfNeeded(
-            "abandon creation " + change.id(), current -> planAbandonment(current, change));
       }
     }
   }
@@ -214,6 +218,50 @@ final class SchemaCoordinator {
     change.updatedIndices().forEach(index -> changes.add(new MapChange.PutIndex(index)));
     changes.add(new MapChange.RemoveSchemaChange(change.id()));
     return changes;
+  }
+
+  /** Returns the open indices outside {@code change} that have an alias of an index that it opens. */
+  private static List<IndexMetadata> listMissingAliasHolders(ClusterMap map, SchemaChange change) {
+    Set<IndexId> includedIds = Set.copyOf(change.getIndexIds());
+    return change.updatedIndices().stream()
+        .filter(index -> !map.getIndex(index.id()).open())
+        .flatMap(index -> index.aliases().stream())
+        .flatMap(alias -> map.getNameResolver().findIndices(alias).stream())
+        .map(IndexMetadata::id)
+        .distinct()
+        .filter(indexId -> !includedIds.contains(indexId))
+        .map(map::getIndex)
+        .toList();
+  }
+
+  /**
+   * Adds the other indices of its aliases to a creation whose shards exist, once their own changes
+   * have ended. A coordinator that resolves such an alias to only those must be refused.
+   */
+  private List<MapChange> planExtension(ClusterMap map, SchemaChange creation) {
+    if (!map.getSchemaChanges().contains(creation)) {
+      return List.of();
+    }
+    List<IndexMetadata> indices = new ArrayList<>(creation.updatedIndices());
+    for (IndexMetadata holder : listMissingAliasHolders(map, creation)) {
+      if (map.findSchemaChange(holder.id()).isPresent() || awaitsRecovery(map, holder)) {
+        return List.of();
+      }
+      indices.add(
+          holder.createSuccessor(holder.settings(), holder.schema().mapping(), holder.aliases()));
+    }
+    return List.of(
+        new MapChange.PutSchemaChange(
+            new SchemaChange(creation.id(), indices, creation.deletedIndices())));
+  }
+
+  private boolean awaitsRecovery(ClusterMap map, IndexMetadata index) {
+    try {
+      checkNoRecovery(map, index);
+      return false;
+    } catch (KavraException _) {
+      return true;
+    }
   }
 
   /**
