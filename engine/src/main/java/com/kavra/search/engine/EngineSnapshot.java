@@ -85,6 +85,19 @@ public interface EngineSnapshot {
     return Long.MAX_VALUE;
   }
 
+  /** Returns the heap of this snapshot's buffer chunks that wait for a flush. */
+  default long getFrozenChunkBytes() {
+    return 0;
+  }
+
+  /**
+   * Returns the heap that the old snapshots of this node may keep in flushed buffer chunks, beside
+   * {@link #getRetentionLimitBytes}.
+   */
+  default long getFlushedChunkLimitBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the free space on the engine's disk. May block, and needs no reference. */
   default long readFreeDiskBytes() {
     return Long.MAX_VALUE;
@@ -119,5 +132,10 @@ public interface EngineSnapshot {
    *
    * @param identity equal in all snapshots that have the leaf
    */
-  record RemovedLeaf(Object identity, long memoryBytes, long diskBytes) {}
+  record RemovedLeaf(Object identity, long memoryBytes, long diskBytes, boolean isBufferChunk) {
+    /** Describes a segment, or the replaced columns of any leaf. */
+    public RemovedLeaf(Object identity, long memoryBytes, long diskBytes) {
+      this(identity, memoryBytes, diskBytes, /* isBufferChunk= */ false);
+    }
+  }
 }

@@ -84,6 +84,28 @@ final class WidenedColumnTest {
   }
 
   @Test
+  void earlierSnapshotIsChargedForSharedDataOnlyOnceTheSuccessorIsRemoved() {
+    harness.runAllTasks();
+    EngineSnapshot earlier = harness.getEngine().createSnapshot();
+    widenField();
+    EngineSnapshot later = harness.getEngine().createSnapshot();
+    List<EngineSnapshot.RemovedLeaf> replacedColumns = earlier.listRemovedLeaves();
+    assertThat(replacedColumns)
+        .isNotEmpty()
+        .allMatch(leaf -> leaf.memoryBytes() > 0 && leaf.diskBytes() == 0 && !leaf.isBufferChunk());
+
+    Stream.of("a", "b", "c", "d", "e").forEach(id -> harness.index(id, "{\"price\":1.5}"));
+    harness.runAllTasks();
+
+    assertThat(later.listRemovedLeaves()).anyMatch(leaf -> leaf.diskBytes() > 0);
+    assertThat(earlier.listRemovedLeaves())
+        .containsAll(replacedColumns)
+        .containsAll(later.listRemovedLeaves());
+    earlier.release();
+    later.release();
+  }
+
+  @Test
   void checkpointThatBeganEarlierIsWidenedWhenItOpens() throws IOException {
     Path checkpoint = harness.createDirectoryName();
     CompletableFuture<Void> completion =

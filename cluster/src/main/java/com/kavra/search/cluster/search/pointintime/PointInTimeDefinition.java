@@ -102,6 +102,15 @@ public record PointInTimeDefinition(
         new ReadPlan.PointInTime(reference, index.documentCount));
   }
 
+  /** Returns the nodes that hold a part. */
+  List<NodeId> listNodes() {
+    return indices.stream()
+        .flatMap(index -> index.snapshots.stream())
+        .map(SnapshotLocation::node)
+        .distinct()
+        .toList();
+  }
+
   /** Returns why the point in time has ended according to {@code map}, or null if it has not. */
   @Nullable String findLossReason(ClusterMap map) {
     for (PinnedIndex index : indices) {

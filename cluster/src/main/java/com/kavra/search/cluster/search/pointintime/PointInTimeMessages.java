@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages that create, describe, list and close points in time. All need feature version 4.
+ * The messages that create, describe, list and close points in time. All need at least feature version 4.
  */
 final class PointInTimeMessages {
   private static final Codec<Boolean> EMPTY_CODEC = Codec.of((_, _) -> {}, _ -> true);
@@ -35,6 +35,10 @@ final class PointInTimeMessages {
           "point_in_time.describe",
           PointInTimeReference.CODEC,
           Codec.of(BinaryWriter::writeByteArray, BinaryReader::readByteArray));
+
+  /** Restarts the keep-alive of a node's part. Needs feature version 5. */
+  static final MessageType<Renew, Boolean> RENEW =
+      new MessageType<>("point_in_time.renew", Renew.CODEC, EMPTY_CODEC);
 
   /** Asks for the points in time of which a node holds a part. */
   static final MessageType<Boolean, Summaries> LIST =
@@ -77,6 +81,19 @@ final class PointInTimeMessages {
       int firstSnapshotOrdinal,
       byte[] definition,
       @Nullable String keyName) {}
+
+  /**
+   * Makes the keep-alive of {@code reference} start {@code delayMillis} after the receipt.
+   */
+  record Renew(PointInTimeReference reference, long delayMillis) {
+    static final Codec<Renew> CODEC =
+        Codec.of(
+            (writer, renew) -> {
+              PointInTimeReference.CODEC.write(writer, renew.reference);
+              writer.writeVarLong(renew.delayMillis);
+            },
+            reader -> new Renew(PointInTimeReference.CODEC.read(reader), reader.readVarLong()));
+  }
 
   record Summaries(List<PointInTimeSummary> summaries) {}
 

@@ -48,6 +48,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PointInTimeService {
   private static final Duration MESSAGE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(250);
+
+  /** Lets a renewal be late by three intervals, whatever the keep-alive. */
+  private static final long RENEWAL_DELAY_MILLIS = 4 * RENEWAL_INTERVAL.toMillis();
+
   private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 512;
 
   /** For the mappings and analyzers that only the cache may keep. */
@@ -87,6 +92,12 @@ public final class PointInTimeService {
         (_, reference) -> completedFuture(store.getDefinition(reference)));
     transport.register(
         PointInTimeMessages.LIST, (_, _) -> completedFuture(new Summaries(store.listSummaries())));
+    transport.register(
+        PointInTimeMessages.RENEW,
+        (_, request) -> {
+          store.restartKeepAlive(request);
+          return completedFuture(true);
+        });
     transport.register(PointInTimeMessages.CLOSE, (_, request) -> closeParts(request));
   }
 
@@ -166,6 +177,40 @@ public final class PointInTimeService {
     return pending.thenCompose(
         definition ->
             checkNotLost(scope, map, id, definition::findLossReason).thenApply(_ -> definition));
+  }
+
+  /**
+   * Keeps the parts of {@code reference} from expiring while {@code search} waits or runs, and
+   * restarts their keep-alive when it ends, whatever its outcome. A node cannot do that by itself,
+   * because its share of a search may end long before the others.
+   */
+  public void renewDuringSearch(PointInTimeReference reference, CompletableFuture<?> search) {
+    if (dispatcher.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
+      environment.executor().execute(() -> renewUntilDone(reference, search));
+      var _ =
+          search.whenCompleteAsync(
+              (_, _) -> sendRenewals(reference, /* delayMillis= */ 0), environment.executor());
+    }
+  }
+
+  private void renewUntilDone(PointInTimeReference reference, CompletableFuture<?> search) {
+    if (!search.isDone()) {
+      sendRenewals(reference, RENEWAL_DELAY_MILLIS);
+      environment.executor().schedule(RENEWAL_INTERVAL, () -> renewUntilDone(reference, search));
+    }
+  }
+
+  /** Without a cached definition, any node may have a part. */
+  private void sendRenewals(PointInTimeReference reference, long delayMillis) {
+    CachedDefinition cached = definitions.getIfPresent(reference.id());
+    List<NodeId> nodes =
+        cached != null
+            ? cached.definition.listNodes()
+            : dispatcher.getMap().getNodes().stream().map(NodeInfo::id).toList();
+    PointInTimeMessages.Renew request = new PointInTimeMessages.Renew(reference, delayMillis);
+    for (NodeId node : nodes) {
+      var _ = sendMessage(node, PointInTimeMessages.RENEW, request);
+    }
   }
 
   /** Frees the other parts of {@code id} if {@code failure} says that one part has ended. */

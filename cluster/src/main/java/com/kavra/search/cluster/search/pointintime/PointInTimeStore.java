@@ -59,7 +59,7 @@ final class PointInTimeStore implements ViewSource {
   private boolean isSweepScheduled;
 
   @GuardedBy("this")
-  private RetentionMeter lastMeter = new RetentionMeter(0, 0);
+  private RetentionMeter lastMeter = new RetentionMeter(0, 0, 0);
 
   private final AtomicBoolean isMeasuringDisk = new AtomicBoolean();
   private volatile long diskLimitBytes = Long.MAX_VALUE;
@@ -69,7 +69,10 @@ final class PointInTimeStore implements ViewSource {
     final long creationNanos;
     final @Nullable String keyName;
     PointInTimeSummary summary;
+
+    /** When the keep-alive starts. In the future while a search runs. */
     long accessNanos;
+
     byte[] definition = {};
 
     LocalPart(PointInTimeSummary summary, @Nullable String keyName, long nowNanos) {
@@ -125,6 +128,7 @@ final class PointInTimeStore implements ViewSource {
     }
     checkCapacity(request);
     checkShareOfKey(request);
+    checkFrozenChunks(views);
     LocalPart part =
         parts.computeIfAbsent(
             id, _ -> new LocalPart(request.summary(), request.keyName(), getNowNanos()));
@@ -172,6 +176,12 @@ final class PointInTimeStore implements ViewSource {
     return definition;
   }
 
+  /** Restarts the keep-alive of a part, or throws a 404 if this node has none. */
+  synchronized void restartKeepAlive(PointInTimeMessages.Renew request) {
+    renewPart(request.reference()).accessNanos =
+        getNowNanos() + TimeUnit.MILLISECONDS.toNanos(request.delayMillis());
+  }
+
   synchronized PointInTimeUsage getUsage() {
     return lastMeter.createUsage(parts.size());
   }
@@ -215,6 +225,21 @@ final class PointInTimeStore implements ViewSource {
     }
   }
 
+  /** The other half of the limit is for the chunks that still grow. */
+  private static void checkFrozenChunks(List<ShardView> views) {
+    long frozenBytes = 0;
+    for (ShardView view : views) {
+      EngineSnapshot snapshot = view.snapshot().engine();
+      frozenBytes += snapshot.getFrozenChunkBytes();
+      long limitBytes = snapshot.getFlushedChunkLimitBytes() / 2;
+      if (frozenBytes > limitBytes) {
+        throw ErrorType.BUSY.createException(
+            "the point in time would keep at least %d bytes of a node's write buffers, and the limit is %d bytes; retry when their flush has ended",
+            frozenBytes, limitBytes);
+      }
+    }
+  }
+
   /** A key may hold only as much as stays free, so that it leaves room for the other keys. */
   @GuardedBy("this")
   private void checkShareOfKey(PointInTimeMessages.Retain request) {
@@ -245,7 +270,8 @@ final class PointInTimeStore implements ViewSource {
     if (part == null || closeForReason(reference.id(), part.findEndReason(getNowNanos()))) {
       throw createMissingException(reference.id());
     }
-    part.accessNanos = getNowNanos();
+    long nowNanos = getNowNanos();
+    part.accessNanos = nowNanos + Math.max(0, part.accessNanos - nowNanos);
     part.summary = part.summary.extendKeepAlive(reference.keepAliveMillis());
     return part;
   }
@@ -287,7 +313,7 @@ final class PointInTimeStore implements ViewSource {
     isSweepScheduled = false;
     closeEndedParts();
     if (parts.isEmpty()) {
-      lastMeter = new RetentionMeter(0, 0);
+      lastMeter = new RetentionMeter(0, 0, 0);
       diskLimitBytes = Long.MAX_VALUE;
       return;
     }
@@ -298,7 +324,7 @@ final class PointInTimeStore implements ViewSource {
     measureDisk(anySnapshot);
     lastMeter =
         new RetentionMeter(
-            Math.min(anySnapshot.getRetentionLimitBytes(), getMaxRequestBytes()), diskLimitBytes);
+            Math.min(anySnapshot.getRetentionLimitBytes(), getMaxRequestBytes()), anySnapshot.getFlushedChunkLimitBytes(), diskLimitBytes);
     ClusterMap map = environment.mapSource().getMap();
     ReplacedDefinitions definitions = new ReplacedDefinitions(map);
     for (LocalPart part : List.copyOf(parts.values()).reversed()) {

@@ -16,13 +16,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetentionMeter {
   private final long memoryLimitBytes;
+  private final long chunkLimitBytes;
   private final long diskLimitBytes;
   private final Map<ShardId, Long> undoBytesByShard = new HashMap<>();
   private final Set<EngineSnapshot.RemovedLeaf> leaves = new HashSet<>();
   private long memoryBytes;
+  private long chunkBytes;
   private long diskBytes;
 
-  RetentionMeter(long memoryLimitBytes, long diskLimitBytes) {
+  /** Flushed buffer chunks count against {@code chunkLimitBytes}, since no overwrite causes them. */
+  RetentionMeter(long memoryLimitBytes, long chunkLimitBytes, long diskLimitBytes) {
+    this.chunkLimitBytes = chunkLimitBytes;
     this.memoryLimitBytes = memoryLimitBytes;
     this.diskLimitBytes = diskLimitBytes;
   }
@@ -44,15 +48,20 @@ final class RetentionMeter {
     long newMemoryBytes =
         memoryBytes
             + addedUndoBytes.values().stream().mapToLong(Long::longValue).sum()
-            + addedLeaves.stream().mapToLong(EngineSnapshot.RemovedLeaf::memoryBytes).sum();
+            + sumMemoryBytes(addedLeaves, /* isBufferChunk= */ false);
+    long newChunkBytes = chunkBytes + sumMemoryBytes(addedLeaves, /* isBufferChunk= */ true);
     long newDiskBytes =
         diskBytes + addedLeaves.stream().mapToLong(EngineSnapshot.RemovedLeaf::diskBytes).sum();
     if (newMemoryBytes > memoryLimitBytes) {
       return describeExcess("heap", newMemoryBytes, memoryLimitBytes);
+    } else if (newChunkBytes > chunkLimitBytes) {
+      return "the write buffers that have been flushed since its creation took %d bytes of a node's heap, where the limit is %d bytes"
+          .formatted(newChunkBytes, chunkLimitBytes);
     } else if (newDiskBytes > diskLimitBytes) {
       return describeExcess("disk", newDiskBytes, diskLimitBytes);
     }
     memoryBytes = newMemoryBytes;
+    chunkBytes = newChunkBytes;
     diskBytes = newDiskBytes;
     addedUndoBytes.forEach(
         (shardId, byteCount) -> undoBytesByShard.merge(shardId, byteCount, Long::sum));
@@ -61,7 +70,14 @@ final class RetentionMeter {
   }
 
   PointInTimeUsage createUsage(int partCount) {
-    return new PointInTimeUsage(partCount, memoryBytes, diskBytes);
+    return new PointInTimeUsage(partCount, memoryBytes + chunkBytes, diskBytes);
+  }
+
+  private static long sumMemoryBytes(Set<EngineSnapshot.RemovedLeaf> removals, boolean isBufferChunk) {
+    return removals.stream()
+        .filter(leaf -> leaf.isBufferChunk() == isBufferChunk)
+        .mapToLong(EngineSnapshot.RemovedLeaf::memoryBytes)
+        .sum();
   }
 
   private static String describeExcess(String resource, long byteCount, long limitBytes) {

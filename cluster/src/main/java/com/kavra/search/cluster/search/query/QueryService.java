@@ -113,11 +113,14 @@ public final class QueryService {
     CoordinatedSearch coordinated = new CoordinatedSearch(this, target, search);
     CompletableFuture<SearchResponse> response =
         dispatcher.runRead(timeout, memoryAccount, coordinated);
+    PointInTimeReference pointInTime = target.findPointInTime();
+    if (pointInTime != null) {
+      pointsInTime.renewDuringSearch(pointInTime, response);
+    }
     response.whenComplete(
         (_, failure) -> {
           long endNanos = environment.executor().getMonotonicNanos();
           recordOutcome(coordinated.getSearchClass(), endNanos - startNanos, failure);
-          PointInTimeReference pointInTime = target.findPointInTime();
           if (failure != null && pointInTime != null) {
             pointsInTime.recordSearchFailure(pointInTime.id(), failure);
           }

@@ -45,6 +45,8 @@ final class FakeShard {
 
   final List<EngineSnapshot.RemovedLeaf> removedLeaves = new ArrayList<>();
   long retentionLimitBytes = Long.MAX_VALUE;
+  long flushedChunkLimitBytes = Long.MAX_VALUE;
+  long frozenChunkBytes;
   long freeDiskBytes = Long.MAX_VALUE;
   boolean isEngineClosed;
 
@@ -79,6 +81,16 @@ final class FakeShard {
     @Override
     public long getRetentionLimitBytes() {
       return retentionLimitBytes;
+    }
+
+    @Override
+    public long getFlushedChunkLimitBytes() {
+      return flushedChunkLimitBytes;
+    }
+
+    @Override
+    public long getFrozenChunkBytes() {
+      return frozenChunkBytes;
     }
 
     @Override

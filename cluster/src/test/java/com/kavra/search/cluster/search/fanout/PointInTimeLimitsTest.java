@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.pointintime.PointInTimeSummary;
 import com.kavra.search.cluster.search.pointintime.PointInTimeTarget;
+import com.kavra.search.cluster.search.protocol.PointInTimeRequest;
 import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.engine.EngineSnapshot;
@@ -121,6 +122,48 @@ final class PointInTimeLimitsTest {
   }
 
   @Test
+  void flushedChunksHaveTheirOwnLimit() {
+    shard.retentionLimitBytes = 1000;
+    shard.flushedChunkLimitBytes = 4000;
+    PointInTimeId id = createPointInTime(Duration.ofHours(1));
+    shard.removedLeaves.add(new EngineSnapshot.RemovedLeaf("first", 3900, 0, true));
+    shard.overwrittenBytes += 900;
+    runSeconds(2);
+    assertThat(runSearch(id, 0)).isEqualTo("200");
+
+    shard.removedLeaves.add(new EngineSnapshot.RemovedLeaf("second", 200, 0, true));
+    runSeconds(2);
+    assertThat(runSearch(id, 0)).startsWith("404").contains("write buffers", "4100 bytes");
+  }
+
+  @Test
+  void creationIsRefusedUntilALargeBacklogIsFlushed() {
+    shard.flushedChunkLimitBytes = 4000;
+    shard.frozenChunkBytes = 2001;
+    assertThat(awaitOutcome(startCreation(Duration.ofHours(1)))).startsWith("429").contains("flush");
+
+    shard.frozenChunkBytes = 2000;
+    assertThat(awaitOutcome(startCreation(Duration.ofHours(1)))).isEqualTo("200");
+  }
+
+  @Test
+  void keepAliveStartsOnEveryNodeWhenASlowPageEnds() {
+    PointInTimeId id = createPointInTime(Duration.ofSeconds(1));
+    Hold slowPage =
+        cluster.network.holdMessages(message -> message.body() instanceof PointInTimeRequest<?>);
+    CompletableFuture<?> page = startSearch(id, 0);
+    runSeconds(3);
+    assertThat(page).isNotDone();
+    slowPage.release();
+    assertThat(awaitOutcome(page)).isEqualTo("200");
+
+    cluster.simulator.runFor(Duration.ofMillis(900));
+    assertThat(runSearch(id, 0)).isEqualTo("200");
+    cluster.simulator.runFor(Duration.ofMillis(1600));
+    assertThat(cluster.countOpenSnapshots()).isZero();
+  }
+
+  @Test
   void closedEngineIsNotRead() {
     PointInTimeId id = createPointInTime(Duration.ofHours(1));
 
@@ -193,11 +236,14 @@ final class PointInTimeLimitsTest {
   }
 
   private String runSearch(PointInTimeId id, long keepAliveMillis) {
-    return awaitOutcome(
-        coordinator.search(
-            new PointInTimeTarget(new PointInTimeReference(id, keepAliveMillis)),
-            ParsedSearch.parse("{}".getBytes(UTF_8)),
-            MemoryBudget.createUnlimited().openAccount()));
+    return awaitOutcome(startSearch(id, keepAliveMillis));
+  }
+
+  private CompletableFuture<?> startSearch(PointInTimeId id, long keepAliveMillis) {
+    return coordinator.search(
+        new PointInTimeTarget(new PointInTimeReference(id, keepAliveMillis)),
+        ParsedSearch.parse("{}".getBytes(UTF_8)),
+        MemoryBudget.createUnlimited().openAccount());
   }
 
   /** Returns the HTTP status, followed by the message of an error. */

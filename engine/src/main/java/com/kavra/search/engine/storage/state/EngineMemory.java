@@ -167,6 +167,11 @@ public final class EngineMemory {
             || undoBytes.get() > heapBytes / 6);
   }
 
+  /** Returns the heap that the other accounts leave for the flushed chunks of old snapshots. */
+  long getFlushedChunkLimitBytes() {
+    return Math.min(heapBytes / 4, heap.removedLeaves.getLimitBytes());
+  }
+
   /** Counts leaves that no engine has any more, but a snapshot or a background task still does. */
   void addRemovedLeafBytes(long byteCount) {
     heap.removedLeaves.addBytes(byteCount);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
@@ -304,7 +305,9 @@ public final class LeafSet {
         freezeChunk(leaf);
       }
       LeafColumns columns = leaf.getColumns();
+      long replacedBytes = 0;
       for (FieldMapping field : storedFields) {
+        replacedBytes += Objects.requireNonNull(columns.getColumn(field.ordinal())).getMemoryBytes();
         columns =
             columns.reencodeColumn(
                 field.ordinal(),
@@ -315,7 +318,9 @@ public final class LeafSet {
                     : LeafSet::narrowValue);
       }
       leaves.add(leaves.indexOf(leaf), leaf.withColumns(columns));
-      remove(leaf);
+      detachLeaf(leaf);
+      leaf.markReplaced(context.memory(), replacedBytes);
+      leaf.release();
     }
   }
 
@@ -332,14 +337,18 @@ public final class LeafSet {
 
   /** Removes and releases a leaf. */
   public void remove(OpenLeaf leaf) {
+    detachLeaf(leaf);
+    leaf.markRemoved(context.memory());
+    leaf.release();
+  }
+
+  private void detachLeaf(OpenLeaf leaf) {
     context.tokenPipeline().finishTasks();
     leaves.remove(leaf);
 
     if (leaf == growingLeaf) {
       growingLeaf = null;
     }
-    leaf.markRemoved(context.memory());
-    leaf.release();
     updateFrozenBytes();
   }
 

@@ -17,7 +17,6 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -209,9 +208,21 @@ public final class LeafSnapshot implements EngineSnapshot {
   @Override
   public List<RemovedLeaf> listRemovedLeaves() {
     return views.stream()
-        .map(view -> view.getOpenLeaf().findRemoval())
-        .filter(Objects::nonNull)
+        .flatMap(view -> view.getOpenLeaf().streamRemovals())
         .toList();
+  }
+
+  @Override
+  public long getFrozenChunkBytes() {
+    return views.stream()
+        .filter(view -> view.getOpenLeaf().isBuffered() && !view.isGrowing())
+        .mapToLong(view -> view.getOpenLeaf().getContent().getMemoryBytes())
+        .sum();
+  }
+
+  @Override
+  public long getFlushedChunkLimitBytes() {
+    return Math.max(getRetentionLimitBytes(), context.memory().getFlushedChunkLimitBytes());
   }
 
   /** Undo logs count as backlog, and chunks are frozen earlier from a quarter of its limit on. */

@@ -18,10 +18,12 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +46,7 @@ public final class OpenLeaf {
   private final ReferenceCount references;
 
   /** Counts this leaf and those that {@link #withColumns} shares its content with. */
-  private final ReferenceCount contentReferences;
+  private final SharedContent sharedContent;
 
   private final Executor closeExecutor;
   private final CloseableScope cacheScope = new CloseableScope();
@@ -72,11 +74,30 @@ public final class OpenLeaf {
   /** Not null while a flush or merge copies this leaf. */
   private @Nullable ChangedDocuments changedDocuments;
 
+  /** What a leaf shares with its successors: the content, and the columns that none has replaced. */
+  private static final class SharedContent {
+    final ReferenceCount references;
+
+    /** Set when the engine removes the last successor. */
+    volatile EngineSnapshot.@Nullable RemovedLeaf removal;
+
+    volatile Runnable releaseListener = () -> {};
+
+    SharedContent(LeafContent content) {
+      references =
+          new ReferenceCount(
+              () -> {
+                releaseListener.run();
+                deleteFiles(content::delete);
+              });
+    }
+  }
+
   public OpenLeaf(
       LeafContent content, LeafColumns columns, IntSet partitionOrdinals, Executor closeExecutor) {
     this(
         content,
-        new ReferenceCount(() -> deleteFiles(content::delete)),
+        new SharedContent(content),
         columns,
         partitionOrdinals,
         closeExecutor);
@@ -84,12 +105,12 @@ public final class OpenLeaf {
 
   private OpenLeaf(
       LeafContent content,
-      ReferenceCount contentReferences,
+      SharedContent sharedContent,
       LeafColumns columns,
       IntSet partitionOrdinals,
       Executor closeExecutor) {
     this.content = content;
-    this.contentReferences = contentReferences;
+    this.sharedContent = sharedContent;
 
     this.columns = columns;
     this.columnsCheckpointer = new ColumnsCheckpointer(content, columns);
@@ -100,9 +121,9 @@ public final class OpenLeaf {
 
   /** Returns a leaf to replace this one, which must no longer grow. It has its own caches. */
   OpenLeaf withColumns(LeafColumns newColumns) {
-    contentReferences.retain();
+    sharedContent.references.retain();
     OpenLeaf successor =
-        new OpenLeaf(content, contentReferences, newColumns, partitionOrdinals, closeExecutor);
+        new OpenLeaf(content, sharedContent, newColumns, partitionOrdinals, closeExecutor);
     successor.copyStateFrom(this);
     return successor;
   }
@@ -336,17 +357,31 @@ public final class OpenLeaf {
     return removal != null;
   }
 
-  /** Returns what the leaf held when the engine removed it, or null before that. Thread-safe. */
-  EngineSnapshot.@Nullable RemovedLeaf findRemoval() {
-    return removal;
+  /** Returns what the leaf keeps and the engine no longer has. Thread-safe. */
+  Stream<EngineSnapshot.RemovedLeaf> streamRemovals() {
+    return Stream.of(removal, sharedContent.removal).filter(Objects::nonNull).distinct();
   }
 
-  /** Counts the leaf in {@code memory} until it is closed. The caller must hold a reference. */
+  /**
+   * Counts the leaf in {@code memory} until it and its predecessors are closed. The caller must
+   * hold a reference.
+   */
   void markRemoved(EngineMemory memory) {
     long memoryBytes = getMemoryBytes();
     memory.addRemovedLeafBytes(memoryBytes);
+    sharedContent.releaseListener = () -> memory.addRemovedLeafBytes(-memoryBytes);
+    removal =
+        new EngineSnapshot.RemovedLeaf(
+            sharedContent, memoryBytes, content.getDiskBytes(), isBuffered());
+    sharedContent.removal = removal;
+  }
+
+  /** Like {@link #markRemoved}, for the {@code columnBytes} that its successor does not share. */
+  void markReplaced(EngineMemory memory, long columnBytes) {
+    long memoryBytes = columnBytes + columnsCheckpointer.getMemoryBytes();
+    memory.addRemovedLeafBytes(memoryBytes);
     closeListener = () -> memory.addRemovedLeafBytes(-memoryBytes);
-    removal = new EngineSnapshot.RemovedLeaf(this, memoryBytes, content.getDiskBytes());
+    removal = new EngineSnapshot.RemovedLeaf(this, memoryBytes, /* diskBytes= */ 0);
   }
 
   public void retain() {
@@ -375,7 +410,7 @@ public final class OpenLeaf {
     closeListener.run();
     growingCacheScope.closeScope();
     cacheScope.closeScope();
-    contentReferences.release();
+    sharedContent.references.release();
     deleteFiles(columnsCheckpointer::deleteBase);
   }
 
