@@ -15,7 +15,7 @@ A percentile is the value at rank `floor(percent × count / 100)`, with no inter
 
 The rounding bounds the error of the value, and not that of the rank. Of 60,000 dates, with 70% in one day and the others spread over 54 years, the
 50th and 95th percentiles were equal, and 9 and 25 hours early. OpenSearch was within 3 minutes. On normal and log-normal values the error was under 0.1%,
-and below OpenSearch's. A second pass over the keys that hold the requested ranks would make the result exact, and is untried.
+and below OpenSearch's. [A sample now bounds the rank too](bug-percentiles-of-skewed-dates.md).
 
 ## Composite
 

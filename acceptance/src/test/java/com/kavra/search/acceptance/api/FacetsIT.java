@@ -8,14 +8,17 @@ import com.kavra.search.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -146,6 +149,53 @@ final class FacetsIT {
     assertThat(values.get("100.0").asDouble()).isEqualTo(prices[prices.length - 1]);
     assertThat(aggregate("'percentiles':{'field':'unmapped','percents':[50],'keyed':false}"))
         .hasToString(quote("{'values':[{'key':50.0,'value':null}]}"));
+  }
+
+  @Test
+  void percentilesOfSkewedDatesHaveTheirRanks() {
+    Random random = new Random(1);
+    long startMillis = 1_700_000_000_000L;
+    long[] dates =
+        IntStream.range(0, 30_000)
+            .mapToLong(
+                number ->
+                    number % 10 < 7
+                        ? startMillis + random.nextLong(DAY_MILLIS)
+                        : random.nextLong(startMillis))
+            .toArray();
+    String definition =
+        "{'settings':{'number_of_shards':2},'mappings':{'properties':{'created':{'type':'date'},'kind':{'type':'keyword'}}}}";
+    target.client().put("/skewed", quote(definition)).requireSuccess();
+    String bulk =
+        Arrays.stream(dates)
+            .mapToObj(
+                date ->
+                    quote("{'index':{'_id':'%d'}}\n{'created':%d,'kind':'a'}\n")
+                        .formatted(date, date))
+            .collect(Collectors.joining());
+    assertThat(
+            target
+                .client()
+                .post("/skewed/_bulk?refresh=true", bulk)
+                .requireSuccess()
+                .findValues("error"))
+        .isEmpty();
+    String search =
+        "{'size':0,'aggs':{'kinds':{'terms':{'field':'kind'},'aggs':{'dates':{'percentiles':{'field':'created','percents':[50,75,95]}}}}}}";
+
+    JsonNode values =
+        target
+            .client()
+            .post("/skewed/_search", quote(search))
+            .requireSuccess()
+            .at("/aggregations/kinds/buckets/0/dates/values");
+
+    Arrays.sort(dates);
+    for (int percent : new int[] {50, 75, 95}) {
+      assertThat(values.get(percent + ".0").asLong())
+          .isBetween(
+              dates[(percent - 2) * dates.length / 100], dates[(percent + 2) * dates.length / 100]);
+    }
   }
 
   @Test

@@ -50,7 +50,6 @@ final class SchemaChangePlanner {
   /** Bounds the map, and the threads and files of a node that hosts a shard of every index. */
   private static final int MAX_INDEX_COUNT = 500;
 
-
   private final ClusterMap map;
   private final Map<IndexId, IndexMetadata> updatedIndices = new LinkedHashMap<>();
   private final Set<IndexId> deletedIndices = new LinkedHashSet<>();
@@ -59,7 +58,9 @@ final class SchemaChangePlanner {
   /** The index and alias names whose meaning the request reads or changes. */
   private final Set<String> affectedNames = new HashSet<>();
 
-  /** The aliases that a changed or deleted index has, and whose other indices the request ignores. */
+  /**
+   * The aliases that a changed or deleted index has, and whose other indices the request ignores.
+   */
   private final Set<String> sharedAliases = new HashSet<>();
 
   private boolean refusesPreviousEpoch;
@@ -371,7 +372,11 @@ final class SchemaChangePlanner {
   private void applyAliasEdits(AliasEdits edits) {
     for (AliasEdits.EditedIndex edited : edits.listEditedIndices()) {
       IndexMetadata index = edited.index();
-      changeIndex(index, index.settings(), index.schema().mapping(), List.copyOf(edited.optionsByAlias().keySet()));
+      changeIndex(
+          index,
+          index.settings(),
+          index.schema().mapping(),
+          List.copyOf(edited.optionsByAlias().keySet()));
       setAliasOptions(index, edited.optionsByAlias());
     }
     edits.getAddedAliases().forEach(this::checkNewAlias);

@@ -220,7 +220,9 @@ final class SchemaCoordinator {
     return changes;
   }
 
-  /** Returns the open indices outside {@code change} that have an alias of an index that it opens. */
+  /**
+   * Returns the open indices outside {@code change} that have an alias of an index that it opens.
+   */
   private static List<IndexMetadata> listMissingAliasHolders(ClusterMap map, SchemaChange change) {
     Set<IndexId> includedIds = Set.copyOf(change.getIndexIds());
     return change.updatedIndices().stream()

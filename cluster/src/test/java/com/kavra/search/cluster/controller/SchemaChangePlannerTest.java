@@ -32,14 +32,19 @@ final class SchemaChangePlannerTest {
                 .mapToObj(
                     number ->
                         IndexMetadata.create(
-                            new IndexId(number), "logs-" + number, 0, IndexSettings.DEFAULTS, Mapping.EMPTY))
+                            new IndexId(number),
+                            "logs-" + number,
+                            0,
+                            IndexSettings.DEFAULTS,
+                            Mapping.EMPTY))
                 .<MapChange>map(index -> new MapChange.PutIndex(index.asOpen(List.of())))
                 .toList());
     AliasOptions options = new AliasOptions("{\"match_all\":{}}", null);
 
     SchemaChange addition = planWithinAllocationLimit(map, AliasAction.Type.ADD, options);
     ClusterMap extendedMap =
-        map.applyChanges(addition.updatedIndices().stream().<MapChange>map(MapChange.PutIndex::new).toList());
+        map.applyChanges(
+            addition.updatedIndices().stream().<MapChange>map(MapChange.PutIndex::new).toList());
     SchemaChange removal = planWithinAllocationLimit(extendedMap, AliasAction.Type.REMOVE, null);
 
     assertThat(addition.updatedIndices())
@@ -47,7 +52,10 @@ final class SchemaChangePlannerTest {
         .allSatisfy(
             index -> {
               assertThat(index.schema().epoch()).isEqualTo(2);
-              assertThat(index.aliases()).hasSize(ALIAS_COUNT).map(index::getAliasOptions).containsOnly(options);
+              assertThat(index.aliases())
+                  .hasSize(ALIAS_COUNT)
+                  .map(index::getAliasOptions)
+                  .containsOnly(options);
             });
     assertThat(removal.updatedIndices())
         .hasSize(INDEX_COUNT)

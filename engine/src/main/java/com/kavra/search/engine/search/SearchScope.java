@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     it. It affects neither the count nor the aggregations.
  * @param terms limits the buckets of terms aggregations
  * @param snapshotOrdinal tells the snapshots of one point in time apart; 0 in any other search
+ * @param samplesValues whether percentiles aggregations also sample their values
  */
 public record SearchScope(
     Predicate<PartitionId> partitions,
@@ -33,7 +34,8 @@ public record SearchScope(
     int hitLimit,
     @Nullable RankedHit threshold,
     TermsSelection terms,
-    int snapshotOrdinal) {
+    int snapshotOrdinal,
+    boolean samplesValues) {
   /** Selects every partition of a snapshot, and is recognized without being evaluated. */
   public static final Predicate<PartitionId> ALL_PARTITIONS = _ -> true;
 
@@ -68,6 +70,26 @@ public record SearchScope(
         threshold,
         terms,
         /* snapshotOrdinal= */ 0);
+  }
+
+  /** Creates a scope without samples. */
+  public SearchScope(
+      Predicate<PartitionId> partitions,
+      int hitCountLimit,
+      boolean isOnlyResult,
+      int hitLimit,
+      @Nullable RankedHit threshold,
+      TermsSelection terms,
+      int snapshotOrdinal) {
+    this(
+        partitions,
+        hitCountLimit,
+        isOnlyResult,
+        hitLimit,
+        threshold,
+        terms,
+        snapshotOrdinal,
+        /* samplesValues= */ false);
   }
 
   /** Returns the live documents of {@code partitions} in {@code leaf}. */

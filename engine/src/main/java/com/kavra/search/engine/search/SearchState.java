@@ -60,7 +60,7 @@ record SearchState(
             ? RankingQuery.create(query.scored(), weights)
             : null,
         new HitCounter(scope.hitCountLimit()),
-        new AggregationSet(search.getAggregations(), scope.terms()));
+        new AggregationSet(search.getAggregations(), scope.terms(), scope.samplesValues()));
   }
 
   /** Returns a binder of the leaf of {@code context}. */

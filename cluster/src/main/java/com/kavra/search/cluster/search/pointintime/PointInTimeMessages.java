@@ -15,7 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages that create, describe, list and close points in time. All need at least feature version 4.
+ * The messages that create, describe, list and close points in time. All need at least feature
+ * version 4.
  */
 final class PointInTimeMessages {
   private static final Codec<Boolean> EMPTY_CODEC = Codec.of((_, _) -> {}, _ -> true);
@@ -82,9 +83,7 @@ final class PointInTimeMessages {
       byte[] definition,
       @Nullable String keyName) {}
 
-  /**
-   * Makes the keep-alive of {@code reference} start {@code delayMillis} after the receipt.
-   */
+  /** Makes the keep-alive of {@code reference} start {@code delayMillis} after the receipt. */
   record Renew(PointInTimeReference reference, long delayMillis) {
     static final Codec<Renew> CODEC =
         Codec.of(

@@ -324,7 +324,9 @@ final class PointInTimeStore implements ViewSource {
     measureDisk(anySnapshot);
     lastMeter =
         new RetentionMeter(
-            Math.min(anySnapshot.getRetentionLimitBytes(), getMaxRequestBytes()), anySnapshot.getFlushedChunkLimitBytes(), diskLimitBytes);
+            Math.min(anySnapshot.getRetentionLimitBytes(), getMaxRequestBytes()),
+            anySnapshot.getFlushedChunkLimitBytes(),
+            diskLimitBytes);
     ClusterMap map = environment.mapSource().getMap();
     ReplacedDefinitions definitions = new ReplacedDefinitions(map);
     for (LocalPart part : List.copyOf(parts.values()).reversed()) {

@@ -24,7 +24,9 @@ final class RetentionMeter {
   private long chunkBytes;
   private long diskBytes;
 
-  /** Flushed buffer chunks count against {@code chunkLimitBytes}, since no overwrite causes them. */
+  /**
+   * Flushed buffer chunks count against {@code chunkLimitBytes}, since no overwrite causes them.
+   */
   RetentionMeter(long memoryLimitBytes, long chunkLimitBytes, long diskLimitBytes) {
     this.chunkLimitBytes = chunkLimitBytes;
     this.memoryLimitBytes = memoryLimitBytes;
@@ -73,7 +75,8 @@ final class RetentionMeter {
     return new PointInTimeUsage(partCount, memoryBytes + chunkBytes, diskBytes);
   }
 
-  private static long sumMemoryBytes(Set<EngineSnapshot.RemovedLeaf> removals, boolean isBufferChunk) {
+  private static long sumMemoryBytes(
+      Set<EngineSnapshot.RemovedLeaf> removals, boolean isBufferChunk) {
     return removals.stream()
         .filter(leaf -> leaf.isBufferChunk() == isBufferChunk)
         .mapToLong(EngineSnapshot.RemovedLeaf::memoryBytes)

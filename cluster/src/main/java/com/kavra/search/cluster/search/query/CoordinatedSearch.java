@@ -55,6 +55,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   /** How often the statistics proved wrong. */
   private int repeatCount;
 
+  /** Set once an attempt has found percentiles whose ranks need a sample. */
+  private boolean samplesValues;
+
   CoordinatedSearch(QueryService service, IndexTarget target, ParsedSearch search) {
     this.service = service;
     this.target = target;
@@ -73,6 +76,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   public CompletableFuture<SearchResponse> start(ReadScope scope, ClusterMap map) {
     startedScope = scope;
     repeatCount = 0;
+    samplesValues = false;
     if (pointInTime != null) {
       return service
           .getPointsInTime()
@@ -204,7 +208,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private CompletableFuture<SearchResponse> searchIndices(
       ReadScope scope, ClusterMap map, List<SearchedIndex> indices) {
     SearchContext context =
-        new SearchContext(service, scope, search, nowMillis, searchClass, trace);
+        new SearchContext(service, scope, search, nowMillis, searchClass, trace, samplesValues);
     QueryPhase query = new QueryPhase(context, indices);
     return query
         .searchPartitions()
@@ -212,21 +216,31 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         .thenCompose(
             results -> {
               if (pointInTime != null || confirmStatistics(indices, results)) {
-                CompletableFuture<SearchResponse> response =
-                    new ResultPhases(context, indices, new NodeResults(context, query, results))
-                        .createResponse();
-                return search.suggestions().isEmpty()
-                    ? response
-                    : response.thenCompose(
-                        page ->
-                            new SuggestPhase(scope, statistics, indices)
-                                .addSuggestions(search.suggestions(), page));
+                ResultPhases phases =
+                    new ResultPhases(context, indices, new NodeResults(context, query, results));
+                return phases
+                    .createResponse()
+                    .thenCompose(
+                        page -> {
+                          if (phases.needsSamples()) {
+                            samplesValues = true;
+                            return repeatPhases(context, map);
+                          }
+                          return search.suggestions().isEmpty()
+                              ? completedFuture(page)
+                              : new SuggestPhase(scope, statistics, indices)
+                                  .addSuggestions(search.suggestions(), page);
+                        });
               }
               repeatCount++;
-              context.recordRepeatedRequest();
-              scope.discardAttempt();
-              return runPhases(scope, map);
+              return repeatPhases(context, map);
             });
+  }
+
+  private CompletableFuture<SearchResponse> repeatPhases(SearchContext context, ClusterMap map) {
+    context.recordRepeatedRequest();
+    context.scope().discardAttempt();
+    return runPhases(context.scope(), map);
   }
 
   private CompletableFuture<?> awaitSchedules(ReadScope scope, List<SearchedIndex> indices) {

@@ -111,7 +111,8 @@ final class NodeSearch {
                       0,
                       null,
                       selection,
-                      view.snapshotOrdinal()));
+                      view.snapshotOrdinal(),
+                      request.limits().samplesValues()));
             })
         .thenCompose(this::mergeResults)
         .thenApply(PartialResult::result);
@@ -151,7 +152,8 @@ final class NodeSearch {
             ShardLimits.computeHitLimit(search.from() + search.size(), share),
             request.limits().threshold(),
             TermsSelection.selectAll(request.limits().bucketLimit()),
-            view.snapshotOrdinal()));
+            view.snapshotOrdinal(),
+            request.limits().samplesValues()));
   }
 
   private CompletableFuture<PartialResult> extendShardResult(

@@ -15,17 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param bucketLimit the {@link TermsSelection#bucketLimit} of each shard
  * @param fetchMode which documents come with the reply
  * @param fetchThreshold candidates that rank after it come without their documents
+ * @param samplesValues whether percentiles aggregations sample their values; needs feature version
+ *     5
  */
 public record QueryLimits(
     long sharedDocumentCount,
     @Nullable RankedHit threshold,
     int bucketLimit,
     FetchMode fetchMode,
-    @Nullable RankedHit fetchThreshold) {
+    @Nullable RankedHit fetchThreshold,
+    boolean samplesValues) {
   static final QueryLimits NONE =
       new QueryLimits(0, null, TermsSelection.ALL.bucketLimit(), FetchMode.NONE, null);
 
   private static final FetchMode[] FETCH_MODES = FetchMode.values();
+
+  /** Shares one number with the ordinal of the fetch mode. */
+  private static final int SAMPLES_FLAG = 0x40;
 
   static final Codec<QueryLimits> CODEC =
       Codec.of(
@@ -34,15 +40,38 @@ public record QueryLimits(
                   .writeVarLong(limits.sharedDocumentCount)
                   .writeNullable(limits.threshold, RankedHit.CODEC::write)
                   .writeVarInt(limits.bucketLimit)
-                  .writeEnum(limits.fetchMode)
+                  .writeVarInt(
+                      limits.fetchMode.ordinal() | (limits.samplesValues ? SAMPLES_FLAG : 0))
                   .writeNullable(limits.fetchThreshold, RankedHit.CODEC::write),
-          reader ->
-              new QueryLimits(
-                  reader.readVarLong(),
-                  reader.readNullable(RankedHit.CODEC::read),
-                  reader.readVarInt(),
-                  reader.readEnum(FETCH_MODES),
-                  reader.readNullable(RankedHit.CODEC::read)));
+          reader -> {
+            long sharedDocumentCount = reader.readVarLong();
+            RankedHit threshold = reader.readNullable(RankedHit.CODEC::read);
+            int bucketLimit = reader.readVarInt();
+            int mode = reader.readVarInt();
+            return new QueryLimits(
+                sharedDocumentCount,
+                threshold,
+                bucketLimit,
+                FETCH_MODES[mode & ~SAMPLES_FLAG],
+                reader.readNullable(RankedHit.CODEC::read),
+                (mode & SAMPLES_FLAG) != 0);
+          });
+
+  /** Creates limits without samples. */
+  public QueryLimits(
+      long sharedDocumentCount,
+      @Nullable RankedHit threshold,
+      int bucketLimit,
+      FetchMode fetchMode,
+      @Nullable RankedHit fetchThreshold) {
+    this(
+        sharedDocumentCount,
+        threshold,
+        bucketLimit,
+        fetchMode,
+        fetchThreshold,
+        /* samplesValues= */ false);
+  }
 
   public enum FetchMode {
     NONE,
@@ -54,7 +83,7 @@ public record QueryLimits(
 
   QueryLimits withFetchMode(FetchMode newFetchMode) {
     return new QueryLimits(
-        sharedDocumentCount, threshold, bucketLimit, newFetchMode, fetchThreshold);
+        sharedDocumentCount, threshold, bucketLimit, newFetchMode, fetchThreshold, samplesValues);
   }
 
   /** Returns the fraction of the searched documents that {@code documentCount} is taken to be. */

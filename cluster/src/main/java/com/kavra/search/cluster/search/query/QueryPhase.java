@@ -63,7 +63,12 @@ final class QueryPhase {
     shardCount = SearchedIndex.countShards(indices);
     fullLimits =
         new QueryLimits(
-            0, null, TermsSelection.computeBucketLimit(shardCount), FetchMode.NONE, null);
+            0,
+            null,
+            TermsSelection.computeBucketLimit(shardCount),
+            FetchMode.NONE,
+            null,
+            context.samplesValues());
   }
 
   CompletableFuture<List<NodeResult>> searchPartitions() {

@@ -19,6 +19,7 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsResolver;
 import com.kavra.search.engine.search.result.TermsSelection;
+import com.kavra.search.engine.search.result.ValueDistribution;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -53,6 +54,7 @@ final class ResultPhases {
   private final List<SearchedIndex> indices;
   private final int shardCount;
   private final NodeResults nodes;
+  private volatile boolean needsSamples;
 
   ResultPhases(SearchContext context, List<SearchedIndex> indices, NodeResults nodes) {
     this.context = context;
@@ -81,6 +83,11 @@ final class ResultPhases {
                               ? createResponse()
                               : reduceAggregations(results, merged));
             });
+  }
+
+  /** Returns whether the percentiles of the finished response need a search that samples values. */
+  boolean needsSamples() {
+    return needsSamples;
   }
 
   private void checkRetention(List<NodeResult> results) {
@@ -180,13 +187,20 @@ final class ResultPhases {
                         .submitTask(
                             ResumableTask.fromStep(
                                 () ->
-                                    merger.reduceAggregations(
-                                        merged.withAggregations(resolver.getAggregations()),
-                                        context.nowMillis(),
-                                        computeMinFeatureVersion())))
+                                    reduceResolved(
+                                        merged.withAggregations(resolver.getAggregations()))))
                         .thenCompose(
                             aggregations -> fetchAggregatedHits(results, merged, aggregations))
                     : createResponse());
+  }
+
+  private List<AggregationResult> reduceResolved(QueryResult resolved) {
+    FeatureVersion version = computeMinFeatureVersion();
+    needsSamples =
+        !context.samplesValues()
+            && version.isAtLeast(FeatureVersion.V5)
+            && ValueDistribution.needsSamples(resolved.aggregations());
+    return merger.reduceAggregations(resolved, context.nowMillis(), version);
   }
 
   private FeatureVersion computeMinFeatureVersion() {

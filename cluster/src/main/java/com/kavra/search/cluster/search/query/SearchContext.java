@@ -12,7 +12,8 @@ record SearchContext(
     ParsedSearch search,
     long nowMillis,
     SearchClass searchClass,
-    TraceRecorder trace) {
+    TraceRecorder trace,
+    boolean samplesValues) {
   SearchRequest getRequest() {
     return search.request();
   }

@@ -140,7 +140,9 @@ final class PointInTimeLimitsTest {
   void creationIsRefusedUntilALargeBacklogIsFlushed() {
     shard.flushedChunkLimitBytes = 4000;
     shard.frozenChunkBytes = 2001;
-    assertThat(awaitOutcome(startCreation(Duration.ofHours(1)))).startsWith("429").contains("flush");
+    assertThat(awaitOutcome(startCreation(Duration.ofHours(1))))
+        .startsWith("429")
+        .contains("flush");
 
     shard.frozenChunkBytes = 2000;
     assertThat(awaitOutcome(startCreation(Duration.ofHours(1)))).isEqualTo("200");

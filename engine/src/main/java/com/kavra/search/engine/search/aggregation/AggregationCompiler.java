@@ -150,7 +150,9 @@ record AggregationCompiler(
                   plan,
                   terms,
                   IncludedValues.compile(terms, values),
-                  selection == null ? budget : new BucketBudget(/* throwsPastLimit= */ false),
+                  selection == null
+                      ? budget
+                      : new BucketBudget(/* throwsPastLimit= */ false, budget.allowsSamples()),
                   selection);
     };
   }

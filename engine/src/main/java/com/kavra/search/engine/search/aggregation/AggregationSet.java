@@ -21,8 +21,9 @@ public final class AggregationSet {
   private final boolean readsLiveDocuments;
 
   /** Creates the top-level aggregators of one search. */
-  public AggregationSet(List<AggregationPlan> plans, TermsSelection selection) {
-    this(plans, new BucketBudget(/* throwsPastLimit= */ true), selection);
+  public AggregationSet(
+      List<AggregationPlan> plans, TermsSelection selection, boolean samplesValues) {
+    this(plans, new BucketBudget(/* throwsPastLimit= */ true, samplesValues), selection);
   }
 
   /** {@code selection} is null below any aggregation with several buckets. */

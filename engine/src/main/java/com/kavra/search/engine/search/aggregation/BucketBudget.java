@@ -9,11 +9,18 @@ final class BucketBudget {
   private static final long BUCKET_BYTES = 48;
 
   private final boolean throwsPastLimit;
+  private final boolean allowsSamples;
   private long bucketCount;
 
   /** Without {@code throwsPastLimit}, the owner must stop once {@link #isPastLimit}. */
-  BucketBudget(boolean throwsPastLimit) {
+  BucketBudget(boolean throwsPastLimit, boolean allowsSamples) {
     this.throwsPastLimit = throwsPastLimit;
+    this.allowsSamples = allowsSamples;
+  }
+
+  /** Returns whether each bucket of a percentiles aggregation also keeps a sample of its values. */
+  boolean allowsSamples() {
+    return allowsSamples;
   }
 
   boolean isPastLimit() {

@@ -8,12 +8,14 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** Collects the distribution of a field's values. */
 final class PercentilesAggregator extends Aggregator {
   private final BucketBudget budget;
   private final List<ValueDistribution> distributions = new ArrayList<>();
   private ValueReader reader = ValueReader.createEmpty();
+  private IntToLongFunction documentKeys = _ -> 0;
 
   PercentilesAggregator(AggregationPlan plan, BucketBudget budget) {
     super(plan);
@@ -23,16 +25,12 @@ final class PercentilesAggregator extends Aggregator {
   @Override
   void startLeaf(LeafBinder binder) {
     reader = plan.values().openReader(binder.getContext());
+    documentKeys = binder.getContext().getLeaf()::getTieKey;
   }
 
   @Override
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
-    reader.readValues(
-        documents,
-        parents,
-        count,
-        scratch,
-        (_, valueParents, values, valueCount) -> addValues(valueParents, values, valueCount));
+    reader.readValues(documents, parents, count, scratch, this::addValues);
   }
 
   @Override
@@ -40,13 +38,17 @@ final class PercentilesAggregator extends Aggregator {
     return getDistribution(parent);
   }
 
-  private void addValues(int[] parents, long[] values, int count) {
+  private void addValues(int[] documents, int[] parents, long[] values, int count) {
     FieldMapping field = plan.values().field();
     long addedBytes = 0;
     for (int i = 0; i < count; i++) {
       ValueDistribution distribution = getDistribution(parents[i]);
       addedBytes -= distribution.getMemoryBytes();
-      distribution.addValue(field.decodeValue(values[i]));
+      double value = field.decodeValue(values[i]);
+      distribution.addValue(value);
+      if (budget.allowsSamples()) {
+        distribution.sampleValue(documentKeys.applyAsLong(documents[i]), value);
+      }
       addedBytes += distribution.getMemoryBytes();
     }
     CurrentTask.reserveMemory(Math.max(0, addedBytes));

@@ -307,7 +307,8 @@ public final class LeafSet {
       LeafColumns columns = leaf.getColumns();
       long replacedBytes = 0;
       for (FieldMapping field : storedFields) {
-        replacedBytes += Objects.requireNonNull(columns.getColumn(field.ordinal())).getMemoryBytes();
+        replacedBytes +=
+            Objects.requireNonNull(columns.getColumn(field.ordinal())).getMemoryBytes();
         columns =
             columns.reencodeColumn(
                 field.ordinal(),

@@ -207,9 +207,7 @@ public final class LeafSnapshot implements EngineSnapshot {
 
   @Override
   public List<RemovedLeaf> listRemovedLeaves() {
-    return views.stream()
-        .flatMap(view -> view.getOpenLeaf().streamRemovals())
-        .toList();
+    return views.stream().flatMap(view -> view.getOpenLeaf().streamRemovals()).toList();
   }
 
   @Override

@@ -74,7 +74,9 @@ public final class OpenLeaf {
   /** Not null while a flush or merge copies this leaf. */
   private @Nullable ChangedDocuments changedDocuments;
 
-  /** What a leaf shares with its successors: the content, and the columns that none has replaced. */
+  /**
+   * What a leaf shares with its successors: the content, and the columns that none has replaced.
+   */
   private static final class SharedContent {
     final ReferenceCount references;
 
@@ -95,12 +97,7 @@ public final class OpenLeaf {
 
   public OpenLeaf(
       LeafContent content, LeafColumns columns, IntSet partitionOrdinals, Executor closeExecutor) {
-    this(
-        content,
-        new SharedContent(content),
-        columns,
-        partitionOrdinals,
-        closeExecutor);
+    this(content, new SharedContent(content), columns, partitionOrdinals, closeExecutor);
   }
 
   private OpenLeaf(
