@@ -3,6 +3,7 @@ package com.kavra.search.cluster.write;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -224,23 +226,28 @@ final class SchemaResolver {
      * version. The writes of later chunks count too.
      */
     private CompletableFuture<Void> createIndex(ClusterMap map) {
-      IndexDefinition definition =
-          map.getTemplates().applyTemplates(indexName, IndexDefinition.EMPTY);
-      Mapping mapping = MappingParser.parse(definition.mappings());
+      // Deletes need neither, and do not run on the executor for slow writes.
+      Supplier<IndexDefinition> definition =
+          Suppliers.memoize(
+              () -> map.getTemplates().applyTemplates(indexName, IndexDefinition.EMPTY));
+      Supplier<Mapping> mapping =
+          Suppliers.memoize(() -> MappingParser.parse(definition.get().mappings()));
       for (PendingWrite write :
           Iterables.concat(waiting, bulk.listLaterCreatingWrites(indexName))) {
         validator.validateAll(List.of(write), map);
         if (!write.needsSchemaChange()) {
           continue;
         }
-        MappingExtension.validateForNewIndex(write, definition, mapping, map.getFeatureVersion());
         if (!write.createsMissingIndex()) {
           write.setRefusal(IndexNameResolver.createNotFoundException(indexName));
-        } else if (write.refusal == null) {
+          continue;
+        }
+        MappingExtension.validateForNewIndex(write, definition.get(), mapping.get(), map.getFeatureVersion());
+        if (write.refusal == null) {
           return awaitChange(
               admin.autoCreateIndex(indexName),
               rejection ->
-                  PendingWrite.failUnfinished(waiting, hideOtherIndices(rejection, definition)));
+                  PendingWrite.failUnfinished(waiting, hideOtherIndices(rejection, definition.get())));
         }
       }
       return completedFuture(null);

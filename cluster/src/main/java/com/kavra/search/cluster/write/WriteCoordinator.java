@@ -36,7 +36,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>Thread-safe. Documents are validated and encoded on the calling thread. Routing, batching and
  * retries run on one executor. That also validates writes again around a schema change, which can
- * take seconds under a costly mapping, so such writes have a second one.
+ * take seconds under a costly mapping or index template, so such writes have a second one.
  */
 public final class WriteCoordinator {
   /**
@@ -192,9 +192,10 @@ public final class WriteCoordinator {
       releaseAdmission.accept(0);
       throw e;
     }
+    ClusterMap map = mapSource.getMap();
     Pipeline pipeline =
-        isSlowToValidate(
-                mapSource.getMap(), requests, Math.min(sizeBytes, MAX_COSTED_REQUEST_BYTES))
+        isSlowToValidate(map, requests, Math.min(sizeBytes, MAX_COSTED_REQUEST_BYTES))
+            || needsTemplates(map, writes)
             ? slowPipeline.get()
             : ordinaryPipeline;
     ReturnedSourceAccount sourceAccount =
@@ -241,6 +242,16 @@ public final class WriteCoordinator {
       }
     }
     return false;
+  }
+
+  /** Returns whether the templates must be matched and parsed for an index that is absent. */
+  private static boolean needsTemplates(ClusterMap map, List<PendingWrite> writes) {
+    return !map.getTemplates().listAll().isEmpty()
+        && writes.stream()
+            .filter(PendingWrite::createsMissingIndex)
+            .map(write -> write.request.index())
+            .distinct()
+            .anyMatch(name -> map.getNameResolver().findWriteIndices(name).isEmpty());
   }
 
   private static CompletableFuture<List<WriteOutcome>> startBulk(
