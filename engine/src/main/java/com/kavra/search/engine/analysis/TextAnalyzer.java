@@ -66,7 +66,7 @@ public final class TextAnalyzer {
     this.usesKuromoji = usesKuromoji;
   }
 
-  /** Returns whether a character can take 8 µs, even if it yields no token. */
+  /** Returns whether a character can take 15 µs, even if it yields no token. */
   public boolean usesKuromoji() {
     return usesKuromoji;
   }

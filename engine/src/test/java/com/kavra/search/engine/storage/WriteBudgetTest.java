@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log entry is applied in bounded memory, and its budget decides what is deferred or refused. */
@@ -77,6 +78,21 @@ final class WriteBudgetTest {
 
     assertThat(harness.applyEntry(operations, new WriteBudget(1 << 20, 1 << 26)))
         .containsExactly(true, true, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V4, false", "V5, true"})
+  void largeDocumentPastTheBudgetLeavesRoomForASmallWrite(FeatureVersion version, boolean isAdmitted) {
+    harness.extendMapping(JAPANESE_MAPPING);
+    String source = "{\"japanese\":\"%s\"}".formatted("、 ".repeat(5000));
+    List<WriteOperation> operations =
+        List.of(
+            EngineHarness.createIndex("a", source),
+            EngineHarness.createIndex("b", source),
+            EngineHarness.createIndex("small", "{\"stock\":1}"));
+
+    assertThat(harness.applyEntry(operations, new WriteBudget(1 << 20, 1 << 26, version)))
+        .containsExactly(true, false, isAdmitted);
   }
 
   @Test

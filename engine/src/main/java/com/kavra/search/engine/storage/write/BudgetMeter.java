@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.write;
 
 import com.kavra.search.engine.WriteBudget;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.HashSet;
 import java.util.Set;
@@ -35,6 +36,20 @@ public final class BudgetMeter {
 
   void addUsedBytes(long byteCount) {
     usedBytes += byteCount;
+  }
+
+  /**
+   * From feature version 5, a large document leaves half of the budget to the ordinary writes
+   * behind it, which would otherwise be deferred in every entry of a bulk.
+   */
+  void recordStoredDocument(PreparedDocument document) {
+    boolean isCapped =
+        budget.entryVersion().isAtLeast(FeatureVersion.V5)
+            && document.sourceRecord().length > MAX_SMALL_SOURCE_BYTES;
+    usedBytes +=
+        isCapped
+            ? Math.min(document.getIndexingBytes(), budget.indexingBytes() / 2)
+            : document.getIndexingBytes();
   }
 
   void recordReturnedSource(int sourceBytes) {

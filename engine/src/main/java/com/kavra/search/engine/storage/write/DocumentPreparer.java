@@ -47,7 +47,7 @@ public final class DocumentPreparer {
   private static final int MAX_ORDINARY_TOKEN_COUNT = 64 << 10;
   private static final int MAX_ORDINARY_TEXT_BYTES = 1 << 20;
 
-  /** Takes a second at worst. */
+  /** A run of one punctuation mark of this length, the slowest text, takes about 2 s. */
   private static final int MAX_KUROMOJI_CHAR_COUNT = 128 << 10;
 
   /** At this charge, {@link #MAX_KUROMOJI_CHAR_COUNT} characters use the budget of a log entry. */
@@ -152,8 +152,16 @@ public final class DocumentPreparer {
         continue;
       }
       remainingKuromojiCharCount -= fieldCharCount;
+      FieldTokenSink sink = counter;
+      List<OverflowField> overflowFields = new ArrayList<>();
+      if (fieldCharCount > 0) {
+        FieldRecorder recorder =
+            counter.startRecording(values.getFirst().field().ordinal(), fieldCharCount);
+        sink = recorder;
+        overflowFields = recorder.getOverflowFields();
+      }
       try {
-        if (!tryAnalyzeFields(List.of(values), counter, new ArrayList<>(), version)) {
+        if (!tryAnalyzeFields(List.of(values), sink, overflowFields, version)) {
           return false;
         }
       } catch (KavraException e) {
@@ -181,10 +189,11 @@ public final class DocumentPreparer {
     for (List<FieldValue> values : fields) {
       FieldMapping field = values.getFirst().field();
       FieldCount excess = excessFields.get(field.ordinal());
-      if (excess == null) {
-        analyzeField(values, tokens, overflowFields);
-      } else {
+      FieldRecorder recorder = counter.findRecorder(field.ordinal());
+      if (excess != null) {
         tokens.addOmittedField(field.ordinal(), hasPositions(field), excess.length());
+      } else if (recorder == null || !recorder.tryReplay(tokens, overflowFields)) {
+        analyzeField(values, tokens, overflowFields);
       }
     }
     return createDocument(

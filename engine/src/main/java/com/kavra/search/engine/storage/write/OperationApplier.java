@@ -524,7 +524,7 @@ final class OperationApplier {
   }
 
   private void storeDocument(PreparedDocument document, long version) {
-    meter.addUsedBytes(document.getIndexingBytes());
+    meter.recordStoredDocument(document);
     store.remove(current);
     store.addDocument(
         write.key,

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the heap that indexing a document needs, without keeping its tokens. The estimate is
@@ -43,6 +44,7 @@ final class TokenCounter implements FieldTokenSink {
   private final BitSet termHashes = new BitSet(HASH_COUNT);
   private final List<FieldCount> fields = new ArrayList<>();
   private final Set<Integer> refusedOrdinals = new HashSet<>();
+  private final Map<Integer, FieldRecorder> recordersByOrdinal = new HashMap<>();
   private final boolean isUnlimited;
   private final long sourceMemoryBytes;
 
@@ -65,6 +67,17 @@ final class TokenCounter implements FieldTokenSink {
 
   boolean isUnlimited() {
     return isUnlimited;
+  }
+
+  /** Returns a sink that counts the tokens of one field, and keeps them for {@link #findRecorder}. */
+  FieldRecorder startRecording(int fieldOrdinal, long charCount) {
+    FieldRecorder recorder = new FieldRecorder(this, charCount);
+    recordersByOrdinal.put(fieldOrdinal, recorder);
+    return recorder;
+  }
+
+  @Nullable FieldRecorder findRecorder(int fieldOrdinal) {
+    return recordersByOrdinal.get(fieldOrdinal);
   }
 
   boolean isOverLimit() {
