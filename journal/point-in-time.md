@@ -48,4 +48,4 @@ An ordinary search gains a few null checks and one lambda for each sub-request. 
 ## Open
 
 - There is no metric of open points in time, no `slice`, and no quota for each API key.
-- Reading an old value reverts every later update of its block, in a step that does not yield. A large heap permits longer chains than those above.
+- Reading an old value reverts every later update of its block, with a poll after every 256. A large heap permits longer chains than those above.

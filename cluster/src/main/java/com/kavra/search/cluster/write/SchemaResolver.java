@@ -242,12 +242,14 @@ final class SchemaResolver {
           write.setRefusal(IndexNameResolver.createNotFoundException(indexName));
           continue;
         }
-        MappingExtension.validateForNewIndex(write, definition.get(), mapping.get(), map.getFeatureVersion());
+        MappingExtension.validateForNewIndex(
+            write, definition.get(), mapping.get(), map.getFeatureVersion());
         if (write.refusal == null) {
           return awaitChange(
               admin.autoCreateIndex(indexName),
               rejection ->
-                  PendingWrite.failUnfinished(waiting, hideOtherIndices(rejection, definition.get())));
+                  PendingWrite.failUnfinished(
+                      waiting, hideOtherIndices(rejection, definition.get())));
         }
       }
       return completedFuture(null);

@@ -195,7 +195,7 @@ public final class WriteCoordinator {
     ClusterMap map = mapSource.getMap();
     Pipeline pipeline =
         isSlowToValidate(map, requests, Math.min(sizeBytes, MAX_COSTED_REQUEST_BYTES))
-            || needsTemplates(map, writes)
+                || needsTemplates(map, writes)
             ? slowPipeline.get()
             : ordinaryPipeline;
     ReturnedSourceAccount sourceAccount =

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
+import com.kavra.search.scheduler.CurrentTask;
 import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,8 +105,11 @@ record ChainDefinition(
       boolean isNormalizer,
       BiFunction<ComponentParameters, Supplier<Analyzer>, UnaryOperator<TokenStream>>
           filterFactory) {
-    List<UnaryOperator<Reader>> readers =
-        charFilters.stream().map(CharFilters::createCharFilter).toList();
+    List<UnaryOperator<Reader>> readers = new ArrayList<>();
+    for (ComponentParameters charFilter : charFilters) {
+      CurrentTask.pollPreemption();
+      readers.add(CharFilters.createCharFilter(charFilter));
+    }
     Supplier<Tokenizer> tokenizerFactory = Tokenizers.createTokenizer(tokenizer);
     List<UnaryOperator<TokenStream>> stages = new ArrayList<>();
     // Synonym rules pass through the earlier filters, but cannot have two tokens at one position.
@@ -113,6 +117,7 @@ record ChainDefinition(
     List<UnaryOperator<TokenStream>> normalizingStages = new ArrayList<>();
     boolean hasShingles = false;
     for (ComponentParameters filter : filters) {
+      CurrentTask.pollPreemption();
       UnaryOperator<TokenStream> stage =
           filterFactory.apply(
               filter, () -> new AnalysisChain(readers, tokenizerFactory, ruleStages, List.of()));

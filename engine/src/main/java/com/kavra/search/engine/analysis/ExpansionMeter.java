@@ -124,6 +124,8 @@ final class ExpansionMeter {
     return new CharFilter(reader) {
       @Override
       public int read(char[] buffer, int offset, int length) throws IOException {
+        // A character filter may read single characters, or all of its input at once.
+        CurrentTask.pollPreemption();
         int count = input.read(buffer, offset, length);
         if (count > 0) {
           meter.checkFilteredChars(count);

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.column;
 
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -101,11 +102,23 @@ public final class NumericColumn {
   }
 
   public boolean hasValue(int document) {
-    return getValueCount(document) > 0;
+    return countValues(document) > 0;
   }
 
-  /** Returns the number of values of {@code document}, duplicates included. */
+  /**
+   * Returns the number of values of {@code document}, duplicates included. Every loop over an array
+   * starts here, and a batch of documents can have millions of values, so an array causes a {@link
+   * CurrentTask#pollPreemption}.
+   */
   public int getValueCount(int document) {
+    int valueCount = countValues(document);
+    if (valueCount > 1) {
+      CurrentTask.pollPreemption();
+    }
+    return valueCount;
+  }
+
+  private int countValues(int document) {
     if (get(document) != ABSENT) {
       return 1;
     }

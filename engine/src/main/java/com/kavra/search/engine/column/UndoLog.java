@@ -1,5 +1,6 @@
 package com.kavra.search.engine.column;
 
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.Arrays;
 
 /**
@@ -14,6 +15,9 @@ public final class UndoLog {
   private static final int CHUNK_RECORD_COUNT = 1 << CHUNK_SHIFT;
   private static final int WORDS_PER_RECORD = 2;
   private static final int OFFSET_BITS = 6;
+
+  /** The chain of a point in time has every update of its block since then. */
+  private static final int RECORDS_PER_POLL = 256;
 
   private record Window(long firstChunkNumber, long[][] chunks) {}
 
@@ -67,7 +71,10 @@ public final class UndoLog {
   void revertBlock(long head, long version, long[] block) {
     Window current = window;
     long recordPosition = head;
-    while (recordPosition >= version) {
+    for (int recordCount = 1; recordPosition >= version; recordCount++) {
+      if (recordCount % RECORDS_PER_POLL == 0) {
+        CurrentTask.pollPreemption();
+      }
       long[] chunk =
           current.chunks[(int) ((recordPosition >>> CHUNK_SHIFT) - current.firstChunkNumber)];
       int wordIndex = getWordIndex(recordPosition);

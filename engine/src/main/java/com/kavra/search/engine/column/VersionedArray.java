@@ -323,6 +323,8 @@ public final class VersionedArray {
         if (revertedValues.length == 0) {
           revertedValues = new long[1 << blockShift];
         }
+        // A poll can end the read.
+        revertedBlock = -1;
         readBlock(block, revertedValues);
         revertedBlock = block;
       }

@@ -82,7 +82,8 @@ final class WriteBudgetTest {
 
   @ParameterizedTest
   @CsvSource({"V4, false", "V5, true"})
-  void largeDocumentPastTheBudgetLeavesRoomForASmallWrite(FeatureVersion version, boolean isAdmitted) {
+  void largeDocumentPastTheBudgetLeavesRoomForASmallWrite(
+      FeatureVersion version, boolean isAdmitted) {
     harness.extendMapping(JAPANESE_MAPPING);
     String source = "{\"japanese\":\"%s\"}".formatted("、 ".repeat(5000));
     List<WriteOperation> operations =

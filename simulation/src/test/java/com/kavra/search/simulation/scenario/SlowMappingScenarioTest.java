@@ -119,7 +119,9 @@ final class SlowMappingScenarioTest {
 
   private void putLargeTemplate(NodeClient client) {
     String fields =
-        IntStream.range(0, 900).mapToObj("'f%d': {'type': 'long'}"::formatted).collect(joining(","));
+        IntStream.range(0, 900)
+            .mapToObj("'f%d': {'type': 'long'}"::formatted)
+            .collect(joining(","));
     String json =
         "{'index_patterns': ['logs-*'], 'template': {'mappings': {'properties': {%s}}}}"
             .formatted(fields);

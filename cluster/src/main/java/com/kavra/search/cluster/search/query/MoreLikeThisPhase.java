@@ -85,7 +85,8 @@ record MoreLikeThisPhase(
       CountSource counts, TermSelector selector) {
     List<StatisticsKey> keys = selector.getKeys();
     return counts
-        .countKeysAndDocuments(keys.stream().distinct().toList())
+        .runOnWorker(selector::listDistinctKeys)
+        .thenCompose(counts::countKeysAndDocuments)
         .thenCompose(
             counted ->
                 counts.runOnWorker(

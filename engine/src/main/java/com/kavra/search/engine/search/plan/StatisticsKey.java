@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.plan;
 
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.codec.Codec;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param fuzzyPattern null unless {@code kind} is {@link Kind#FUZZY_FREQUENCY}
  */
 public record StatisticsKey(
-    Kind kind, String field, String term, TermPattern.@Nullable Fuzzy fuzzyPattern) {
+    Kind kind, String field, String term, TermPattern.@Nullable Fuzzy fuzzyPattern)
+    implements Comparable<StatisticsKey> {
+  private static final Comparator<StatisticsKey> ORDER =
+      Comparator.comparing(StatisticsKey::kind)
+          .thenComparing(StatisticsKey::field)
+          .thenComparing(StatisticsKey::term)
+          .thenComparing(key -> String.valueOf(key.fuzzyPattern));
   private static final Codec<TermPattern.Fuzzy> PATTERN_CODEC =
       Codec.ofRecord(TermPattern.Fuzzy.class);
 
@@ -62,6 +69,12 @@ public record StatisticsKey(
       hash = 31 * hash + key.getText().hashCode();
     }
     return hash;
+  }
+
+  /** Keeps a lookup in a hash table logarithmic if the terms of a request have one hash code. */
+  @Override
+  public int compareTo(StatisticsKey other) {
+    return ORDER.compare(this, other);
   }
 
   /** Returns the term, or the text of the fuzzy pattern. */

@@ -142,6 +142,10 @@ public final class KeywordOrdinals implements LeafValue, TermIds {
   /** Passes the distinct ordinals of {@code document} to {@code consumer}, in descending order. */
   public void visitOrdinals(int document, IntConsumer consumer) {
     int entry = entries.get(document);
+    if (entry < 0) {
+      // A batch of documents can have millions of values.
+      CurrentTask.pollPreemption();
+    }
     for (; entry < 0; entry = listNodes[~entry + 1]) {
       consumer.accept(listNodes[~entry]);
     }

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.similar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +60,12 @@ final class ExampleTerms {
     Map<FieldMapping, Multiset<String>> termsByField = new LinkedHashMap<>();
     for (FieldMapping field : fields) {
       Multiset<String> terms = HashMultiset.create();
+      Supplier<Set<String>> paths = Suppliers.memoize(() -> listSourcePaths(field));
       for (MoreLikeThis.Example example : examples) {
+        CurrentTask.pollPreemption();
         addTerms(
             field,
-            listValues(example, field),
+            listValues(example, field, paths),
             example instanceof MoreLikeThis.Text ? query.analyzer() : null,
             terms);
       }
@@ -70,7 +74,8 @@ final class ExampleTerms {
     return termsByField;
   }
 
-  private List<String> listValues(MoreLikeThis.Example example, FieldMapping field) {
+  private List<String> listValues(
+      MoreLikeThis.Example example, FieldMapping field, Supplier<Set<String>> paths) {
     return switch (example) {
       case MoreLikeThis.Text _ when query.fields().isEmpty() ->
           throw ErrorType.INVALID_QUERY.createException(
@@ -78,19 +83,26 @@ final class ExampleTerms {
       case MoreLikeThis.Text(String text) ->
           field.equals(fields.getFirst()) ? List.of(text) : List.of();
       case MoreLikeThis.Artificial(String json) ->
-          extractValues(List.of(json.getBytes(UTF_8)), field);
-      case MoreLikeThis.Reference reference -> extractValues(sourceFinder.apply(reference), field);
+          extractValues(List.of(json.getBytes(UTF_8)), field, paths.get());
+      case MoreLikeThis.Reference reference ->
+          extractValues(sourceFinder.apply(reference), field, paths.get());
     };
   }
 
-  /** Reads the sources without the mapping, which one from another index need not fit. */
-  private List<String> extractValues(List<byte[]> sources, FieldMapping field) {
+  /** Returns the path of {@code field}, and those of the fields that are copied to it. */
+  private Set<String> listSourcePaths(FieldMapping field) {
     Set<String> paths = new HashSet<>(Set.of(field.getSourcePath()));
     for (FieldMapping other : schema.mapping().getVisibleFields()) {
       if (other.options().getCopyTargets().contains(field.getSourcePath())) {
         paths.add(other.getSourcePath());
       }
     }
+    return paths;
+  }
+
+  /** Reads the sources without the mapping, which one from another index need not fit. */
+  private static List<String> extractValues(
+      List<byte[]> sources, FieldMapping field, Set<String> paths) {
     List<String> values = new ArrayList<>();
     for (byte[] source : sources) {
       JsonCursor.parse(source, cursor -> collectValues(cursor, "", paths, values));

@@ -14,8 +14,10 @@ import com.kavra.search.model.query.MoreLikeThis;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +98,16 @@ public final class TermSelector {
     return keys;
   }
 
+  /** Returns {@link #getKeys} without duplicates. */
+  public List<StatisticsKey> listDistinctKeys() {
+    Set<StatisticsKey> distinctKeys = new LinkedHashSet<>();
+    for (StatisticsKey key : keys) {
+      CurrentTask.pollPreemption();
+      distinctKeys.add(key);
+    }
+    return List.copyOf(distinctKeys);
+  }
+
   /** Returns the JSON of the equivalent query, given the values of {@link #getKeys}. */
   public ObjectNode createQuery(long[] statistics, long indexDocumentCount) {
     ObjectNode result = Json.MAPPER.createObjectNode();
@@ -143,6 +155,7 @@ public final class TermSelector {
     }
     candidates.add(new Candidates(isText, fields, terms, keys.size()));
     for (FieldMapping field : fields) {
+      CurrentTask.pollPreemption();
       CurrentTask.reserveMemory(KEY_BYTES * terms.size());
       keys.add(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, field.name(), ""));
       keys.add(new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, field.name(), ""));
@@ -199,6 +212,7 @@ public final class TermSelector {
     MoreLikeThis.TermLimits limits = query.limits();
     List<ScoredTerm> terms = new ArrayList<>();
     for (int i = 0; i < source.terms().size(); i++) {
+      CurrentTask.pollPreemption();
       // As in OpenSearch, a word of a text is searched in the first field where it is most
       // frequent.
       int fieldIndex = 0;

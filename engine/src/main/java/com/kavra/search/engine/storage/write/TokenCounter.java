@@ -69,7 +69,9 @@ final class TokenCounter implements FieldTokenSink {
     return isUnlimited;
   }
 
-  /** Returns a sink that counts the tokens of one field, and keeps them for {@link #findRecorder}. */
+  /**
+   * Returns a sink that counts the tokens of one field, and keeps them for {@link #findRecorder}.
+   */
   FieldRecorder startRecording(int fieldOrdinal, long charCount) {
     FieldRecorder recorder = new FieldRecorder(this, charCount);
     recordersByOrdinal.put(fieldOrdinal, recorder);
