@@ -3,25 +3,31 @@ groups:
   - name: kavra
     rules:
       - alert: KavraNodeDown
-        expr: up{job="kavra"} == 0 or on() max(kavra_cluster_unreachable_nodes) > 0
+        expr: >-
+          (up{job="kavra"} == 0 or kavra_cluster_controller_reachable == 0)
+          or on() max(kavra_cluster_unreachable_nodes) > 0
         for: 2m
         annotations:
           summary: A node is down or cut off. {{ $labels.instance }}
+      # A node that reaches no controller reports red, whatever the state of the cluster is.
       - alert: KavraCopiesMissing
-        expr: max(kavra_cluster_health) == 1
+        expr: max(kavra_cluster_health and kavra_cluster_controller_reachable == 1) == 1
         for: 5m
         annotations:
           summary: Some shard has fewer up-to-date copies than its index asks for.
+      # The controller's view decides. Without a controller, all nodes that miss a peer must agree.
       - alert: KavraShardUnavailable
-        expr: max(kavra_cluster_unavailable_shards) > 0
+        expr: >-
+          (max(kavra_cluster_unavailable_shards and kavra_cluster_controller_reachable == 1)
+          or min(kavra_cluster_unavailable_shards and kavra_cluster_unreachable_nodes > 0)) > 0
         for: 15s
         annotations:
           summary: A shard has no majority, so searches of its index fail.
       - alert: KavraNoController
-        expr: min(kavra_cluster_controller_reachable) == 0
+        expr: max(kavra_cluster_controller_reachable) == 0
         for: 15s
         annotations:
-          summary: A node reaches no controller.
+          summary: No node reaches a controller.
       - alert: KavraRequestsFailing
         expr: sum(rate(kavra_http_responses_total{status=~"5.."}[1m])) > 0
         for: 2m
@@ -45,13 +51,16 @@ groups:
         expr: sum(rate(kavra_search_rejected_total{class="simple"}[1m])) > 0
         for: 2m
         annotations:
-          summary: Simple searches get 429, so the cluster needs more nodes.
+          summary: Simple searches get 429, because nodes are busy or the searches time out.
       - alert: KavraIndexingBehind
         expr: max(kavra_replica_indexing_lag_seconds) > 30
         annotations:
           summary: Indexing is more than 30 s behind.
+      # A shard's term is the highest of its replicas, because a new or returning replica starts lower.
       - alert: KavraLeadersChanging
-        expr: max(changes(kavra_replica_term[10m])) > 3
+        expr: >-
+          max(max by (shard) (kavra_replica_term)
+          - min_over_time((max by (shard) (kavra_replica_term > 0))[10m:])) > 3
         annotations:
           summary: A shard changes its leader often.
       - alert: KavraDiskLow
