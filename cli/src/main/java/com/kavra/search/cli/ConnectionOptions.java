@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -26,7 +27,7 @@ final class ConnectionOptions {
   @Option(names = "--api-key-file", paramLabel = "FILE", description = "Holds an API key.")
   private @Nullable Path apiKeyFile;
 
-  @Option(names = "--ca-cert", paramLabel = "FILE", description = "The certificate to trust.")
+  @Option(names = "--ca-cert", paramLabel = "FILE", description = "The certificates to trust.")
   private @Nullable Path caCertificateFile;
 
   RestClient createClient() throws IOException {
@@ -58,8 +59,11 @@ final class ConnectionOptions {
     try (InputStream pem = Files.newInputStream(certificateFile)) {
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null, null);
-      trustStore.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+        trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+      }
+      checkArgument(trustStore.size() > 0, "%s holds no certificate", certificateFile);
       TrustManagerFactory trust =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(trustStore);

@@ -1,6 +1,9 @@
 package com.kavra.search.cli.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.net.InetAddresses;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -11,6 +14,10 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +48,7 @@ final class CertificateAuthority {
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
   private static final X500Name AUTHORITY_NAME = new X500Name("CN=Kavra Search CA");
   private static final X500Name NODE_NAME = new X500Name("CN=Kavra Search node");
+  private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** A certificate and its PKCS #8 private key. */
@@ -49,11 +57,31 @@ final class CertificateAuthority {
   private final X509CertificateHolder certificate;
   private final PrivateKey privateKey;
 
-  CertificateAuthority(Credential credential) throws IOException {
-    certificate = (X509CertificateHolder) parsePem(credential.certificatePem());
+  /** {@code credential} may hold the certificates of other authorities too, in any order. */
+  CertificateAuthority(Credential credential) throws IOException, GeneralSecurityException {
     privateKey =
         new JcaPEMKeyConverter()
             .getPrivateKey((PrivateKeyInfo) parsePem(credential.privateKeyPem()));
+    certificate = findCertificate(credential.certificatePem(), privateKey);
+  }
+
+  /** Returns the certificate in {@code pem} that verifies a signature of {@code privateKey}. */
+  private static X509CertificateHolder findCertificate(String pem, PrivateKey privateKey)
+      throws IOException, GeneralSecurityException {
+    Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+    signature.initSign(privateKey);
+    byte[] emptyMessageSignature = signature.sign();
+    for (Certificate candidate :
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))) {
+      if (candidate.getPublicKey() instanceof ECPublicKey publicKey) {
+        signature.initVerify(publicKey);
+        if (signature.verify(emptyMessageSignature)) {
+          return new X509CertificateHolder(candidate.getEncoded());
+        }
+      }
+    }
+    throw new IllegalArgumentException("ca.key is not the key of any certificate in ca.crt");
   }
 
   /** Returns the self-signed credential of a new authority. */
@@ -113,7 +141,7 @@ final class CertificateAuthority {
       throws IOException, GeneralSecurityException {
     try {
       return new Credential(
-          formatPem(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer))),
+          formatPem(builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(signer))),
           formatPem(new JcaPKCS8Generator(keys.getPrivate(), null)));
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
