@@ -7,70 +7,244 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
+import com.kavra.search.replication.files.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.WebDriver;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
-/** Drives the console in headless Chromium. */
+/**
+ * Drives the console in headless Chromium. The tests share a cluster, which the last ones break.
+ */
+@TestMethodOrder(OrderAnnotation.class)
 final class ConsoleIT {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final String MARKUP = "<img src=x onerror=document.title=1> lamp";
+  private static final String MAPPING =
+      """
+      {"mappings": {"properties": {
+        "brand": {"type": "keyword", "fields": {"words": {"type": "text"}}},
+        "name": {"type": "search_as_you_type"},
+        "serial": {"type": "long"},
+        "variants": {"type": "nested", "properties": {"color": {"type": "text"},
+          "offers": {"type": "nested", "properties": {"seller": {"type": "text"}}}}}}}}
+      """;
 
-  @Test
-  void showsTheClusterAndListingTextAsText(@TempDir Path directory) throws IOException {
+  /** Holds back the page's next search until {@code resumeSearch} is called. */
+  private static final String DELAY_NEXT_SEARCH_SCRIPT =
+      """
+      const originalFetch = window.fetch;
+      window.fetch = async (url, options) => {
+        if (!url.pathname.endsWith("/_search")) return originalFetch(url, options);
+        window.fetch = originalFetch;
+        const response = await originalFetch(url, options);
+        const body = await response.text();
+        await new Promise((resolve) => (window.resumeSearch = resolve));
+        return { ok: response.ok, text: async () => body, json: async () => JSON.parse(body) };
+      };
+      """;
+
+  private static TestCluster cluster;
+  private static RestClient client;
+  private static ChromeDriver browser;
+  private static Path repository;
+
+  @BeforeAll
+  static void startProcesses(@TempDir Path directory) throws IOException {
     Optional<File> driverFile = findOnPath("chromedriver");
     assumeTrue(driverFile.isPresent(), "chromedriver is not on PATH");
-    try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      RestClient client = cluster.getClient(0);
-      client.put("/listings/_doc/1", "{\"title\":\"" + MARKUP + "\"}").requireSuccess();
-      client.put("/listings/_doc/2", "{\"title\":\"desk\"}").requireSuccess();
-      client.post("/_kavra/listings/rollover", "").requireSuccess();
+    repository = directory.resolve("repository");
+    cluster = TestCluster.start(directory, 4, Map.of("path.repo", repository.toString()));
+    client = cluster.getClient(1);
+    browser = startBrowser(driverFile.get());
+    browser.get(cluster.getNode(1).getUrl() + "/_kavra/console");
+  }
 
-      WebDriver browser = startBrowser(driverFile.get());
-      try {
-        browser.get(cluster.getNode(1).getUrl() + "/_kavra/console");
-        waitForText(browser, "nodes", "node-0", "node-1", "node-2");
-        waitForText(browser, "indices", "listings", "Generation 0", "Generation 1");
-        waitForText(browser, "load", "simple p99", "429/s", "5xx/s", "writes/s", "indexing lag");
-        waitForText(browser, "node-load", "node-0", "node-1", "node-2");
-        assertThat(browser.findElements(By.className("slot"))).hasSize(2 * 256);
-
-        browser.findElement(By.id("search-text")).sendKeys("lamp", Keys.ENTER);
-        waitForText(browser, "hits", MARKUP);
-        assertThat(browser.findElement(By.id("hits")).getText()).doesNotContain("desk");
-        assertThat(browser.findElements(By.tagName("img"))).isEmpty();
-        assertThat(browser.getTitle()).isEqualTo("Kavra Search");
-
-        cluster.getNode(0).kill();
-        waitForText(browser, "problems", "Node [node-0] is unreachable");
-
-        cluster.getNode(1).kill();
-        waitForText(browser, "error", "Not up to date");
-      } finally {
-        browser.quit();
-      }
+  @AfterAll
+  static void stopProcesses() {
+    if (cluster != null) {
+      cluster.close();
+    }
+    if (browser != null) {
+      browser.quit();
     }
   }
 
-  private static void waitForText(WebDriver browser, String elementId, String... expectedTexts) {
-    await()
-        .atMost(Duration.ofSeconds(30))
-        .untilAsserted(
-            () ->
-                assertThat(browser.findElement(By.id(elementId)).getText())
-                    .contains(expectedTexts));
+  @Test
+  @Order(1)
+  void searchWithoutAnIndexShowsAMessage() {
+    submitSearch("lamp");
+    waitForText("search-summary", "There is no index to search");
   }
 
-  private static WebDriver startBrowser(File driverFile) {
+  @Test
+  @Order(2)
+  void showsTheClusterAndListingTextAsText() {
+    client.put("/listings", MAPPING).requireSuccess();
+    client.put("/listings/_doc/1", "{\"title\":\"" + MARKUP + "\"}").requireSuccess();
+    client
+        .put(
+            "/listings/_doc/2",
+            """
+            {"title": "desk", "serial": 1234567890123456789, "brand": "acme works", "name": "bureau",
+             "variants": [{"color": "teal", "offers": [{"seller": "ada"}]}]}
+            """)
+        .requireSuccess();
+    client.post("/_kavra/listings/rollover", "").requireSuccess();
+
+    waitForText("nodes", "node-0", "node-1", "node-2");
+    waitForText("indices", "listings", "Generation 0", "Generation 1");
+    waitForText("load", "simple p99", "429/s", "5xx/s", "writes/s", "indexing lag");
+    waitForText("node-load", "node-0", "node-1", "node-2");
+    assertThat(browser.findElements(By.className("slot"))).hasSize(2 * 256);
+
+    submitSearch("lamp");
+    waitForText("hits", MARKUP);
+    assertThat(getText("hits")).doesNotContain("desk");
+    assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+    assertThat(browser.getTitle()).isEqualTo("Kavra Search");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"works", "bureau", "teal", "ada"})
+  @Order(3)
+  void searchFindsEveryKindOfTextField(String word) {
+    submitSearch("absent");
+    waitForText("search-summary", "0 hits");
+    submitSearch(word);
+    waitForText("hits", "desk");
+  }
+
+  @Test
+  @Order(4)
+  void hitKeepsTheDigitsOfALong() {
+    submitSearch("desk");
+    waitForText("hits", "serial: 1234567890123456789");
+  }
+
+  @Test
+  @Order(5)
+  void lateResponseDoesNotReplaceNewerHits() {
+    browser.executeScript(DELAY_NEXT_SEARCH_SCRIPT);
+    submitSearch("desk");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> browser.executeScript("return window.resumeSearch") != null);
+    submitSearch("lamp");
+    waitForText("hits", MARKUP);
+
+    browser.executeAsyncScript("resumeSearch(); setTimeout(arguments[0])");
+
+    assertThat(getText("hits")).contains(MARKUP).doesNotContain("desk");
+  }
+
+  @Test
+  @Order(6)
+  void failedSearchRemovesEarlierHits() {
+    submitSearch("lamp");
+    waitForText("hits", MARKUP);
+    browser.executeScript(
+        "document.getElementById('search-index').selectedOptions[0].value = 'absent';"
+            + "document.getElementById('search-form').requestSubmit()");
+    waitForText("search-summary", "no such index");
+    assertThat(getText("hits")).isEmpty();
+  }
+
+  @Test
+  @Order(7)
+  void failedRestoreIsAProblem() throws IOException {
+    client
+        .put("/_snapshot/backups", "{\"type\":\"fs\",\"settings\":{\"location\":\".\"}}")
+        .requireSuccess();
+    client.put("/_snapshot/backups/one?wait_for_completion=true", "").requireSuccess();
+    assertThat(getText("problems")).doesNotContain("restore or deletion failed");
+    DurableFiles.deleteRecursively(repository.resolve("kavra-blobs"));
+    client.post(
+        "/_snapshot/backups/one/_restore?wait_for_completion=true",
+        "{\"rename_pattern\":\".+\",\"rename_replacement\":\"copy\"}");
+    waitForText("problems", "restore or deletion failed");
+  }
+
+  @Test
+  @Order(8)
+  void drainShowsProgressAndRemovingTheNodeIsNoProblem() {
+    // The drain cannot finish while the index needs a copy on each node.
+    client.put("/listings/_settings", "{\"number_of_replicas\":3}").requireSuccess();
+    cluster.waitUntilGreen();
+    client.post("/_kavra/nodes/node-2/drain", "").requireSuccess();
+    waitForText("moves", "node-2", "replicas left");
+    client.put("/listings/_settings", "{\"number_of_replicas\":2}").requireSuccess();
+    waitForText("nodes", "drained");
+    waitForText("health", "green");
+
+    cluster.getNode(2).kill();
+    waitForText("nodes", "drained, stopped");
+    // This failure is reported after the first, so the problems then include both.
+    cluster.getNode(0).kill();
+    waitForText("problems", "Node [node-0] is unreachable");
+    assertThat(getText("problems")).doesNotContain("node-2");
+  }
+
+  @Test
+  @Order(9)
+  void unreachableNodeHasNoFigures() {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(getText("nodes")).containsPattern("node-0 .*unreachable \\d+ \\d+ – –"));
+  }
+
+  @Test
+  @Order(10)
+  void healthIsUnknownWhileTheServingNodeIsPausedOrKilled() throws IOException {
+    cluster.sendSignal(1, "STOP");
+    waitForText("health", "unknown");
+    assertThat(getText("error")).contains("Not up to date");
+    assertThat(getText("load")).isEmpty();
+    cluster.sendSignal(1, "CONT");
+    waitForText("load", "simple p99");
+    assertThat(getText("health")).isNotEqualTo("unknown");
+
+    cluster.getNode(1).kill();
+    waitForText("error", "Not up to date");
+    waitForText("health", "unknown");
+  }
+
+  private static void submitSearch(String text) {
+    WebElement input = browser.findElement(By.id("search-text"));
+    input.clear();
+    input.sendKeys(text, Keys.ENTER);
+  }
+
+  private static String getText(String elementId) {
+    return browser.findElement(By.id(elementId)).getText();
+  }
+
+  private static void waitForText(String elementId, String... expectedTexts) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(getText(elementId)).contains(expectedTexts));
+  }
+
+  private static ChromeDriver startBrowser(File driverFile) {
     ChromeOptions options =
         new ChromeOptions()
             .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run")

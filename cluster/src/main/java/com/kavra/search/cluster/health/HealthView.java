@@ -61,6 +61,7 @@ public record HealthView(
     List<NodeInfo> unreachableNodes =
         map.getNodes().stream()
             .filter(node -> node.state() != NodeState.SUPERSEDED && !isReachable.test(node.id()))
+            .filter(node -> !map.isDrained(node.id()))
             .toList();
     Health health = summary == null ? Health.RED : summary.health();
 

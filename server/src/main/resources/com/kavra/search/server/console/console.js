@@ -1,6 +1,11 @@
 // Polls the REST API and renders it. Values reach the page only as text nodes and properties.
 
 const POLL_INTERVAL_MILLIS = 2000;
+const POLL_TIMEOUT_MILLIS = 6000;
+/** Longer than the server's default timeout of a search. */
+const SEARCH_TIMEOUT_MILLIS = 30_000;
+const SNAPSHOT_FAILURE_DISPLAY_MILLIS = 3_600_000;
+const TEXT_TYPES = ["text", "search_as_you_type"];
 const FIRST_BUCKET_NANOS = 2 ** 14;
 const MAX_VALUE_LENGTH = 140;
 const GOLDEN_ANGLE_DEGREES = 137.5;
@@ -35,14 +40,20 @@ function colorByShard(element, shardId) {
   return element;
 }
 
-async function fetchJson(path, body) {
+/** Returns the body of a successful response. With `body`, the request is a POST. */
+async function fetchText(path, timeoutMillis, body) {
   const headers = { "Content-Type": "application/json" };
   const options = body ? { method: "POST", headers, body: JSON.stringify(body) } : {};
-  const response = await fetch(new URL(path, location.origin), options);
-  const json = await response.json();
-  if (!response.ok) throw new Error(json.error.reason);
-  return json;
+  const signal = AbortSignal.timeout(timeoutMillis);
+  const response = await fetch(new URL(path, location.origin), { ...options, signal });
+  const text = await response.text();
+  if (!response.ok) throw new Error(JSON.parse(text).error.reason);
+  return text;
 }
+
+/** Parses `text` so that `JSON.stringify` writes each number as it was, even one that no double can hold. */
+const parseWithRawNumbers = (text) =>
+  JSON.parse(text, (_, value, { source }) => (typeof value === "number" ? JSON.rawJSON(source) : value));
 
 function createGeneration(generation, indexMoves) {
   const slots = generation.shards_by_slot.map((shardId, slot) => {
@@ -84,21 +95,29 @@ function renderUpgrade(upgrade) {
   );
 }
 
-function renderCluster(cluster) {
-  getElement("summary").textContent = `${cluster.nodes.length} nodes, controller ${cluster.controller}`;
-  getElement("indices").replaceChildren(...cluster.indices.map((index) => createIndex(index, cluster.moves)));
-  getElement("nodes").replaceChildren(
-    createTable(cluster.nodes, {
-      Node: (node) => node.name,
-      Zone: (node) => node.zone,
-      State: (node) => (node.reachable ? node.state : "unreachable"),
-      Replicas: (node) => node.replica_count,
-      Leaders: (node) => node.leader_count,
-      Documents: (node) => formatCount(node.document_count),
-      Size: (node) => formatBytes(node.size_bytes),
-    }),
+function formatNodeState(node) {
+  if (node.drained) return node.reachable ? "drained" : "drained, stopped";
+  return node.reachable ? node.state : "unreachable";
+}
+
+/** Describes the unfinished drains and replica copies, which are not among the partition moves. */
+function describeReplicaChanges({ nodes, indices }) {
+  const drains = nodes
+    .filter((node) => node.state === "draining" && !node.drained)
+    .map((node) => `Draining ${node.name}, replicas left: ${node.replica_count}`);
+  const copies = indices.flatMap((index) =>
+    index.shards.flatMap((shard) =>
+      shard.joining_replicas.map((name) => `Copying shard ${shard.id} of ${index.name} to ${name}`),
+    ),
   );
-  getElement("moves").replaceChildren(
+  return [...drains, ...copies];
+}
+
+function renderMoves(cluster) {
+  const replicaChanges = describeReplicaChanges(cluster).map((text) => createElement("p", {}, text));
+  getElement("moves").replaceChildren(...replicaChanges);
+  if (replicaChanges.length > 0 && cluster.moves.length === 0) return;
+  getElement("moves").append(
     createTable(cluster.moves, {
       Partition: (move) => `${move.index} ${move.generation}-${move.slot}`,
       Shards: (move) => `${move.source_shard} → ${move.target_shard}`,
@@ -108,6 +127,24 @@ function renderCluster(cluster) {
         millis == null ? "unknown" : `${Math.ceil(millis / 1000)} s`,
     }),
   );
+}
+
+function renderCluster(cluster) {
+  getElement("summary").textContent = `${cluster.nodes.length} nodes, controller ${cluster.controller}`;
+  getElement("indices").replaceChildren(...cluster.indices.map((index) => createIndex(index, cluster.moves)));
+  getElement("nodes").replaceChildren(
+    createTable(cluster.nodes, {
+      Node: (node) => node.name,
+      Zone: (node) => node.zone,
+      State: formatNodeState,
+      Replicas: (node) => node.replica_count,
+      Leaders: (node) => node.leader_count,
+      // These are the figures of the node's shards, which an unreachable node does not keep up with.
+      Documents: (node) => (node.reachable ? formatCount(node.document_count) : "–"),
+      Size: (node) => (node.reachable ? formatBytes(node.size_bytes) : "–"),
+    }),
+  );
+  renderMoves(cluster);
   getElement("snapshot-jobs").replaceChildren(
     createTable(cluster.snapshot_jobs, {
       Task: (job) => job.task,
@@ -210,6 +247,31 @@ function renderHealth({ health, problems }) {
   getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));
 }
 
+let lastSnapshotFailureMillis = 0;
+
+/** Nodes report when the failed job started, so a failure that the page sees happen counts from then. */
+function listSnapshotProblems(report, previousReport) {
+  const getStartMillis = ({ nodes }) => Math.max(0, ...nodes.map((node) => node.cluster.last_failed_snapshot_job_millis));
+  const isNew = report.cluster.last_failed_snapshot_job_millis > previousReport.cluster.last_failed_snapshot_job_millis;
+  lastSnapshotFailureMillis = Math.max(lastSnapshotFailureMillis, isNew ? Date.now() : getStartMillis(report));
+  return Date.now() - lastSnapshotFailureMillis < SNAPSHOT_FAILURE_DISPLAY_MILLIS
+    ? ["A snapshot, restore or deletion failed in the last hour; see Snapshot jobs or the nodes' logs"]
+    : [];
+}
+
+function renderStatistics(report, previousReport) {
+  const { health, problems } = report.cluster;
+  renderHealth({ health, problems: [...problems, ...listSnapshotProblems(report, previousReport)] });
+  renderLoad(report, previousReport);
+}
+
+function clearStatistics() {
+  renderHealth({ health: "unknown", problems: [] });
+  getElement("load-heading").textContent = "Load and errors";
+  getElement("load").replaceChildren();
+  getElement("node-load").replaceChildren();
+}
+
 function formatSource(source) {
   return Object.entries(source)
     .map(([name, value]) => [name, typeof value === "string" ? value : JSON.stringify(value)])
@@ -217,54 +279,75 @@ function formatSource(source) {
     .join(" · ");
 }
 
-function findTextFields(mapping, prefix = "") {
-  return Object.entries(mapping.properties ?? {}).flatMap(([name, field]) =>
-    field.type === "text" && field.index !== false ? [prefix + name] : findTextFields(field, `${prefix}${name}.`),
-  );
+/** Returns the queries that match `text` in each text field below `mapping`. */
+function createTextQueries(mapping, text, prefix = "") {
+  return Object.entries({ ...mapping.properties, ...mapping.fields }).flatMap(([name, field]) => {
+    const path = prefix + name;
+    const queries = createTextQueries(field, text, `${path}.`);
+    if (TEXT_TYPES.includes(field.type) && field.index !== false) queries.push({ match: { [path]: text } });
+    return field.type === "nested" && queries.length > 0
+      ? [{ nested: { path, score_mode: "max", query: { dis_max: { queries } } } }]
+      : queries;
+  });
 }
 
-async function runSearch() {
-  const index = getElement("search-index").value;
-  const text = getElement("search-text").value.trim();
+/** Returns the summary of a search and the table of its hits. */
+async function runSearch(index, text) {
+  if (!index) throw new Error("There is no index to search");
   const indexPath = `/${encodeURIComponent(index)}`;
-  const fields = findTextFields((await fetchJson(`${indexPath}/_mapping`))[index].mappings);
-  const query = text ? { multi_match: { query: text, fields } } : { match_all: {} };
-  const { took, hits } = await fetchJson(`${indexPath}/_search`, { query });
+  const { mappings } = JSON.parse(await fetchText(`${indexPath}/_mapping`, SEARCH_TIMEOUT_MILLIS))[index];
+  const queries = createTextQueries(mappings, text);
+  if (text && queries.length === 0) throw new Error(`Index ${index} has no text field`);
+  const query = text ? { dis_max: { queries } } : { match_all: {} };
+  const responseText = await fetchText(`${indexPath}/_search`, SEARCH_TIMEOUT_MILLIS, { query });
+  const { took, hits } = JSON.parse(responseText);
   const suffix = hits.total.relation === "gte" ? "+" : "";
-  getElement("search-summary").textContent = `${formatCount(hits.total.value)}${suffix} hits in ${took} ms`;
-  getElement("hits").replaceChildren(
-    createTable(hits.hits, {
+  return {
+    summary: `${formatCount(hits.total.value)}${suffix} hits in ${took} ms`,
+    table: createTable(parseWithRawNumbers(responseText).hits.hits, {
       Id: (hit) => hit._id,
-      Score: (hit) => hit._score.toFixed(2),
+      Score: (hit) => Number(hit._score.rawJSON).toFixed(2),
       Source: (hit) => formatSource(hit._source),
     }),
-  );
+  };
 }
 
-/** Calls `render` with each answer to `path` and the one before it. A failure is shown in `errorId`. */
-async function pollForever(path, errorId, render) {
+function renderSearch({ summary, table = "" }) {
+  getElement("search-summary").textContent = summary;
+  getElement("hits").replaceChildren(table);
+}
+
+let latestSearchNumber = 0;
+
+async function submitSearch(event) {
+  event.preventDefault();
+  const searchNumber = ++latestSearchNumber;
+  renderSearch({ summary: "Searching…" });
+  const result = await runSearch(getElement("search-index").value, getElement("search-text").value.trim()).catch(
+    (error) => ({ summary: error.message }),
+  );
+  if (searchNumber === latestSearchNumber) renderSearch(result);
+}
+
+/** Calls `render` with each answer to `path` and the one before it. A failure is shown in `errorId`, and calls `clear`. */
+async function pollForever(path, errorId, render, clear = () => {}) {
   let previous;
   for (;;) {
     try {
-      const current = await fetchJson(path);
+      const current = JSON.parse(await fetchText(path, POLL_TIMEOUT_MILLIS));
       render(current, previous ?? current);
       previous = current;
       getElement(errorId).textContent = "";
     } catch (error) {
       getElement(errorId).textContent = `Not up to date: ${error.message}`;
+      clear();
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
   }
 }
 
-getElement("search-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  runSearch().catch((error) => (getElement("search-summary").textContent = error.message));
-});
+getElement("search-form").addEventListener("submit", submitSearch);
 // Separate loops, because only the second needs a controller.
-pollForever("/_kavra/cluster/stats", "error", (report, previousReport) => {
-  renderHealth(report.cluster);
-  renderLoad(report, previousReport);
-});
+pollForever("/_kavra/cluster/stats", "error", renderStatistics, clearStatistics);
 pollForever("/_kavra/cluster", "map-error", renderCluster);
 pollForever("/_kavra/upgrade", "upgrade-error", renderUpgrade);
