@@ -22,6 +22,7 @@ final class NodeCommandLine {
   private static final Pattern HEAP_OR_FILE_OPTION =
       Pattern.compile("^(-Xmx|-XX:MaxHeapSize|-XX:VMOptionsFile|@)");
   private static final String SHARED_OPTIONS_FILE_NAME = "shared-node.options";
+  private static final String LARGE_HEAP_OPTIONS_FILE_NAME = "large-heap.options";
 
   private NodeCommandLine() {}
 
@@ -46,8 +47,9 @@ final class NodeCommandLine {
     List<String> jvmOptions = new ArrayList<>();
     if (hasDedicatedCores(settings, nodeCount)) {
       jvmOptions.add(installation.getOptionFileArgument("dedicated-node.options"));
-      if (heapMegabytes > MAX_SMALL_HEAP_MEGABYTES && !mayOverrideWithSmallHeap()) {
-        jvmOptions.add(installation.getOptionFileArgument("large-heap.options"));
+      // Release 0.3.0 has no options for a large heap.
+      if (heapMegabytes > MAX_SMALL_HEAP_MEGABYTES && !mayOverrideWithSmallHeap() && installation.hasOptionFile(LARGE_HEAP_OPTIONS_FILE_NAME)) {
+        jvmOptions.add(installation.getOptionFileArgument(LARGE_HEAP_OPTIONS_FILE_NAME));
       }
       jvmOptions.add("-XX:ActiveProcessorCount=" + countCoresPerNode(settings, nodeCount));
       if (settings.heap() != null) {
