@@ -11,17 +11,19 @@ public final class StopAnnouncement {
 
   private final NodeHealth health;
   private final Duration delay;
+  private final boolean isDelayConfigured;
   private volatile long lastProbeNanos = System.nanoTime() - MAX_PROBE_INTERVAL_NANOS;
 
-  public StopAnnouncement(NodeHealth health, Duration delay) {
+  public StopAnnouncement(NodeHealth health, Duration delay, boolean isDelayConfigured) {
     this.health = health;
     this.delay = delay;
+    this.isDelayConfigured = isDelayConfigured;
   }
 
-  /** Marks the node as stopping, and blocks for the delay if readiness probes are expected. */
+  /** Marks the node as stopping, and blocks for the delay if it is configured or probes are expected. */
   public void announceAndWait() {
     health.beginStop();
-    if (System.nanoTime() - lastProbeNanos < MAX_PROBE_INTERVAL_NANOS) {
+    if (isDelayConfigured || System.nanoTime() - lastProbeNanos < MAX_PROBE_INTERVAL_NANOS) {
       Uninterruptibles.sleepUninterruptibly(delay);
     }
   }

@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
  *
  * @param bootstrap whether to found a new cluster if the data directory is empty
  * @param stopDelay how long a stopping node fails readiness probes while it still serves requests
+ * @param isStopDelayConfigured false for the default delay, which applies only after a recent probe
  * @param allowsUnicodeChange whether to accept data and peers with another {@link
  *     AnalysisFingerprint}. It lets a cluster roll to a new JDK release, and is off because
  *     documents with newly assigned characters then need reindexing. See
@@ -36,6 +37,7 @@ public record NodeConfig(
     String bindHost,
     boolean bootstrap,
     Duration stopDelay,
+    boolean isStopDelayConfigured,
     boolean allowsUnicodeChange,
     List<InetSocketAddress> remoteReindexAllowlist,
     SecurityConfig security,
@@ -120,6 +122,7 @@ public record NodeConfig(
         bindHost,
         bootstrap,
         stopDelay,
+        properties.containsKey("http.stop_delay"),
         allowsUnicodeChange,
         remoteReindexAllowlist,
         security,
