@@ -11,6 +11,7 @@ import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.search.ParsedSearch;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
@@ -56,7 +57,7 @@ final class SlowLog {
       @Nullable Throwable failure) {
     long tookNanos = endNanos - startNanos;
     if (tookNanos < lowestThresholdNanos
-        || tookNanos < findThresholdNanos(indexExpression, coordinated)) {
+        || tookNanos < findThresholdNanos(indexExpression, coordinated, failure != null)) {
       return;
     }
     OptionalLong skipped = tryAcquireLine(TimeUnit.NANOSECONDS.toSeconds(endNanos));
@@ -100,13 +101,16 @@ final class SlowLog {
     return skipped;
   }
 
-  private long findThresholdNanos(String indexExpression, CoordinatedSearch coordinated) {
+  private long findThresholdNanos(String indexExpression, CoordinatedSearch coordinated, boolean hasFailed) {
     IndexNameResolver names = mapSource.getMap().getNameResolver();
+    List<IndexMetadata> searchedIndices = coordinated.getResolvedIndices();
+    // A search can fail before it has resolved its target.
+    boolean isUnresolved = hasFailed && searchedIndices.isEmpty();
     try {
       return findLowestThresholdNanos(
-          names.isSlowToResolve(indexExpression)
-              ? coordinated.getResolvedIndices()
-              : names.resolveExpression(indexExpression));
+          isUnresolved && !names.isSlowToResolve(indexExpression)
+              ? names.resolveExpression(indexExpression)
+              : searchedIndices);
     } catch (KavraException _) {
       return Long.MAX_VALUE; // The index does not exist, which the client is told.
     }
