@@ -29,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 final class GuideIT {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```(http|json)\\n(.*?)^```");
   private static final Pattern REQUEST = Pattern.compile("(?s)(\\w+) (\\S+)\\n?(.*)");
+  private static final Pattern IMPORT_COMMAND = Pattern.compile("kavra import --index (\\S+)");
   private static final String FIRST_PAGE = "quick-start.md";
 
   private static ApiTarget target;
@@ -59,6 +60,7 @@ final class GuideIT {
   @MethodSource("listPages")
   void examplesGiveTheResponsesShown(String page) throws IOException {
     target.deleteAllIndices();
+    createImportedIndex();
     for (String name : ImmutableSet.of(FIRST_PAGE, page)) {
       JsonNode response = Json.MAPPER.missingNode();
       for (MatchResult block :
@@ -72,6 +74,12 @@ final class GuideIT {
         }
       }
     }
+  }
+
+  /** The quick start imports a file into this index, so no page may use its name otherwise. */
+  private static void createImportedIndex() throws IOException {
+    MatchResult command = IMPORT_COMMAND.matcher(Files.readString(getGuideDirectory().resolve(FIRST_PAGE))).results().findFirst().orElseThrow();
+    target.client().put("/" + command.group(1), "{}").requireSuccess();
   }
 
   private JsonNode sendRequest(String template) {
