@@ -39,6 +39,61 @@ class ConnectorRequestsIT {
     target.close();
   }
 
+  @Test
+  void acceptsUnsetOptionsOfHighLevelClient() {
+    sendRequest("PUT /unset/_create/1?version=-4", "{'stock': 1}").requireSuccess();
+    assertThat(sendRequest("PUT /unset/_create/1?version=-4", "{'stock': 2}").status())
+        .isEqualTo(409);
+    assertThat(
+            sendRequest(
+                    "POST /unset/_bulk",
+                    "{'create':{'_id':'2','version':-4}}\n{}\n{'index':{'_id':'3','version':-3}}\n{}\n")
+                .requireSuccess()
+                .get("errors")
+                .asBoolean())
+        .isFalse();
+    JsonNode documents =
+        sendRequest(
+                "POST /_mget",
+                """
+        {'docs': [{'_index': 'unset', '_id': '1', 'routing': null, 'stored_fields': null,
+                   'version': -3, 'version_type': 'internal', '_source': null}]}""")
+            .requireSuccess();
+    assertThat(documents.at("/docs/0/_source/stock").asInt()).isEqualTo(1);
+    JsonNode pointInTime =
+        sendRequest(
+                "POST /unset/_search/point_in_time?keep_alive=1m",
+                """
+        {'keep_alive': '1m', 'allow_partial_pit_creation': false, 'indices': ['unset'],
+         'expand_wildcards': ['open'], 'ignore_unavailable': false, 'allow_no_indices': true,
+         'ignore_throttled': true}""")
+            .requireSuccess();
+    assertThat(pointInTime.path("pit_id").asString()).isNotEmpty();
+  }
+
+  /** The requests of {@code elasticdump --type=analyzer}. */
+  @Test
+  void setsAnalyzersOfNewIndexBetweenCloseAndOpen() {
+    sendRequest("PUT /analyzed", "").requireSuccess();
+    sendRequest("POST /analyzed/_close", "").requireSuccess();
+    sendRequest(
+            "PUT /analyzed/_settings",
+            "{'index': {'analysis': {'analyzer': {'plain': {'tokenizer': 'whitespace'}}}}}")
+        .requireSuccess();
+    sendRequest("POST /analyzed/_open", "").requireSuccess();
+    sendRequest(
+            "PUT /analyzed/_mapping",
+            "{'properties': {'title': {'type': 'text', 'analyzer': 'plain'}}}")
+        .requireSuccess();
+
+    assertThat(
+            sendRequest("POST /analyzed/_analyze", "{'field': 'title', 'text': 'AB-12'}")
+                .requireSuccess()
+                .at("/tokens/0/token")
+                .asString())
+        .isEqualTo("AB-12");
+  }
+
   /** Clients read any status but 200 as absent, so a 400 is a wrong answer. */
   @ParameterizedTest
   @CsvSource(

@@ -78,7 +78,12 @@ final class GuideIT {
 
   /** The quick start imports a file into this index, so no page may use its name otherwise. */
   private static void createImportedIndex() throws IOException {
-    MatchResult command = IMPORT_COMMAND.matcher(Files.readString(getGuideDirectory().resolve(FIRST_PAGE))).results().findFirst().orElseThrow();
+    MatchResult command =
+        IMPORT_COMMAND
+            .matcher(Files.readString(getGuideDirectory().resolve(FIRST_PAGE)))
+            .results()
+            .findFirst()
+            .orElseThrow();
     target.client().put("/" + command.group(1), "{}").requireSuccess();
   }
 

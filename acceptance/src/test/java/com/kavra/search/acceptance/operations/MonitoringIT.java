@@ -117,14 +117,25 @@ final class MonitoringIT {
                     .containsPattern(
                         "SlowLog: \\{\"index\":\"listings\".*\"fetch\":.*\"slowest_shard\".*table"));
 
-    String pitId = client.post("/listings/_search/point_in_time?keep_alive=1m", "").requireSuccess().get("pit_id").asString();
+    String pitId =
+        client
+            .post("/listings/_search/point_in_time?keep_alive=1m", "")
+            .requireSuccess()
+            .get("pit_id")
+            .asString();
     // The log skips lines past its rate limit, so each poll searches again.
     await()
         .untilAsserted(
             () -> {
               client.post("/_search", "{\"pit\":{\"id\":\"" + pitId + "\"}}").requireSuccess();
-              client.post("/listings,absent/_search?ignore_unavailable=true", "{}").requireSuccess();
-              assertThat(node.getLogFile()).content().contains("SlowLog: {\"index\":\"_point_in_time\"", "SlowLog: {\"index\":\"listings,absent\"");
+              client
+                  .post("/listings,absent/_search?ignore_unavailable=true", "{}")
+                  .requireSuccess();
+              assertThat(node.getLogFile())
+                  .content()
+                  .contains(
+                      "SlowLog: {\"index\":\"_point_in_time\"",
+                      "SlowLog: {\"index\":\"listings,absent\"");
             });
   }
 }

@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NodeCommandLineTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void namesLargeHeapOptionsOnlyIfReleaseHasThem(boolean hasFile, @TempDir Path home) throws IOException {
+  void namesLargeHeapOptionsOnlyIfReleaseHasThem(boolean hasFile, @TempDir Path home)
+      throws IOException {
     Path file = Files.createDirectory(home.resolve("config")).resolve("large-heap.options");
     if (hasFile) {
       Files.createFile(file);

@@ -184,7 +184,11 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> updateSettings(String expression, JsonNode settings) {
     return sendChange(
-        () -> new ControllerRequest.UpdateSettings(expression, IndexSettings.parse(settings)));
+        () -> {
+          IndexSettings update = IndexSettings.parse(settings);
+          update.checkExactResetKeys();
+          return new ControllerRequest.UpdateSettings(expression, update);
+        });
   }
 
   @Override

@@ -35,8 +35,11 @@ sealed interface ControllerRequest {
   default void checkSupportedBy(FeatureVersion version) {
     switch (this) {
       case ChangeJob _ -> version.checkSupports(FeatureVersion.V4, "a task");
-      case PutTemplate _, DeleteTemplates _ ->
-          version.checkSupports(FeatureVersion.V4, "a template");
+      case PutTemplate put -> {
+        version.checkSupports(FeatureVersion.V4, "a template");
+        put.template().aliases().values().forEach(options -> options.checkSupportedBy(version));
+      }
+      case DeleteTemplates _ -> version.checkSupports(FeatureVersion.V4, "a template");
       case CreateIndex create -> checkDefinition(create.index(), version);
       case AutoCreateIndex create -> checkDefinition(create.index(), version);
       case AddDynamicFields add -> add.extended().checkSupported(version);
@@ -51,9 +54,15 @@ sealed interface ControllerRequest {
       }
       case UpdateAliases update
           when update.actions().stream()
-              .anyMatch(action -> action.options() != null || action.mustExist() != null) ->
-          version.checkSupports(
-              FeatureVersion.V4, "an alias action with [filter], [is_write_index] or [must_exist]");
+              .anyMatch(action -> action.options() != null || action.mustExist() != null) -> {
+        version.checkSupports(
+            FeatureVersion.V4, "an alias action with [filter], [is_write_index] or [must_exist]");
+        for (var action : update.actions()) {
+          if (action.options() != null) {
+            action.options().checkSupportedBy(version);
+          }
+        }
+      }
       default -> {}
     }
   }
@@ -62,6 +71,7 @@ sealed interface ControllerRequest {
     if (!index.aliasOptions().isEmpty()) {
       version.checkSupports(FeatureVersion.V4, "an alias with [filter] or [is_write_index]");
     }
+    index.aliasOptions().values().forEach(options -> options.checkSupportedBy(version));
     index.settings().checkSupportedBy(version);
     index.schema().mapping().checkSupported(version);
   }

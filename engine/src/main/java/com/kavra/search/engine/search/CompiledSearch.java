@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.sort.CollapsingCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.engine.search.sort.TopHits;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -53,6 +54,9 @@ public final class CompiledSearch {
       WeightTable weights,
       @Nullable QueryPlan compiledQuery) {
     request.checkWindow(schema.maxResultWindow());
+    if (request.version5Syntax() != null) {
+      schema.featureVersion().checkSupports(FeatureVersion.V5, request.version5Syntax());
+    }
     this.request = request;
     this.indexId = indexId;
     this.fallbackFields = fallbackFields;

@@ -1,6 +1,7 @@
 package com.kavra.search.model.cluster;
 
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
@@ -50,6 +51,20 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
     };
   }
 
+  /** Throws a 400 if a node that is limited to {@code version} cannot parse the filter. */
+  public void checkSupportedBy(FeatureVersion version) {
+    if (filter == null || version.isAtLeast(FeatureVersion.V5)) {
+      return;
+    }
+    String syntax =
+        parseFilter(RequestTrees.parseObject(filter.getBytes(StandardCharsets.UTF_8)))
+            .request()
+            .version5Syntax();
+    if (syntax != null) {
+      version.checkSupports(FeatureVersion.V5, syntax);
+    }
+  }
+
   /** Inverts {@link #read}. */
   public ObjectNode toJson() {
     ObjectNode json = Json.MAPPER.createObjectNode();
@@ -70,7 +85,7 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
     if (query.isEmpty()) {
       return null;
     }
-    ParsedSearch search = ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(Map.of("query", query)));
+    ParsedSearch search = parseFilter(query);
     if (!search.request().innerHits().isEmpty()) {
       throw JsonCursor.rejectField("filter", "inner_hits");
     }
@@ -81,5 +96,9 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
       throw JsonCursor.rejectField("filter", "_name");
     }
     return Json.MAPPER.writeValueAsString(query);
+  }
+
+  private static ParsedSearch parseFilter(ObjectNode query) {
+    return ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(Map.of("query", query)));
   }
 }

@@ -38,6 +38,8 @@ public final class JsonCursor {
   private final JsonParser parser;
   private final byte[] bytes;
   private final int offset;
+  private boolean acceptsIntegralDecimals;
+  private @Nullable String version5Syntax;
 
   private JsonCursor(JsonParser parser, byte[] bytes, int offset) {
     this.parser = parser;
@@ -105,6 +107,28 @@ public final class JsonCursor {
       throw createError("[%s] requires [%s]", context, field);
     }
     return value;
+  }
+
+  /** Records that release 0.4.0 refuses the current field or its value. */
+  public void requireVersion5() {
+    requireVersion5("this value of [" + getFieldName() + "]");
+  }
+
+  /** Records {@code syntax}, the {@link #findVersion5Syntax} of a part that was parsed apart. */
+  public void requireVersion5(@Nullable String syntax) {
+    if (version5Syntax == null) {
+      version5Syntax = syntax;
+    }
+  }
+
+  /** Describes the first value that needs feature version 5, if one was read. */
+  public @Nullable String findVersion5Syntax() {
+    return version5Syntax;
+  }
+
+  /** Lets {@link #readInt} read {@code 3.0}. The caller must check {@link #findVersion5Syntax}. */
+  public void acceptIntegralDecimals() {
+    acceptsIntegralDecimals = true;
   }
 
   public JsonToken getToken() {
@@ -208,12 +232,24 @@ public final class JsonCursor {
 
   /** Reads an integer from {@code minimum} to {@code maximum}, inclusive. */
   public int readInt(int minimum, int maximum) {
-    long value = readLong();
+    long value =
+        acceptsIntegralDecimals && getToken() == JsonToken.VALUE_NUMBER_FLOAT
+            ? readIntegralDecimal()
+            : readLong();
     if (value < minimum || value > maximum) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "[%s] must be from %d to %d, got [%d]", getFieldName(), minimum, maximum, value);
     }
     return (int) value;
+  }
+
+  private long readIntegralDecimal() {
+    double value = readDouble();
+    if (value != Math.rint(value)) {
+      throw rejectValue("an integer");
+    }
+    requireVersion5();
+    return (long) value;
   }
 
   /** Reads a finite number. */
@@ -267,6 +303,12 @@ public final class JsonCursor {
     if (!getToken().isScalarValue() || !parser.getString().equalsIgnoreCase(supported)) {
       throw rejectValue(supported + " (no other value is supported)");
     }
+  }
+
+  /** Like {@link #readConstant}, for an option that release 0.4.0 refuses with any value. */
+  public void readVersion5Constant(String supported) {
+    readConstant(supported);
+    requireVersion5();
   }
 
   /** Returns the bytes of the current object, exactly as the client wrote them. */

@@ -171,6 +171,16 @@ public record IndexSettings(
     }
   }
 
+  /** Throws a 400 if a setting that is reset is a pattern, which {@link #merge} would ignore. */
+  public void checkExactResetKeys() {
+    for (String key : resetKeys) {
+      if (key.contains("*")) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "settings cannot be reset by a pattern, got [%s]; name each setting", key);
+      }
+    }
+  }
+
   /** Returns whether the index refuses writes of documents. */
   public boolean isWriteBlocked() {
     return TRUE.equals(values.get(WRITE_BLOCK_KEY));

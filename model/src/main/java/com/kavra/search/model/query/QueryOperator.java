@@ -10,20 +10,34 @@ import java.util.Set;
 
 /** The operators of a {@code simple_query_string} query, as its {@code flags} name them. */
 public enum QueryOperator {
-  AND,
-  OR,
-  NOT,
-  PREFIX,
-  PHRASE,
-  PRECEDENCE,
-  ESCAPE,
-  WHITESPACE,
-  FUZZY,
-  NEAR;
+  AND(1),
+  OR(4),
+  NOT(2),
+  PREFIX(8),
+  PHRASE(16),
+  PRECEDENCE(32),
+  ESCAPE(64),
+  WHITESPACE(128),
+  FUZZY(256),
+  NEAR(512);
 
-  /** Reads names separated by {@code |}. */
+  /** The operator's bit in numeric {@code flags}. */
+  private final int mask;
+
+  QueryOperator(int mask) {
+    this.mask = mask;
+  }
+
+  /** Reads names separated by {@code |}, or a bit mask. */
   static Set<QueryOperator> readFlags(JsonCursor cursor) {
     Set<QueryOperator> operators = EnumSet.noneOf(QueryOperator.class);
+    if (cursor.getToken().isNumeric() && !cursor.readString().equals("-1")) {
+      int flags = cursor.readInt(-1, Integer.MAX_VALUE);
+      cursor.requireVersion5();
+      operators.addAll(List.of(values()));
+      operators.removeIf(operator -> (flags & operator.mask) == 0);
+      return operators;
+    }
     for (String name :
         Splitter.on('|').trimResults().split(cursor.readString().toUpperCase(Locale.ROOT))) {
       switch (name) {

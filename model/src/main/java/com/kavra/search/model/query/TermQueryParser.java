@@ -37,6 +37,8 @@ final class TermQueryParser {
           cursor.readConstant("constant_score");
         } else if (key.equals("flags") && type.equals("regexp")) {
           hasOptionalOperators = cursor.readChoice("none", "all");
+        } else if (key.equals("flags_value") && type.equals("regexp")) {
+          hasOptionalOperators = readFlagsValue(cursor);
         } else if (key.equals("max_determinized_states") && type.equals("regexp")) {
           cursor.skipValue();
         } else {
@@ -62,6 +64,16 @@ final class TermQueryParser {
       case "regexp" ->
           new SearchQuery.Regexp(field, pattern, hasOptionalOperators, caseInsensitive, boost);
       default -> new SearchQuery.Wildcard(field, pattern, caseInsensitive, boost);
+    };
+  }
+
+  /** Reads Lucene's bit mask of {@code flags}, and returns whether it is {@code ALL}. */
+  private static boolean readFlagsValue(JsonCursor cursor) {
+    cursor.requireVersion5();
+    return switch (cursor.readInt(0, Integer.MAX_VALUE)) {
+      case 0 -> false;
+      case 0xff, 0xffff -> true;
+      default -> throw cursor.rejectValue("0 (NONE), or 255 or 65535 (ALL)");
     };
   }
 

@@ -1,5 +1,6 @@
 package com.kavra.search.model.query;
 
+import com.google.common.base.CharMatcher;
 import com.kavra.search.model.codec.JsonCursor;
 import java.io.ByteArrayOutputStream;
 import java.util.Base64;
@@ -25,7 +26,11 @@ public record WrappedQuery(int startOffset, int endOffset, byte[] json) {
     }
     try {
       return JsonCursor.parse(
-          Base64.getDecoder().decode(JsonCursor.require(encoded, "wrapper", "query")),
+          // The MIME decoder would also skip characters that are not white space.
+          Base64.getDecoder()
+              .decode(
+                  CharMatcher.whitespace()
+                      .removeFrom(JsonCursor.require(encoded, "wrapper", "query"))),
           JsonCursor::readRawObject);
     } catch (IllegalArgumentException e) {
       throw JsonCursor.createError("[query] of [wrapper] must be Base64: %s", e.getMessage());

@@ -37,6 +37,10 @@ public sealed interface Aggregation {
       if (criterion instanceof BucketOrder.Metric metric && metric.needsVersion4()) {
         version.checkSupports(FeatureVersion.V4, "a path in [order]");
       }
+      if (criterion instanceof BucketOrder.Metric metric && metric.statistic() != null) {
+        version.checkSupports(
+            FeatureVersion.V5, "a percentile or an extended statistic in [order]");
+      }
     }
     if (this instanceof Percentiles
         || this instanceof Composite

@@ -282,6 +282,10 @@ final class AggregationParser {
         case "show_term_doc_count_error" -> cursor.readConstant("false");
         // These tune OpenSearch's approximation or its speed. Counts here are always exact.
         case "shard_size", "execution_hint", "collect_mode" -> cursor.skipValue();
+        case "shard_min_doc_count" -> {
+          cursor.readInt(0, Integer.MAX_VALUE);
+          cursor.requireVersion5();
+        }
         case "_lowest" -> {
           if (!queryParser.isDerived()) {
             throw rejectField("terms", key);

@@ -1,6 +1,7 @@
 package com.kavra.search.model.search;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One criterion for the order of an aggregation's buckets. */
 public sealed interface BucketOrder {
@@ -21,8 +22,36 @@ public sealed interface BucketOrder {
    *     compared
    * @param value which of its values is compared; never {@code STATS}
    * @param needsVersion4 whether release 0.3.0 cannot parse the path as the request writes it
+   * @param statistic if not null, it is compared instead of {@code value}
    */
   record Metric(
-      List<Integer> path, Aggregation.MetricType value, boolean descending, boolean needsVersion4)
-      implements BucketOrder {}
+      List<Integer> path,
+      Aggregation.MetricType value,
+      boolean descending,
+      boolean needsVersion4,
+      @Nullable Statistic statistic)
+      implements BucketOrder {
+    public Metric(
+        List<Integer> path,
+        Aggregation.MetricType value,
+        boolean descending,
+        boolean needsVersion4) {
+      this(path, value, descending, needsVersion4, null);
+    }
+  }
+
+  /** A value of {@code percentiles}, or one that {@code extended_stats} adds to {@code stats}. */
+  sealed interface Statistic {}
+
+  /** One of the {@code percents}. */
+  record Percentile(double percent, boolean usesNearestRank) implements Statistic {}
+
+  /** {@code sum_of_squares}. */
+  record SumOfSquares() implements Statistic {}
+
+  /** {@code variance}, or {@code std_deviation}, which has the same order. */
+  record Variance(boolean isSample) implements Statistic {}
+
+  /** The average plus {@code sigma} standard deviations; negative for the lower bound. */
+  record DeviationBound(double sigma, boolean isSample) implements Statistic {}
 }

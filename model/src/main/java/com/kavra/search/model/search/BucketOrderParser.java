@@ -2,6 +2,7 @@ package com.kavra.search.model.search;
 
 import static com.kavra.search.model.codec.JsonCursor.createError;
 
+import com.google.common.primitives.Doubles;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.search.Aggregation.MetricType;
 import java.util.ArrayList;
@@ -78,6 +79,7 @@ final class BucketOrderParser {
   private static @Nullable BucketOrder findMetric(
       String path, List<Integer> parentIndexes, List<Aggregation> children, boolean descending) {
     BucketOrder version4Order = null;
+    BucketOrder version5Order = null;
     for (int index = 0; index < children.size(); index++) {
       Aggregation child = children.get(index);
       if (!path.startsWith(child.name())) {
@@ -95,11 +97,19 @@ final class BucketOrderParser {
               new BucketOrder.Metric(indexes, value, descending, /* needsVersion4= */ true);
         }
       }
+      BucketOrder.Statistic statistic =
+          findStatistic(child, suffix.replaceFirst("^\\[(.+)]$", ".$1"));
+      if (statistic != null && version5Order == null) {
+        // Like an average, a statistic has no value for an empty bucket.
+        version5Order =
+            new BucketOrder.Metric(
+                indexes, MetricType.AVG, descending, /* needsVersion4= */ true, statistic);
+      }
       if (child instanceof Aggregation.SingleBucket && suffix.startsWith(">")) {
         return findMetric(suffix.substring(1), indexes, child.subAggregations(), descending);
       }
     }
-    return version4Order;
+    return version4Order != null ? version4Order : version5Order;
   }
 
   /** Release 0.3.0 removes a count's suffix from the path before it compares the name. */
@@ -132,6 +142,30 @@ final class BucketOrderParser {
       case ".sum" -> MetricType.SUM;
       case ".avg" -> MetricType.AVG;
       case ".count" -> MetricType.VALUE_COUNT;
+      default -> null;
+    };
+  }
+
+  private static BucketOrder.@Nullable Statistic findStatistic(
+      Aggregation aggregation, String suffix) {
+    if (aggregation instanceof Aggregation.Percentiles percentiles && suffix.startsWith(".")) {
+      Double percent = Doubles.tryParse(suffix.substring(1));
+      return percent != null && percentiles.percents().contains(percent)
+          ? new BucketOrder.Percentile(percent, percentiles.usesNearestRank())
+          : null;
+    }
+    if (!(aggregation instanceof Aggregation.Metric metric)
+        || metric.type() != MetricType.EXTENDED_STATS) {
+      return null;
+    }
+    if (suffix.equals(".sum_of_squares")) {
+      return new BucketOrder.SumOfSquares();
+    }
+    boolean isSample = suffix.endsWith("_sampling");
+    return switch (suffix.replaceFirst("_(population|sampling)$", "")) {
+      case ".variance", ".std_deviation" -> new BucketOrder.Variance(isSample);
+      case ".std_upper" -> new BucketOrder.DeviationBound(metric.sigma(), isSample);
+      case ".std_lower" -> new BucketOrder.DeviationBound(-metric.sigma(), isSample);
       default -> null;
     };
   }

@@ -34,7 +34,7 @@ public record Collapse(String field, Map<String, ObjectNode> innerHits) {
     for (byte[] definition : definitions) {
       ObjectNode options = RequestTrees.parseObject(definition);
       String name = InnerHitsRequest.removeName(options, field, innerHits.keySet());
-      InnerHitsRequest.parseOptions(options, List.of());
+      cursor.requireVersion5(InnerHitsRequest.parseOptions(options, List.of()).version5Syntax());
       innerHits.put(name, options);
     }
     return new Collapse(field, innerHits);

@@ -86,6 +86,7 @@ public final class SearchRequestParser {
   private SearchRequestParser(JsonCursor cursor, QueryParser queryParser) {
     this.cursor = cursor;
     this.queryParser = queryParser;
+    cursor.acceptIntegralDecimals();
   }
 
   /** Parses a JSON object, and throws a 4xx {@code KavraException} if it is not a valid search. */
@@ -136,10 +137,13 @@ public final class SearchRequestParser {
     parser.innerHits.addAll(innerHits);
     parser.size = DEFAULT_INNER_SIZE;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-      if (!HIT_OPTIONS.contains(key)) {
+      if (key.equals("explain")) {
+        cursor.readVersion5Constant("false");
+      } else if (HIT_OPTIONS.contains(key)) {
+        parser.readField(key);
+      } else {
         throw rejectField(context, key);
       }
-      parser.readField(key);
     }
     if ((long) parser.from + parser.size > MAX_INNER_WINDOW) {
       throw ILLEGAL_ARGUMENT.createException(
@@ -184,6 +188,8 @@ public final class SearchRequestParser {
           "Cannot use [sort] option in conjunction with [rescore].");
     }
     checkCollapse();
+    List<InnerHitsRequest> innerRequests = InnerHitsRequest.parseAll(innerHits);
+    innerRequests.forEach(inner -> cursor.requireVersion5(inner.options().version5Syntax()));
     return new SearchRequest(
         minScore == null ? query : SearchQuery.FunctionScore.requireScore(query, minScore),
         postFilter,
@@ -202,10 +208,11 @@ public final class SearchRequestParser {
         collapse,
         rescore,
         explain,
-        InnerHitsRequest.parseAll(innerHits),
+        innerRequests,
         fields,
         List.copyOf(namedQueries),
-        isDerived);
+        isDerived,
+        cursor.findVersion5Syntax());
   }
 
   private void readField(String key) {

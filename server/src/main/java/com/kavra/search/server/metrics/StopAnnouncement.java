@@ -20,7 +20,10 @@ public final class StopAnnouncement {
     this.isDelayConfigured = isDelayConfigured;
   }
 
-  /** Marks the node as stopping, and blocks for the delay if it is configured or probes are expected. */
+  /**
+   * Marks the node as stopping, and blocks for the delay if it is configured or probes are
+   * expected.
+   */
   public void announceAndWait() {
     health.beginStop();
     if (isDelayConfigured || System.nanoTime() - lastProbeNanos < MAX_PROBE_INTERVAL_NANOS) {

@@ -172,7 +172,9 @@ final class NodeInstance implements Closeable {
                     .executor()
                     .execute(() -> clusterNode.getSlowNodeDetector().recordCpuLoss(lostShare))));
     ResponseCounts responseCounts = new ResponseCounts();
-    stopAnnouncement = new StopAnnouncement(clusterNode.getHealth(), config.stopDelay(), config.isStopDelayConfigured());
+    stopAnnouncement =
+        new StopAnnouncement(
+            clusterNode.getHealth(), config.stopDelay(), config.isStopDelayConfigured());
     Router router = createRouter(config, clusterNode, scheduler, cache, responseCounts);
     NodeWarmUp warmUp =
         closer.register(new NodeWarmUp(clusterNode, router, scheduler, config.dataDirectory()));

@@ -14,10 +14,15 @@ class StopAnnouncementTest {
   @Test
   void configuredDelayAppliesWithoutProbe() {
     NodeConfig config =
-        NodeConfig.parse(Map.of("node.name", "node-0", "data.directory", "data", "http.stop_delay", "300ms"), /* bootstrap= */ false);
+        NodeConfig.parse(
+            Map.of("node.name", "node-0", "data.directory", "data", "http.stop_delay", "300ms"),
+            /* bootstrap= */ false);
     try (ThreadSerialExecutor executor = new ThreadSerialExecutor("health")) {
       StopAnnouncement announcement =
-          new StopAnnouncement(new NodeHealth(executor, _ -> {}, _ -> {}, () -> {}), config.stopDelay(), config.isStopDelayConfigured());
+          new StopAnnouncement(
+              new NodeHealth(executor, _ -> {}, _ -> {}, () -> {}),
+              config.stopDelay(),
+              config.isStopDelayConfigured());
       Stopwatch stopwatch = Stopwatch.createStarted();
 
       announcement.announceAndWait();

@@ -101,7 +101,8 @@ final class SlowLog {
     return skipped;
   }
 
-  private long findThresholdNanos(String indexExpression, CoordinatedSearch coordinated, boolean hasFailed) {
+  private long findThresholdNanos(
+      String indexExpression, CoordinatedSearch coordinated, boolean hasFailed) {
     IndexNameResolver names = mapSource.getMap().getNameResolver();
     List<IndexMetadata> searchedIndices = coordinated.getResolvedIndices();
     // A search can fail before it has resolved its target.

@@ -25,6 +25,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -454,43 +455,76 @@ final class AggregationReducer {
   }
 
   private static Comparator<PartialBucket> createComparator(List<BucketOrder> criteria) {
+    List<Comparator<PartialBucket>> comparators =
+        criteria.stream().map(AggregationReducer::createCriterionComparator).toList();
     return (left, right) -> {
       CurrentTask.pollPreemption();
       int order = 0;
-      for (int i = 0; order == 0 && i < criteria.size(); i++) {
-        order = compareBuckets(criteria.get(i), left, right);
+      for (int i = 0; order == 0 && i < comparators.size(); i++) {
+        order = comparators.get(i).compare(left, right);
       }
       return order;
     };
   }
 
-  private static int compareBuckets(
-      BucketOrder criterion, PartialBucket left, PartialBucket right) {
+  private static Comparator<PartialBucket> createCriterionComparator(BucketOrder criterion) {
     int sign = criterion.descending() ? -1 : 1;
     return switch (criterion) {
-      case BucketOrder.Count _ -> Long.compare(sign * left.docCount(), sign * right.docCount());
-      case BucketOrder.Key _ -> sign * Integer.signum(left.key().compareTo(right.key()));
-      case BucketOrder.Metric(List<Integer> path, Aggregation.MetricType type, _, _) -> {
-        double leftValue = getOrderValue(left, path, type);
-        double rightValue = getOrderValue(right, path, type);
-        // As in OpenSearch, an empty average (NaN) is last, and an empty extreme is infinite.
-        yield Double.compare(sign * leftValue, sign * rightValue);
+      case BucketOrder.Count _ -> Comparator.comparingLong(bucket -> sign * bucket.docCount());
+      case BucketOrder.Key _ ->
+          (left, right) -> sign * Integer.signum(left.key().compareTo(right.key()));
+      case BucketOrder.Metric metric when metric.statistic() instanceof BucketOrder.Percentile -> {
+        // Each computation sorts the bucket's values.
+        IdentityHashMap<PartialBucket, Double> valuesByBucket = new IdentityHashMap<>();
+        yield Comparator.comparingDouble(
+            bucket ->
+                sign
+                    * valuesByBucket.computeIfAbsent(
+                        bucket,
+                        _ -> {
+                          CurrentTask.reserveMemory(2 * PERCENTILE_BYTES);
+                          return getOrderValue(bucket, metric.path(), metric);
+                        }));
       }
+      // As in OpenSearch, an empty average (NaN) is last, and an empty extreme is infinite.
+      case BucketOrder.Metric metric ->
+          Comparator.comparingDouble(bucket -> sign * getOrderValue(bucket, metric.path(), metric));
     };
   }
 
   private static double getOrderValue(
-      PartialBucket bucket, List<Integer> path, Aggregation.MetricType type) {
+      PartialBucket bucket, List<Integer> path, BucketOrder.Metric metric) {
     PartialAggregation partial = bucket.subAggregations().get(path.getFirst());
     return switch (partial) {
       case PartialAggregation.Distinct(DistinctCounter counter) -> (double) counter.getCount();
       case Buckets parent when path.size() > 1 ->
           parent.buckets().isEmpty()
-              ? getOrderValue(ValueSummary.EMPTY, type)
-              : getOrderValue(parent.buckets().getFirst(), path.subList(1, path.size()), type);
+              ? getEmptyOrderValue(metric)
+              : getOrderValue(parent.buckets().getFirst(), path.subList(1, path.size()), metric);
       case Buckets filter ->
           filter.buckets().isEmpty() ? 0 : (double) filter.buckets().getFirst().docCount();
-      default -> getOrderValue(getSummary(partial), type);
+      default -> getMetricOrderValue(partial, metric);
+    };
+  }
+
+  private static double getEmptyOrderValue(BucketOrder.Metric metric) {
+    return metric.statistic() instanceof BucketOrder.SumOfSquares
+        ? 0
+        : getOrderValue(ValueSummary.EMPTY, metric.value());
+  }
+
+  private static double getMetricOrderValue(PartialAggregation partial, BucketOrder.Metric metric) {
+    return switch (metric.statistic()) {
+      case null -> getOrderValue(getSummary(partial), metric.value());
+      case BucketOrder.Percentile(double percent, boolean usesNearestRank) ->
+          ((ValueDistribution) partial)
+              .computePercentiles(List.of(percent), usesNearestRank)
+              .getFirst();
+      case BucketOrder.SumOfSquares _ -> getSummary(partial).sumOfSquares().toDouble();
+      case BucketOrder.Variance(boolean isSample) -> getSummary(partial).computeVariance(isSample);
+      case BucketOrder.DeviationBound(double sigma, boolean isSample) ->
+          getSummary(partial).getValue(Aggregation.MetricType.AVG)
+              + sigma * Math.sqrt(getSummary(partial).computeVariance(isSample));
     };
   }
 

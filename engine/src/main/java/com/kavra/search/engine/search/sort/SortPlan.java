@@ -1,10 +1,14 @@
 package com.kavra.search.engine.search.sort;
 
+import com.google.common.math.DoubleMath;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
@@ -15,6 +19,7 @@ import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +63,9 @@ public record SortPlan(
       try {
         SortColumn column = createColumn(key, compiler);
         if (!request.searchAfter().isEmpty()) {
-          SortValue value = column.parseValue(request.searchAfter().get(columns.size()));
+          SortValue value =
+              parseSearchAfter(
+                  column, request.searchAfter().get(columns.size()), compiler.getFeatureVersion());
           searchAfter.add(widenMissingValue(value, key, compiler.getMapping(), isWidenedInPart));
         }
         if (column instanceof ScriptSortColumn scripted) {
@@ -114,6 +121,25 @@ public record SortPlan(
   /** Returns whether the highest score is reported, and need not be that of the first hit. */
   public boolean needsAllScores() {
     return tracksScores && !isLedByRelevance();
+  }
+
+  /** Also accepts an integral sort value that a client has converted to a string or a double. */
+  private static SortValue parseSearchAfter(
+      SortColumn column, @Nullable Scalar value, FeatureVersion version) {
+    try {
+      return column.parseValue(value);
+    } catch (IllegalArgumentException e) {
+      Double number = value == null ? null : Doubles.tryParse(value.asText());
+      if (value == null
+          || number == null
+          || !DoubleMath.isMathematicalInteger(number)
+          || !version.isAtLeast(FeatureVersion.V5)) {
+        throw e;
+      }
+      return column.parseValue(
+          new Scalar.Integral(
+              Objects.requireNonNullElse(Longs.tryParse(value.asText()), number.longValue())));
+    }
   }
 
   /**

@@ -32,6 +32,8 @@ import tools.jackson.core.JsonGenerator;
 public final class GetEndpoints {
   private static final int MAX_DOCUMENT_COUNT = 10_000;
   private static final int EXPECTED_METADATA_BYTES = 160;
+  private static final Set<String> NULLABLE_ITEM_KEYS =
+      Set.of("_index", "_source", "stored_fields");
 
   private record Item(GetRequest request, SourceFilter filter) {}
 
@@ -200,10 +202,16 @@ public final class GetEndpoints {
     String id = null;
     SourceFilter filter = defaultFilter;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      // The Java high-level client writes every option, as null or -3 if it is unset.
+      if (cursor.isNull() && NULLABLE_ITEM_KEYS.contains(key)) {
+        continue;
+      }
       switch (key) {
         case "_index" -> index = cursor.readString();
         case "_id" -> id = cursor.readString();
         case "_source" -> filter = SourceFilter.read(cursor);
+        case "version" -> cursor.readConstant(Long.toString(WriteBuilder.ANY_VERSION));
+        case "version_type" -> cursor.readConstant("internal");
         case Parameters.ROUTING -> cursor.skipValue();
         default -> throw rejectField("docs", key);
       }

@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects one write from a URL or a bulk action line, and then from its body. */
 final class WriteBuilder {
+  /** The internal version with which the Java high-level client states no condition. */
+  static final long ANY_VERSION = -3;
+
+  /** The internal version with which it requires that the document is absent. */
+  private static final long ABSENT_VERSION = -4;
+
   WriteKind kind;
   String index;
   @Nullable String id;
@@ -126,6 +132,11 @@ final class WriteBuilder {
 
   private WriteCondition buildCondition() {
     boolean hasVersionType = versionType != null && !versionType.equals("internal");
+    if (!hasVersionType
+        && version != null
+        && (version == ANY_VERSION || (version == ABSENT_VERSION && kind == WriteKind.CREATE))) {
+      version = null;
+    }
     if (ifSeqNo != null || ifPrimaryTerm != null) {
       if (ifSeqNo == null || ifSeqNo < 0 || ifPrimaryTerm == null || ifPrimaryTerm < 1) {
         throw VALIDATION.createException(

@@ -81,6 +81,12 @@ public final class IndexEndpoints {
     router.register(
         createRoute(Role.ADMIN, "PUT", "/{index}/_block/write"),
         timeouts.limitHandler(this::blockWrites));
+    router.register(
+        createRoute(Role.ADMIN, "POST", "/{index}/_close").withParameters("wait_for_active_shards"),
+        timeouts.limitHandler(this::acknowledgeClose));
+    router.register(
+        createRoute(Role.ADMIN, "POST", "/{index}/_open").withParameters("wait_for_active_shards"),
+        timeouts.limitHandler(this::acknowledgeOpen));
     router.registerScoped(
         createRoute(Role.SEARCH, "GET POST", "/_refresh", "/{index}/_refresh"),
         timeouts.limitHandler(this::acknowledgeMaintenance));
@@ -189,11 +195,7 @@ public final class IndexEndpoints {
         .applyChange(mapSource, expression -> timedAdmin.updateSettings(expression, settings))
         .thenApply(
             _ -> {
-              ObjectNode body =
-                  Json.MAPPER
-                      .createObjectNode()
-                      .put("acknowledged", true)
-                      .put("shards_acknowledged", true);
+              ObjectNode body = createShardsAcknowledgement();
               ArrayNode indices = body.putArray("indices");
               selector
                   .resolve(mapSource.getMap())
@@ -205,6 +207,45 @@ public final class IndexEndpoints {
                               .put("blocked", index.settings().isWriteBlocked()));
               return RestResponse.ofValue(body);
             });
+  }
+
+  /**
+   * No index can be closed. Copy tools close a new index only to set its analyzers, which an open
+   * index without fields allows, so that request succeeds and reports that the index stays open.
+   */
+  private CompletableFuture<RestResponse> acknowledgeClose(RestRequest request) {
+    Parameters.checkChoice(request, "wait_for_active_shards", "0", "1");
+    return IndexSelector.of(request)
+        .fetchIndices(request, mapSource)
+        .thenApply(
+            indices -> {
+              ObjectNode body = createShardsAcknowledgement();
+              ObjectNode results = body.putObject("indices");
+              for (IndexMetadata index : indices) {
+                if (!index.schema().mapping().getVisibleFields().isEmpty()) {
+                  throw ErrorType.ILLEGAL_ARGUMENT.createException(
+                      "[_close] does not support index [%s], which has fields; change its settings while it is open, or use [_block/write]",
+                      index.name());
+                }
+                results.putObject(index.name()).put("closed", false);
+              }
+              return RestResponse.ofValue(body);
+            });
+  }
+
+  /** Only checks the names: every index is open. */
+  private CompletableFuture<RestResponse> acknowledgeOpen(RestRequest request) {
+    Parameters.checkChoice(request, "wait_for_active_shards", "0", "1");
+    return IndexSelector.of(request)
+        .fetchIndices(request, mapSource)
+        .thenApply(_ -> RestResponse.ofValue(createShardsAcknowledgement()));
+  }
+
+  private static ObjectNode createShardsAcknowledgement() {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("acknowledged", true)
+        .put("shards_acknowledged", true);
   }
 
   /** An unknown name fails with 404, which is also the answer to {@code HEAD}. */

@@ -1,6 +1,7 @@
 package com.kavra.search.server.rest.search;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.pointintime.PointInTimeService;
@@ -22,6 +23,7 @@ import com.kavra.search.server.rest.common.Responses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -29,6 +31,16 @@ import java.util.stream.Stream;
 public final class PointInTimeEndpoints {
   private static final String PATH = "/_search/point_in_time";
   private static final int MAX_DELETED_ID_COUNT = 1000;
+  private static final Set<String> REPEATED_PARAMETERS =
+      ImmutableSet.<String>builder()
+          .add(
+              "indices",
+              "keep_alive",
+              "allow_partial_pit_creation",
+              "preference",
+              Parameters.ROUTING)
+          .addAll(IndexSelector.PARAMETERS)
+          .build();
 
   private final PointInTimeService service;
 
@@ -41,7 +53,8 @@ public final class PointInTimeEndpoints {
         Route.of(Role.SEARCH, "POST", "/{index}" + PATH)
             .withParameters(IndexSelector.PARAMETERS)
             .withParameters(
-                "keep_alive", "allow_partial_pit_creation", "preference", Parameters.ROUTING),
+                "keep_alive", "allow_partial_pit_creation", "preference", Parameters.ROUTING)
+            .withBody(),
         this::createPointInTime);
     router.registerScoped(
         Route.of(Role.SEARCH, "DELETE", PATH).withBody(),
@@ -77,6 +90,9 @@ public final class PointInTimeEndpoints {
 
   private CompletableFuture<RestResponse> createPointInTime(RestRequest request) {
     Parameters.checkPreference(request);
+    if (request.getBody().length > 0) {
+      JsonCursor.parse(request.getBody(), PointInTimeEndpoints::skipRepeatedParameters);
+    }
     String keepAlive = request.findParameter("keep_alive");
     if (keepAlive == null) {
       throw ErrorType.VALIDATION.createException("[keep_alive] is missing");
@@ -98,6 +114,17 @@ public final class PointInTimeEndpoints {
                       json.writeNumberProperty("creation_time", summary.creationEpochMillis())
                           .writeEndObject();
                     }));
+  }
+
+  /** The Java high-level client repeats the URL in a body. As in OpenSearch, the URL decides. */
+  private static JsonCursor skipRepeatedParameters(JsonCursor cursor) {
+    for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+      if (!REPEATED_PARAMETERS.contains(key)) {
+        throw JsonCursor.rejectField("create_pit", key);
+      }
+      cursor.skipValue();
+    }
+    return cursor;
   }
 
   private CompletableFuture<RestResponse> listPointsInTime() {

@@ -61,17 +61,20 @@ final class SnapshotBodies {
         default -> indices = readCommonField(json, "restore snapshot", field, indices);
       }
     }
-    return new RestoreOptions(
-        indices::resolve,
-        Renaming.parse("rename", renames),
-        includeAliases,
-        Renaming.parse("rename_alias", renames),
+    IndexSettings changes =
         new IndexSettings(
             overrides.values(),
             Stream.concat(
                     IndexSettings.parse(resets).resetKeys().stream(),
                     overrides.resetKeys().stream())
-                .toList()));
+                .toList());
+    changes.checkExactResetKeys();
+    return new RestoreOptions(
+        indices::resolve,
+        Renaming.parse("rename", renames),
+        includeAliases,
+        Renaming.parse("rename_alias", renames),
+        changes);
   }
 
   /**
