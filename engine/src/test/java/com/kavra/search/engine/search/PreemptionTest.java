@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Where a request multiplies two sizes, the number of polls grows with their product, little is
@@ -175,6 +176,43 @@ final class PreemptionTest {
 
     assertPolls(
         () -> assertThat(array.openReader(version).get(0)).isEqualTo(7), updateCount / 1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A term is copied from the write buffer in one step, under a lock",
+      withExceptions = AssertionError.class)
+  void searchCopiesAFrequentTermFromTheWriteBufferInParts(@TempDir Path directory)
+      throws IOException {
+    try (SearchFixture buffered =
+        new SearchFixture(directory, "{\"title\": {\"type\": \"text\"}}", "{}")) {
+      String source = "{\"title\": \"%s desk\"}".formatted("oak ".repeat(2000));
+      buffered.addDocuments(Collections.nCopies(500, source).toArray(String[]::new));
+      String search = "{\"query\": {\"match_phrase\": {\"title\": \"%s desk\"}}}";
+      // Loads the classes.
+      buffered.search(search.formatted("desk"));
+
+      PollCounter counter =
+          PollCounter.startStep(() -> buffered.search(search.formatted("oak")), Long.MAX_VALUE)
+              .join();
+
+      assertThat(counter.getMaxUnpolledBytes()).isLessThan(2 << 20);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A column is one array, which is allocated, zeroed and copied at once",
+      withExceptions = AssertionError.class)
+  void updateWidensOnlyAPartOfAColumn() {
+    VersionedArray array =
+        new VersionedArray(new UndoLog(), /* blockShift= */ 6, /* defaultValue= */ 0);
+    array.ensureCapacity(1 << 20);
+
+    PollCounter counter =
+        PollCounter.startStep(() -> array.set(0, 1L << 40), Long.MAX_VALUE).join();
+
+    assertThat(counter.getMaxUnpolledBytes()).isLessThan(2 << 20);
   }
 
   private static void assertPolls(Runnable step, int minPollCount) {

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted scenarios on three founders and a spare node. Node 0 leads at first. */
 final class GroupReplicaTest {
@@ -192,6 +193,24 @@ final class GroupReplicaTest {
     assertThat(barrier).isCompletedExceptionally();
     assertThat(((ReadBarrierException) getFailure(barrier)).getPeerAhead())
         .isEqualTo(otherFollower.id);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replica that applies nothing for 20 ms while a peer is ahead fails its readers",
+      withExceptions = AssertionError.class)
+  void barrierWaitsThroughAStallOfThirtyMilliseconds() {
+    group.network.cutBothWays(leader.getHost(), follower.getHost());
+    simulator.waitFor(leader.append(1));
+    Hold entries = group.network.holdMessages(it -> it.typeName().equals("raft.message"));
+
+    CompletableFuture<Void> barrier = follower.getGroup().awaitReadBarrier();
+    simulator.runFor(Duration.ofMillis(30));
+    group.network.heal();
+    entries.release();
+    simulator.runFor(Duration.ofMillis(500));
+
+    assertThat(barrier).isCompleted();
   }
 
   @Test

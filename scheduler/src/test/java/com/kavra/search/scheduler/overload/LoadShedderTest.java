@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadShedderTest {
   private static final long MILLISECOND = 1_000_000;
@@ -37,10 +38,9 @@ class LoadShedderTest {
   }
 
   @Test
-  void warmUpToleratesALongQueueForTenSeconds() {
+  void warmUpToleratesAQueueWithinTheOverloadLimitForTenSeconds() {
     for (long millis = 0; millis < 10_000; millis++) {
-      assertThat(
-              shedder.shouldReject(20 * LONG_DELAY, /* isWarmingUp= */ true, millis * MILLISECOND))
+      assertThat(shedder.shouldReject(LONG_DELAY, /* isWarmingUp= */ true, millis * MILLISECOND))
           .isFalse();
     }
 
@@ -49,7 +49,7 @@ class LoadShedderTest {
   }
 
   @Test
-  void warmUpToleratesASurgeUntilItHasQueuedASecondOfWork() {
+  void warmUpToleratesASurgeWithinTheOverloadLimitButNotALongQueue() {
     long nowNanos = 0;
     for (;
         nowNanos < 5500 * MILLISECOND;
@@ -58,6 +58,19 @@ class LoadShedderTest {
     }
 
     assertThat(shedder.shouldReject(11 * LONG_DELAY, /* isWarmingUp= */ true, nowNanos)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a surge, a warm-up tolerates any delay for 10 s",
+      withExceptions = AssertionError.class)
+  void warmUpRejectsARequestThatWouldQueueForTwoSeconds() {
+    for (long millis = 0; millis < 3_000; millis++) {
+      shedder.shouldReject(20 * LONG_DELAY, /* isWarmingUp= */ true, millis * MILLISECOND);
+    }
+
+    assertThat(shedder.shouldReject(20 * LONG_DELAY, /* isWarmingUp= */ true, 3_000 * MILLISECOND))
+        .isTrue();
   }
 
   @Test
