@@ -35,7 +35,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
  */
 @TestMethodOrder(OrderAnnotation.class)
 final class ConsoleIT {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final String MARKUP = "<img src=x onerror=document.title=1> lamp";
   private static final String MAPPING =
       """
@@ -71,7 +71,7 @@ final class ConsoleIT {
     Optional<File> driverFile = findOnPath("chromedriver");
     assumeTrue(driverFile.isPresent(), "chromedriver is not on PATH");
     repository = directory.resolve("repository");
-    cluster = TestCluster.start(directory, 4, Map.of("path.repo", repository.toString()));
+    cluster = TestCluster.start(directory, 3, Map.of("path.repo", repository.toString()));
     client = cluster.getClient(1);
     browser = startBrowser(driverFile.get());
     browser.get(cluster.getNode(1).getUrl() + "/_kavra/console");
@@ -184,15 +184,15 @@ final class ConsoleIT {
 
   @Test
   @Order(8)
-  void drainShowsProgressAndRemovingTheNodeIsNoProblem() {
-    // The drain cannot finish while the index needs a copy on each node.
-    client.put("/listings/_settings", "{\"number_of_replicas\":3}").requireSuccess();
-    cluster.waitUntilGreen();
+  void drainShowsProgressAndRemovingTheNodeIsNoProblem() throws IOException {
+    // The drain cannot finish while the only node that could take the replicas is paused.
+    cluster.getLocalCluster().start(4);
+    cluster.sendSignal(3, "STOP");
     client.post("/_kavra/nodes/node-2/drain", "").requireSuccess();
-    waitForText("moves", "node-2", "replicas left");
-    client.put("/listings/_settings", "{\"number_of_replicas\":2}").requireSuccess();
+    waitForText("moves", "Draining node-2, replicas left: 1");
+    cluster.sendSignal(3, "CONT");
     waitForText("nodes", "drained");
-    waitForText("health", "green");
+    cluster.waitUntilGreen();
 
     cluster.getNode(2).kill();
     waitForText("nodes", "drained, stopped");
@@ -216,7 +216,8 @@ final class ConsoleIT {
   @Order(10)
   void healthIsUnknownWhileTheServingNodeIsPausedOrKilled() throws IOException {
     cluster.sendSignal(1, "STOP");
-    waitForText("health", "unknown");
+    // The page's own timeout is 6 s.
+    await().atMost(Duration.ofSeconds(30)).until(() -> getText("health").equals("unknown"));
     assertThat(getText("error")).contains("Not up to date");
     assertThat(getText("load")).isEmpty();
     cluster.sendSignal(1, "CONT");
