@@ -67,7 +67,7 @@ excluded:
       - "search/150_rewrite_on_coordinator: *"
       - "search.aggregation/50_filter: *terms lookup*"
       - "index/80_geo_point: *"
-  - reason: "Other search features: two-level collapse, sliced scroll, profiles of clauses, named queries, index boosts, `fields`, and stored or script fields"
+  - reason: "Other search features: two-level collapse, sliced scroll, profiles of clauses, scores of named queries, index boosts, `fields`, and stored or script fields"
     cases:
       - "*get/20_stored_fields: *"
       - "search/10_source_filtering: fields in body*"
@@ -81,7 +81,7 @@ excluded:
       - "get/70_source_filtering: *"
       - "search/30_limits: *_fields size limit"
       - "search/330_fetch_fields: *"
-      - "search/350_matched_queries: *"
+      - "search/350_matched_queries: *with scores"
       - "search/40_indices_boost: *"
   - reason: "Other settings, and the `_ignored` field"
     cases:
@@ -103,11 +103,10 @@ excluded:
       - "search.aggregation/20_terms: Unmapped*"
       - "search.aggregation/230_composite: *date_histogram offset"
       - "search.aggregation/230_composite: date_histogram with time_zone"
-  - reason: "Other write options: routing, pipelines, `require_alias`, write aliases"
+  - reason: "Other write options: routing, pipelines, `require_alias`"
     cases:
       - "*_routing: *"
       - "*require_alias*"
-      - "bulk/10_basic: *no write index*"
       - "bulk/90_pipeline: *"
   - reason: The case expects an acknowledged write to be invisible until a refresh
     cases:
@@ -137,6 +136,7 @@ excluded:
       - "search/30_limits: Request with size exceeding max integer value"
       - "search.aggregation/20_terms: No field or script"
       - "update/90_error: *"
+      - "bulk/10_basic: *no write index*"
       - "search.aggregation/230_composite: *array size"
       - "search.aggregation/230_composite: Missing source"
       - "search.aggregation/230_composite: Duplicate sources"
