@@ -89,6 +89,11 @@ final class MonitoringIT {
 
       assertThat(response.status()).isEqualTo(429);
       assertThat(response.body()).contains("timeout_exception", "1 ms");
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(client.get("/metrics").body())
+                      .containsPattern("kavra_search_rejected_total\\{class=\"\\w+\"} 1\\.0"));
     }
   }
 

@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.LongAdder;
  * The searches of one class that this node has coordinated.
  *
  * @param latency of the searches that were answered
- * @param rejectedSearches those that got a 429
- * @param failedSearches those that got a 5xx
+ * @param rejectedSearches those that got a 429, also for a timeout
+ * @param failedSearches those that got a 5xx or timed out
  * @param repeatedSearches the times that shards were searched again, for more hits or a higher
  *     count, or after a lost snapshot or misleading statistics
  */

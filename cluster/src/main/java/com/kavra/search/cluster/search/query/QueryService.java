@@ -4,6 +4,7 @@ import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.fanout.ReadTimeoutException;
 import com.kavra.search.cluster.search.pointintime.PointInTimeService;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.serving.ActiveRead;
@@ -184,10 +185,11 @@ public final class QueryService {
     if (failure == null) {
       metrics.latency().recordDuration(tookNanos);
     } else if (!(failure instanceof CancellationException)) {
-      ErrorType type = KavraException.from(failure).getType();
-      if (type == ErrorType.BUSY) {
+      KavraException error = KavraException.from(failure);
+      if (error.getType() == ErrorType.BUSY || error instanceof ReadTimeoutException) {
         metrics.rejectedSearches().increment();
-      } else if (type.getHttpStatus() >= 500) {
+      }
+      if (error.getType().getHttpStatus() >= 500) {
         metrics.failedSearches().increment();
       }
     }

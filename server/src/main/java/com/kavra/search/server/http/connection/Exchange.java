@@ -79,7 +79,7 @@ final class Exchange {
     this.callback = callback;
     this.body =
         new RequestBody(
-            isMonitoring() ? memoryAccount::reserveUnconditionally : memoryAccount::reserve,
+            isMonitoring() ? memoryAccount::reserveUnconditionally : this::reserveMemory,
             server.config().limits().maxBodyBytes());
   }
 
@@ -135,7 +135,7 @@ final class Exchange {
       RequestHead currentHead = head.checkKeyAgain(server.config().access());
       byte[] bytes = body.finish(head.isGzip());
       if (isReadOnly()) {
-        memoryAccount.reserve(Json.estimateParsedBytes(bytes));
+        reserveMemory(Json.estimateParsedBytes(bytes));
       } else if (head.isAdministrative()) {
         AuditLog.logRequest(head, channel, bytes);
         // The estimate is high for definitions, so it may cause a 429 but never a 413.
@@ -223,9 +223,21 @@ final class Exchange {
     CurrentTask.pollPreemption();
     long missingBytes = Math.max(0, length - memoryAccount.getReservedBytes());
     if (isReadOnly() && !isMonitoring()) {
-      memoryAccount.reserve(missingBytes);
+      reserveMemory(missingBytes);
     } else {
       memoryAccount.reserveUnconditionally(missingBytes);
+    }
+  }
+
+  /** Counts a search that the budget refuses here, since its coordinator does not see that. */
+  private void reserveMemory(long bytes) {
+    try {
+      memoryAccount.reserve(bytes);
+    } catch (KavraException e) {
+      if (e.getType() == ErrorType.BUSY && head.endpoint().route().isSearch()) {
+        server.responseCounts().recordShedSearch();
+      }
+      throw e;
     }
   }
 

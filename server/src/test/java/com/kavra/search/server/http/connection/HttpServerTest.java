@@ -51,6 +51,7 @@ class HttpServerTest {
   private final BlockingQueue<CompletableFuture<RestResponse>> started =
       new LinkedBlockingQueue<>();
 
+  private final ResponseCounts responseCounts = new ResponseCounts();
   private MemoryBudget budget = new MemoryBudget(MAX_BODY_BYTES * 21L / 10);
   private HttpServer server;
   private RawConnection connection;
@@ -79,6 +80,9 @@ class HttpServerTest {
     router.register(
         Route.of(Role.SEARCH, "GET", "/monitor/{count}").asMonitoring(),
         HttpServerTest::createZeros);
+    router.register(
+        Route.of(Role.SEARCH, "GET POST", "/search/{count}").withBody().asSearch(),
+        HttpServerTest::createZeros);
     router.register(Route.of(Role.SEARCH, "GET", "/read"), this::startDeferred);
     router.register(Route.of(Role.WRITE, "POST", "/write").withBody(), this::startDeferred);
     HttpLimits limits = new HttpLimits(MAX_BODY_BYTES, 100, transferTimeout, connectionAge);
@@ -88,7 +92,7 @@ class HttpServerTest {
             new HttpServerConfig(address, AccessPolicy.LOCAL, null, limits),
             router,
             new InlineScheduler(budget),
-            new ResponseCounts());
+            responseCounts);
     connection = new RawConnection(server);
   }
 
@@ -363,6 +367,23 @@ class HttpServerTest {
     assertThat(read.status()).isEqualTo(413);
     assertThat(read.body()).contains(Long.toString(budget.getMaxRequestBytes()));
     assertThat(write.body()).hasSize(1_000_001);
+  }
+
+  @Test
+  void searchesThatTheBudgetRefusesAreCounted() throws IOException {
+    try (MemoryAccount account = budget.openAccount()) {
+      account.reserveUnconditionally(budget.getLimitBytes());
+
+      for (String request :
+          new String[] {
+            formatHead("GET /zeros/1"),
+            formatHead("GET /search/1"),
+            formatJsonRequest("POST /search/1", "{}")
+          }) {
+        assertThat(connection.send(request).readResponse().status()).isEqualTo(429);
+      }
+      assertThat(responseCounts.getShedSearchCount()).isEqualTo(2);
+    }
   }
 
   @Test
