@@ -72,14 +72,25 @@ record WriteGroup(PendingBulk bulk, List<PendingWrite> writes, boolean usesPendi
 
   /**
    * Returns the writes that a batch carries. Below feature version 5, a shard goes on with an id
-   * after a 429, so a batch carries only the first write to each.
+   * after a 429, so a batch ends at a repeated id. It ends there only for that slot, whose writes
+   * get their {@code _seq_no} in request order.
    */
   List<PendingWrite> selectBatchWrites() {
     if (getIndex().schema().featureVersion().isAtLeast(FeatureVersion.V5)) {
       return writes;
     }
     Set<String> ids = new HashSet<>();
-    return writes.stream().filter(write -> ids.add(write.getValidated().id())).toList();
+    Set<Integer> endedSlots = new HashSet<>();
+    List<PendingWrite> selected = new ArrayList<>();
+    for (PendingWrite write : writes) {
+      PendingWrite.Validated validated = write.getValidated();
+      if (!ids.add(validated.id())) {
+        endedSlots.add(validated.slot());
+      } else if (!endedSlots.contains(validated.slot())) {
+        selected.add(write);
+      }
+    }
+    return selected;
   }
 
   int computeEncodedBytes() {

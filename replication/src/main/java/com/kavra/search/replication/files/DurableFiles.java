@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.kavra.search.replication.UnreadableLogException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

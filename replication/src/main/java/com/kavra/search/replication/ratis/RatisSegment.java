@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.Crc32c;
 import com.kavra.search.replication.CorruptLogException;
-import com.kavra.search.replication.UnreadableLogException;
+import com.kavra.search.replication.files.UnreadableLogException;
 import com.kavra.search.replication.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -3,7 +3,7 @@ package com.kavra.search.cluster.shard.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.kavra.search.replication.UnreadableLogException;
+import com.kavra.search.replication.files.UnreadableLogException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

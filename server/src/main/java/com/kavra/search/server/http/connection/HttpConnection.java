@@ -91,7 +91,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final ServerContext server;
   private final Channel channel;
-  private final RequestDecoder decoder;
+  private RequestDecoder decoder;
   private final MemoryAccount decoderAccount;
   private final UnauthenticatedConnections.Registration registration;
   private final ResponseSender sender;
@@ -172,6 +172,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (decoder.shouldBeReplaced()) {
+      channel.eventLoop().execute(this::replaceDecoder);
+    }
     reserveDecoderMemory();
     advance();
   }
@@ -297,6 +300,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (unanswered.isEmpty() && receiving == null && !decoder.isPaused()) {
       isClosing = true;
       channel.writeAndFlush(channel.alloc().buffer(0)).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  /** Frees the buffer of a long head. In a new task, because the decoder may be on the stack. */
+  private void replaceDecoder() {
+    if (channel.isActive() && !isClosing && decoder.shouldBeReplaced()) {
+      RequestDecoder previous = decoder;
+      decoder = new RequestDecoder();
+      decoder.setDemandSupplier(this::getDemand);
+      channel.pipeline().replace(previous, null, decoder);
+      reserveDecoderMemory();
     }
   }
 

@@ -70,6 +70,11 @@ final class RequestDecoder extends HttpRequestDecoder {
     return !isPaused && decodedBytes + actualReadableBytes() >= MIN_COUNTED_BYTES;
   }
 
+  /** Returns whether a new decoder would have the same state, and a smaller buffer for lines. */
+  boolean shouldBeReplaced() {
+    return maxHeadBytes > MAX_UNCOUNTED_LINE_BYTES && !isInBody && !isPaused && isBetweenMessages();
+  }
+
   boolean isBetweenMessages() {
     return decodedBytes + actualReadableBytes() == 0;
   }

@@ -1,4 +1,4 @@
-package com.kavra.search.replication;
+package com.kavra.search.replication.files;
 
 import java.io.IOException;
 import java.io.InputStream;
