@@ -50,8 +50,7 @@ The old build detected none. In the run with stalls, 0.9% of the searches also f
 search p99 of 283, 25, 18 and 20 ms in those windows, and took 5.0, 3.1, 2.3 and 2.7 s to make health yellow. In the one run with a safepoint log, the spike
 coincided with collections of 200 ms on both healthy nodes.
 
-Once, a node left without an injected fault, at a measured loss of 43% of its CPU. Nothing checks that the other nodes have the capacity for its traffic. An untried rule: leave only if the peers' spare
-CPU exceeds what this node still gets. Their use already rises before it leaves, so that rule could keep a stalled node in service.
+Once, a node left without an injected fault, at a measured loss of 43% of its CPU. Since then, a node [leaves only if its peers have the capacity](bug-slow-node-overloads-its-peers.md).
 
 On an idle machine, all three scenarios [held in three runs](details/node-health.md#measured), with no failed request. Directly after a
 bulk load, the same faults failed up to 66% of the searches: the other two nodes were still compiling and merging, at 100% of their CPU.
@@ -86,10 +85,7 @@ of the voters. Writes were committed, timed out with 500 in place of 503, and he
 in that state, and health counts only polled voters of such a shard. Reporting the leader as not ready would do both, but move drivers and the controller assume one
 leadership a term. `RepeatedDiskLossScenarioTest` covers it.
 
-## Steal time and the peers' capacity
+## Steal time
 
 Steal time accrues only while a node asks for a core, so its share of all cores' time falls when the traffic leaves. That is the likely reason why such a node returns and leaves again.
-Two rules passed new cases of `SlowNodeScenarioTest`, but never ran on processes, and were not merged:
-
-- A node stays out of service while it loses 40% of the CPU time that it asks for.
-- A slow node always gives up its leaderships, but its traffic only if its peers' most spare cores of the last 8 s cover half of its own use. That needs a new field in `ConditionReport`.
+A rule that keeps a node out while it loses 40% of the CPU time that it asks for passed in simulation, but was not merged: it could keep an idle node on a busy host out for ever.

@@ -30,8 +30,17 @@ record PeerComparison(
   static List<NodeId> listComparedNodes(ClusterMap map, NodeId node) {
     return Streams.concat(
             Stream.of(node),
-            streamShards(map, node).flatMap(shard -> shard.getServingReplicas().stream()),
+            listShardPeers(map, node).stream(),
             map.getMetadataGroup().voters().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the other nodes that serve a shard of {@code node}. */
+  static List<NodeId> listShardPeers(ClusterMap map, NodeId node) {
+    return streamShards(map, node)
+        .flatMap(shard -> shard.getServingReplicas().stream())
+        .filter(peer -> !peer.equals(node))
         .distinct()
         .toList();
   }

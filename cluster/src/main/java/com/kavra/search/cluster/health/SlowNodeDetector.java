@@ -50,6 +50,7 @@ public final class SlowNodeDetector {
   private final NodeEnvironment environment;
   private final ClusterMapSource mapSource;
   private final NodeHealth health;
+  private final PeerCapacity capacity;
   private final Queue<Double> cpuLosses = createSampleQueue(CPU_SAMPLE_COUNT);
   private final Queue<Double> syncTimes = createSampleQueue(SYNC_SAMPLE_COUNT);
   private Duration returnDelay = MIN_RETURN_DELAY;
@@ -63,6 +64,7 @@ public final class SlowNodeDetector {
     this.environment = environment;
     this.mapSource = mapSource;
     this.health = health;
+    capacity = new PeerCapacity(environment, health);
     lastSlowNanos = environment.executor().getMonotonicNanos() - BACKOFF_RESET_TIME.toNanos();
     environment
         .transport()
@@ -75,6 +77,11 @@ public final class SlowNodeDetector {
   public void recordCpuLoss(double lostShare) {
     cpuLosses.add(lostShare / CPU_LOSS_LIMIT);
     compareIfSuspected();
+  }
+
+  /** Records the cores that the process used in a sample interval, and those that it could use. */
+  public void recordCpuUse(double usedCores, double availableCores) {
+    capacity.recordCpuUse(usedCores, availableCores);
   }
 
   public void recordSyncTime(Duration syncTime) {
@@ -96,12 +103,20 @@ public final class SlowNodeDetector {
             .filter(node -> !node.equals(localNode) && map.isReachable(node))
             .map(map::getNode)
             .toList();
+    // The peers of a node that has left carry its traffic already.
+    CompletableFuture<Boolean> capacityCheck =
+        health.getCondition() == NodeCondition.SLOW
+            ? CompletableFuture.completedFuture(true)
+            : capacity.checkSpareCapacity(map, REQUEST_TIMEOUT);
     environment
         .askNodes(peers, ConditionReport.REQUEST, true, REQUEST_TIMEOUT)
-        .thenAccept(
-            reports -> {
+        .thenAcceptBoth(
+            capacityCheck,
+            (reports, hasSpareCapacity) -> {
               isComparing = false;
-              updateCondition(new PeerComparison(map, localNode, createReport(), reports));
+              if (hasSpareCapacity) {
+                updateCondition(new PeerComparison(map, localNode, createReport(), reports));
+              }
             });
   }
 

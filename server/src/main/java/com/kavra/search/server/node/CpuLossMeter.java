@@ -1,10 +1,12 @@
 package com.kavra.search.server.node;
 
 import com.kavra.search.cluster.health.SlowNodeDetector;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.Closeable;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.DoubleConsumer;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +30,23 @@ final class CpuLossMeter {
   /** Used after a stall, because the part of one that overlaps a sleep is not seen. */
   private static final Duration PRECISE_SLEEP = Duration.ofMillis(5);
 
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+  /** One sample interval. {@code availableCores} are the process's cores without the lost share. */
+  record Sample(double lostShare, double usedCores, double availableCores) {
+    void reportTo(SlowNodeDetector detector) {
+      detector.recordCpuUse(usedCores, availableCores);
+      detector.recordCpuLoss(lostShare);
+    }
+  }
+
   private Duration sleep = IDLE_SLEEP;
 
   private CpuLossMeter() {}
 
-  /** Passes a share to {@code listener} at every sample interval, until the result is closed. */
-  static Closeable start(DoubleConsumer listener) {
+  /** Passes a sample to {@code listener} at every sample interval, until the result is closed. */
+  static Closeable start(Consumer<Sample> listener) {
     return Thread.ofPlatform()
             .name("kavra-cpu-loss")
             .daemon()
@@ -41,11 +54,18 @@ final class CpuLossMeter {
         ::interrupt;
   }
 
-  private void reportLosses(DoubleConsumer listener) {
+  private void reportLosses(Consumer<Sample> listener) {
     CpuContention contention = new CpuContention(Path.of("/proc"));
     try {
       while (true) {
-        listener.accept(Math.max(measureStalledShare(), contention.measureLostShare()));
+        long startNanos = System.nanoTime();
+        long startCpuNanos = SYSTEM.getProcessCpuTime();
+        double lostShare = Math.max(measureStalledShare(), contention.measureLostShare());
+        double usedCores =
+            (double) (SYSTEM.getProcessCpuTime() - startCpuNanos)
+                / (System.nanoTime() - startNanos);
+        listener.accept(
+            new Sample(lostShare, usedCores, (1 - lostShare) * SYSTEM.getAvailableProcessors()));
       }
     } catch (InterruptedException _) {
       LOGGER.debug("The measurement of lost CPU time has ended");

@@ -166,11 +166,11 @@ final class NodeInstance implements Closeable {
 
     closer.register(
         CpuLossMeter.start(
-            lostShare ->
+            sample ->
                 clusterNode
                     .getEnvironment()
                     .executor()
-                    .execute(() -> clusterNode.getSlowNodeDetector().recordCpuLoss(lostShare))));
+                    .execute(() -> sample.reportTo(clusterNode.getSlowNodeDetector()))));
     ResponseCounts responseCounts = new ResponseCounts();
     stopAnnouncement =
         new StopAnnouncement(

@@ -21,14 +21,17 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a node that is slow or stopping leaves service, and when it returns. */
 final class SlowNodeScenarioTest {
 
   private static final Duration SLOW_SYNC_TIME = Duration.ofMillis(200);
   private static final int DETECTION_SECONDS = 5;
+  private static final int CORE_COUNT = 4;
 
   private final Map<SimulatedNode, Double> cpuLosses = new LinkedHashMap<>();
+  private final Map<SimulatedNode, Double> usedCores = new LinkedHashMap<>();
   private SingleShardScenario scenario;
 
   @ParameterizedTest(name = "seed {0}")
@@ -127,6 +130,59 @@ final class SlowNodeScenarioTest {
   }
 
   @Test
+  void slowNodeLeavesOnlyOnceItsPeersCanCarryItsTraffic() {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode node = scenario.getLeader();
+    scenario.getVoters().forEach(voter -> usedCores.put(voter, 3.5));
+    usedCores.put(node, 2.0);
+    cpuLosses.put(node, 0.5);
+    runSeconds(2 * DETECTION_SECONDS);
+    assertThat(listSlowNodes()).isEmpty();
+
+    usedCores.replaceAll((voter, cores) -> voter.equals(node) ? cores : 2.5);
+    runSeconds(DETECTION_SECONDS);
+
+    assertThat(listSlowNodes()).containsExactly(node);
+  }
+
+  @Test
+  void trafficThatHasMovedToThePeersDoesNotKeepASlowNodeInService() {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode node = scenario.getLeader();
+    scenario.getVoters().forEach(voter -> usedCores.put(voter, 2.4));
+    runSeconds(10);
+
+    usedCores.replaceAll((voter, _) -> voter.equals(node) ? 0.8 : 3.7);
+    cpuLosses.put(node, 0.8);
+    runSeconds(DETECTION_SECONDS);
+    assertThat(listSlowNodes()).containsExactly(node);
+    runSeconds(20);
+
+    assertThat(listSlowNodes()).containsExactly(node);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Steal time falls with the traffic, so the node returns while the cause lasts",
+      withExceptions = AssertionError.class)
+  void nodeStaysOutOfServiceWhileItsHostStealsMostOfItsCpu() {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode node = scenario.getLeader();
+    List<Boolean> slowStates = new ArrayList<>();
+
+    for (int second = 0; second < 30; second++) {
+      boolean isSlow = listSlowNodes().contains(node);
+      double requestedShare = isSlow ? 0.1 : 0.9;
+      cpuLosses.put(node, 0.6 * requestedShare);
+      usedCores.put(node, 0.4 * requestedShare * CORE_COUNT);
+      slowStates.add(isSlow);
+      runSeconds(1);
+    }
+
+    assertThat(slowStates.subList(DETECTION_SECONDS, 30)).containsOnly(true);
+  }
+
+  @Test
   void slowNodeReturnsWhenAnotherCrashes() {
     scenario = new SingleShardScenario(1, 3);
     List<SimulatedNode> voters = scenario.getVoters();
@@ -202,6 +258,22 @@ final class SlowNodeScenarioTest {
     assertThat(scenario.fetchHealth()).isEqualTo(Health.GREEN);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The warm-up ends before the compiler does, so a slow process gets its full share",
+      withExceptions = AssertionError.class)
+  void nodeWhoseCodeIsStillBeingCompiledDoesNotReportReady() {
+    scenario = new SingleShardScenario(1, 3);
+    NodeHealth health = scenario.getVoters().getFirst().getClusterNode().getHealth();
+
+    health.beginWarmUp();
+    health.setCompiling(true);
+    health.finishWarmUp(Duration.ofSeconds(2));
+    runSeconds(3);
+
+    assertThat(health.getCondition()).isEqualTo(NodeCondition.COLD);
+  }
+
   private void runSeconds(int seconds) {
     Duration interval = SlowNodeDetector.CPU_SAMPLE_INTERVAL;
     for (long count = Duration.ofSeconds(seconds).dividedBy(interval); count > 0; count--) {
@@ -218,7 +290,13 @@ final class SlowNodeScenarioTest {
     clusterNode
         .getEnvironment()
         .executor()
-        .execute(() -> clusterNode.getSlowNodeDetector().recordCpuLoss(lostShare));
+        .execute(
+            () -> {
+              SlowNodeDetector detector = clusterNode.getSlowNodeDetector();
+              detector.recordCpuUse(
+                  usedCores.getOrDefault(node, 0.0), (1 - lostShare) * CORE_COUNT);
+              detector.recordCpuLoss(lostShare);
+            });
   }
 
   private List<SimulatedNode> listSlowNodes() {
