@@ -24,6 +24,8 @@ An update after a refused creation got 404, which no client retries.
 - An item that is refused after a later one has applied gets a status that no client retries: the 404 or 409 of its probe, or 409 if its
   name came to denote the later item's index during the request.
 
+Sending the first write of every id before the finalization changed the order of `_seq_no` between ids, which `RollingUpgradeIT` compares with 0.4.0. A slot's writes now end at its first repeated id.
+
 ## Cost
 
 Until an upgrade is finalized, a request takes one log round for each repetition of its most frequent id, and gets 429 for those that its

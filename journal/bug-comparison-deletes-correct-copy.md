@@ -15,7 +15,7 @@ and deleted the only correct copy.
 
 A replica stores a `copied` marker before it installs a peer's checkpoint, and deletes it when a comparison confirms its digest. Unless all
 replicas agree, a majority needs at least two replicas without the marker, and more than any other digest has among the voters.
-After `no_majority`, [no copy is made](bug-drain-of-wrong-copy-spreads-it.md). A removed replica is kept in `quarantine/`.
+After `no_majority`, [no copy is made](bug-drain-of-wrong-copy-spreads-it.md). A removed replica is kept in `quarantined-replicas/`.
 
 Health also omitted comparisons that stayed `incomplete`. It is now yellow, and names the shard, from the third in a row.
 

@@ -18,7 +18,7 @@ leader. The leader could be the draining node.
   without usable files. It removes a lost voter only if a drain needs that for a majority.
 - Moves do not start, and running moves and joins are aborted. A snapshot of the index fails. A recovery prefers a survivor that is not draining.
 - The removal of a replica makes the next comparison due at once.
-- Each replica stores a `disputed` marker with the outcome. One that has it, or the `quarantined` marker, is moved to `quarantine/` when
+- Each replica stores a `disputed` marker with the outcome. One that has it, or the `quarantined` marker, is moved to `quarantined-replicas/` when
   it leaves a shard that still exists.
 
 A transfer of the leadership alone would race with the export, and a joiner falls back to any voter.

@@ -11,7 +11,7 @@ Any other nondeterminism, or a bit flip in the heap before a checkpoint, would h
 
 The leader logs `ComputeDigest`. Each replica takes a snapshot when it applies that entry, and hashes it on the background executor.
 The leader polls the digests and logs `RecordComparison`. A replica that applies it and has another digest than the majority
-writes a marker file and closes. The existing repair of a damaged log then removes it, moves it to `quarantine/`, and copies it.
+writes a marker file and closes. The existing repair of a damaged log then removes it, moves it to `quarantined-replicas/`, and copies it.
 
 | Question | Choice | Rejected |
 |---|---|---|

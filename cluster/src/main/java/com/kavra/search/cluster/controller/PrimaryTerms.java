@@ -4,6 +4,10 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.SnapshotJob;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -17,18 +21,42 @@ final class PrimaryTerms {
   private PrimaryTerms() {}
 
   /**
-   * Returns {@code next}, with the term of {@code changeId} if it takes a name of another index.
+   * The definitions of one change.
+   *
+   * @param changeId the last operation id that a term has used, or else the first unused one
    */
-  static IndexMetadata assignTerm(ClusterMap map, IndexMetadata next, long changeId) {
-    return map.getFeatureVersion().isAtLeast(FeatureVersion.V4) && takesOverName(map, next)
-        ? next.withPredecessorCount(Math.max(changeId, next.predecessorCount() + 1))
-        : next;
+  record Assignment(List<IndexMetadata> definitions, long changeId) {}
+
+  /** Gives each of {@code definitions} that takes a name of another index a term of its own. */
+  static Assignment assignTerms(
+      ClusterMap map, Collection<IndexMetadata> definitions, long firstOperationId) {
+    List<IndexMetadata> assigned = new ArrayList<>();
+    Set<String> earlierAliases = new HashSet<>();
+    long operationId = firstOperationId;
+    for (IndexMetadata next : definitions) {
+      boolean needsTerm =
+          map.getFeatureVersion().isAtLeast(FeatureVersion.V4)
+              && (takesOverName(map, next) || sharesNewAlias(map, next, earlierAliases));
+      assigned.add(
+          needsTerm
+              ? next.withPredecessorCount(Math.max(operationId++, next.predecessorCount() + 1))
+              : next);
+      earlierAliases.addAll(next.aliases());
+    }
+    return new Assignment(assigned, Math.max(firstOperationId, operationId - 1));
+  }
+
+  private static boolean sharesNewAlias(ClusterMap map, IndexMetadata next, Set<String> aliases) {
+    return next.aliases().stream()
+        .anyMatch(
+            alias -> aliases.contains(alias) && map.getNameResolver().findIndices(alias).isEmpty());
   }
 
   private static boolean takesOverName(ClusterMap map, IndexMetadata next) {
     IndexMetadata previous = map.findIndex(next.id());
     if (previous == null) {
-      return next.aliases().stream().anyMatch(alias -> hasOtherIndex(map, alias, next));
+      return next.aliases().stream()
+          .anyMatch(alias -> hasOtherIndex(map, alias, next) || map.wasNameReleased(alias));
     }
     if (!previous.open()) {
       // The snapshot may be of another cluster, whose names this map does not know.

@@ -332,17 +332,16 @@ final class SchemaChangePlanner {
       return Optional.empty();
     }
     // Later operation ids must also exceed the terms that a snapshot of another cluster brings.
-    long changeId =
+    long firstOperationId =
         updatedIndices.values().stream()
             .mapToLong(index -> opensRestore ? index.predecessorCount() + 1 : 0)
             .reduce(map.getNextOperationId(), Math::max);
-    List<IndexMetadata> definitions =
-        updatedIndices.values().stream()
-            .map(index -> PrimaryTerms.assignTerm(map, index, changeId))
-            .toList();
+    PrimaryTerms.Assignment assignment =
+        PrimaryTerms.assignTerms(map, updatedIndices.values(), firstOperationId);
+    List<IndexMetadata> definitions = assignment.definitions();
     return Optional.of(
         new SchemaChange(
-            changeId,
+            assignment.changeId(),
             refusesPreviousEpoch
                 ? definitions
                 : EpochCompatibility.markCompatibleIndices(map, definitions),

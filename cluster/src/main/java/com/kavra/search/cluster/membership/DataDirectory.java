@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * member/groups/NAME/      one replica
  * member/invalid           present once the directory must not be used again
  * quarantine/ID/           a former member/, kept until {@link #deleteQuarantine}
- * quarantine/replica-NAME/ a removed replica that differed from others; never deleted
+ * quarantined-replicas/NAME/ a removed replica that differed from others; never deleted
  * </pre>
  *
  * <p>A node whose {@code member/} is absent, damaged or marked invalid gets a new id (I11).
@@ -54,7 +54,10 @@ public final class DataDirectory {
   private static final String INVALID_MARKER = "invalid";
   private static final String RESERVED_SPACE = "reserved-space";
   private static final String QUARANTINE = "quarantine";
-  private static final String QUARANTINED_REPLICA_PREFIX = "replica-";
+
+  /** Outside {@link #QUARANTINE}, whose entries release 0.4.0 deletes after a rollback. */
+  private static final String QUARANTINED_REPLICAS = "quarantined-replicas";
+
   private static final String TRASH = "trash";
   private static final int EPOCH_FILE_COUNT = 2;
 
@@ -229,8 +232,7 @@ public final class DataDirectory {
       deleteGroup(groupId);
       return;
     }
-    Path quarantined =
-        findUnusedPath(root.resolve(QUARANTINE), QUARANTINED_REPLICA_PREFIX + groupId.name());
+    Path quarantined = findUnusedPath(root.resolve(QUARANTINED_REPLICAS), groupId.name());
     moveDirectory(directory, quarantined);
     LOGGER.warn(
         "Moved the replica of {} to {}, because it differed from others. Delete it to free its disk space",
@@ -300,7 +302,7 @@ public final class DataDirectory {
   void deleteQuarantine(ClusterMap map) throws IOException {
     boolean isAnyKept = false;
     for (Path quarantined : listEntries(root.resolve(QUARANTINE))) {
-      if (isOrContainsDifferingReplica(quarantined) || wasExpelled(quarantined, map)) {
+      if (containsDifferingReplica(quarantined) || wasExpelled(quarantined, map)) {
         isAnyKept = true;
         LOGGER.warn(
             "Keeping {}, which may hold writes that the cluster has lost. Delete it to free its disk space",
@@ -314,10 +316,9 @@ public final class DataDirectory {
     }
   }
 
-  private static boolean isOrContainsDifferingReplica(Path quarantined) {
-    return quarantined.getFileName().toString().startsWith(QUARANTINED_REPLICA_PREFIX)
-        || listEntries(quarantined.resolve(GROUPS)).stream()
-            .anyMatch(directory -> new ShardDirectory(directory).mayHoldUniqueData());
+  private static boolean containsDifferingReplica(Path quarantined) {
+    return listEntries(quarantined.resolve(GROUPS)).stream()
+        .anyMatch(directory -> new ShardDirectory(directory).mayHoldUniqueData());
   }
 
   private static boolean wasExpelled(Path member, ClusterMap map) {

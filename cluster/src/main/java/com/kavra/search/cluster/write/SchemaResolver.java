@@ -231,7 +231,10 @@ final class SchemaResolver {
           Suppliers.memoize(
               () -> map.getTemplates().applyTemplates(indexName, IndexDefinition.EMPTY));
       Supplier<Mapping> mapping =
-          Suppliers.memoize(() -> MappingParser.parse(definition.get().mappings()));
+          Suppliers.memoize(
+              () ->
+                  MappingParser.parse(definition.get().mappings())
+                      .applyDateRules(Mapping.EMPTY, map.getFeatureVersion()));
       for (PendingWrite write :
           Iterables.concat(waiting, bulk.listLaterCreatingWrites(indexName))) {
         validator.validateAll(List.of(write), map);

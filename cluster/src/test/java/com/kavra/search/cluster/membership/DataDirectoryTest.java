@@ -86,7 +86,7 @@ class DataDirectoryTest {
 
     open(false).deleteQuarantine(directory.getInitialMap());
 
-    try (Stream<Path> paths = Files.walk(root.resolve("quarantine"))) {
+    try (Stream<Path> paths = Files.walk(root)) {
       assertThat(paths.filter(path -> path.endsWith(markerName))).hasSize(3);
     }
   }

@@ -86,6 +86,20 @@ final class DateRulesTest {
         .isEqualTo(List.of(expectedKey));
   }
 
+  @ParameterizedTest
+  @CsvSource({"V4, 2", "V5, 1"})
+  void boundOfARangeAggregationIsAYearToo(FeatureVersion version, long expectedCount) {
+    var result =
+        (AggregationResult.RangeResult)
+            search(
+                    version,
+                    "{'aggs': {'a': {'range': {'field': 'day', 'ranges': [{'from': '2026'}]}}}}")
+                .aggregations()
+                .getFirst();
+
+    assertThat(result.buckets().getFirst().docCount()).isEqualTo(expectedCount);
+  }
+
   private SearchFixture.Response search(FeatureVersion version, String request) {
     fixture.setSearchFeatureVersion(version);
     return fixture.search(request.replace('\'', '"'));

@@ -72,7 +72,8 @@ public final class DynamicTemplate {
       definition.put("format", inferred.options().getFormat());
     }
     Mapping member =
-        MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType());
+        MappingParser.parseMember(path, definition, /* isTypeInferred= */ !hasFixedType())
+            .applyDateRules(Mapping.EMPTY, version);
     member.checkSupported(version);
     if (inferred == null) {
       return member;

@@ -318,7 +318,8 @@ final class ComparisonScenarioTest {
   }
 
   private boolean hasQuarantinedReplica(SimulatedNode node) {
-    return Files.exists(node.getDataDirectory().resolve("quarantine/replica-shard-0/checkpoints"));
+    return Files.exists(
+        node.getDataDirectory().resolve("quarantined-replicas/shard-0/checkpoints"));
   }
 
   private void assertDrainEndsWithOriginalDocument(List<SimulatedNode> drainedNodes) {

@@ -3,9 +3,13 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.cluster.IndexTemplate;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A date field reads its values by the rules of the feature version that added it. */
@@ -34,6 +38,23 @@ final class DateRulesScenarioTest {
     assertThat(encodeYear(client, "old", "day")).isEqualTo(2026);
     assertThat(encodeYear(client, "old", "late")).isEqualTo(YEAR_MILLIS);
     assertThat(encodeYear(client, "new", "day")).isEqualTo(YEAR_MILLIS);
+  }
+
+  @Test
+  void writeThatCreatesItsIndexOrFieldHasTheNewRules() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
+    NodeClient client = NodeClient.connectToController(cluster);
+    byte[] body =
+        Json.MAPPER.writeValueAsBytes(
+            NodeClient.parseJson("{'index_patterns': ['new'], 'mappings': " + MAPPING + "}"));
+    var key = new IndexTemplate.Key(IndexTemplate.Kind.LEGACY, "new");
+    IndexTemplate template = JsonCursor.parse(body, cursor -> IndexTemplate.read(cursor, key));
+    cluster.getSimulator().waitFor(client.getAdmin().putTemplate(template, false));
+
+    for (String source : List.of("{'day': '2026-03'}", "{'late': '2026-03'}")) {
+      assertThat(client.executeBulk(NodeClient.createIndexRequest("new", "a", source)))
+          .containsExactly(200);
+    }
   }
 
   private static long encodeYear(NodeClient client, String index, String field) {

@@ -45,6 +45,6 @@ final class DisputedReplicaScenarioTest {
     laggingNode.ensureRunning();
     simulator.runFor(Duration.ofSeconds(15));
 
-    assertThat(laggingNode.getDataDirectory().resolve("quarantine/replica-shard-0/log")).exists();
+    assertThat(laggingNode.getDataDirectory().resolve("quarantined-replicas/shard-0/log")).exists();
   }
 }

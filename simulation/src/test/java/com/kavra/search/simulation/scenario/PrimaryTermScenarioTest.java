@@ -72,6 +72,31 @@ final class PrimaryTermScenarioTest {
   }
 
   @Test
+  void indicesThatGetAnAliasTogetherHaveDifferentTerms() {
+    startCluster(/* seed= */ 1);
+    shop.createIndex("second", /* shardCount= */ 1, /* replicaCount= */ 0);
+
+    shop.updateAliases(
+        new AliasAction(
+            AliasAction.Type.ADD, "first", "shared", new AliasOptions(null, true), null),
+        new AliasAction(AliasAction.Type.ADD, "second", "shared"));
+    long firstTerm = writeDocument("shared");
+    shop.updateAliases(new AliasAction(AliasAction.Type.REMOVE, "first", "shared"));
+
+    assertThat(writeDocument("shared")).isNotEqualTo(firstTerm);
+  }
+
+  @Test
+  void indexThatIsCreatedWithAReleasedAliasHasAnotherTerm() {
+    startCluster(/* seed= */ 1);
+
+    shop.updateAliases(new AliasAction(AliasAction.Type.REMOVE, "first", ALIAS));
+    shop.createIndex("second", /* shardCount= */ 1, /* replicaCount= */ 0, ALIAS);
+
+    assertThat(terms).doesNotContain(writeDocument(ALIAS));
+  }
+
+  @Test
   void newAliasKeepsTheTerm() {
     startCluster(/* seed= */ 1);
 

@@ -211,7 +211,7 @@ final class RollbackScenarioTest {
     intact.ensureRunning();
     simulator.runFor(Duration.ofSeconds(20));
 
-    assertThat(intact.getDataDirectory().resolve("quarantine/replica-shard-0/log")).exists();
+    assertThat(intact.getDataDirectory().resolve("quarantined-replicas/shard-0/log")).exists();
   }
 
   @Test

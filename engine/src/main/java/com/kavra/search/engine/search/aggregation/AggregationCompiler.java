@@ -179,7 +179,8 @@ record AggregationCompiler(
   }
 
   private FieldValues resolveValues(Aggregation aggregation) {
-    FieldMapping field = fallbackFields.findField(mapping, aggregation.field());
+    FieldMapping mapped = fallbackFields.findField(mapping, aggregation.field());
+    FieldMapping field = mapped == null ? null : mapped.withDateRules(queries.getFeatureVersion());
     FieldValues values =
         switch (aggregation) {
           case Aggregation.Terms terms ->
