@@ -1,6 +1,5 @@
 package com.kavra.search.benchmark.node;
 
-
 import com.kavra.search.benchmark.workload.Corpus;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.WaveSettings;

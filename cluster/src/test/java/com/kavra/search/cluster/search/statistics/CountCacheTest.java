@@ -3,8 +3,8 @@ package com.kavra.search.cluster.search.statistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.search.plan.StatisticsKey;
-import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.search.postings.TermPattern;
+import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.IndexId;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
