@@ -86,6 +86,7 @@ class ClientRequestsTest {
   @ValueSource(
       strings = {
         "{'size': 3.0}",
+        "{'aggs': {'a': {'value_count': {'field': 'location'}}}}",
         "{'aggs': {'a': {'terms': {'field': 'brand', 'shard_min_doc_count': 0}}}}",
         "{'aggs': {'a': {'top_hits': {'explain': false}}}}",
         "{'collapse': {'field': 'brand', 'inner_hits': {'explain': false}}}",
@@ -180,7 +181,6 @@ class ClientRequestsTest {
   }
 
   @Test
-  @ExpectedToFail("aggregations other than geo_distance refuse a geo_point")
   void countsPoints() {
     List<AggregationResult> results =
         runSearch(

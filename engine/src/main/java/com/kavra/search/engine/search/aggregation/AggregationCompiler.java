@@ -4,6 +4,7 @@ import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -181,6 +182,15 @@ record AggregationCompiler(
   private FieldValues resolveValues(Aggregation aggregation) {
     FieldMapping mapped = fallbackFields.findField(mapping, aggregation.field());
     FieldMapping field = mapped == null ? null : mapped.withDateRules(queries.getFeatureVersion());
+    if (field != null
+        && field.type() == FieldType.GEO_POINT
+        && field.hasDocValues()
+        && countsStoredValues(aggregation)) {
+      queries
+          .getFeatureVersion()
+          .checkSupports(FeatureVersion.V5, "counting the values of a geo_point");
+      return FieldValues.resolveEncodedPoints(field);
+    }
     FieldValues values =
         switch (aggregation) {
           case Aggregation.Terms terms ->
@@ -221,5 +231,14 @@ record AggregationCompiler(
           values.field().name(), values.field().type(), aggregation.name());
     }
     return values;
+  }
+
+  private static boolean countsStoredValues(Aggregation aggregation) {
+    return switch (aggregation) {
+      case Aggregation.Metric metric ->
+          metric.type() == Aggregation.MetricType.VALUE_COUNT && metric.missing() == null;
+      case Aggregation.Cardinality cardinality -> cardinality.missing() == null;
+      default -> false;
+    };
   }
 }

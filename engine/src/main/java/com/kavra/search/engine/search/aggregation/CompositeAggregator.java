@@ -13,6 +13,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.search.Aggregation;
 import com.kavra.search.model.search.CompositeSource;
 import com.kavra.search.scheduler.CurrentTask;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -33,10 +34,20 @@ import org.jspecify.annotations.Nullable;
  * <p>Within a leaf a key is a <em>tuple</em> of two longs for each source, which ascend in the
  * order of the buckets: -1 or 1 for a missing value and else 0, and the code, which is inverted in
  * a descending source.
+ *
+ * <p>The children's state of a bucket that falls off the page cannot be reused. Once a page of
+ * buckets is lost in that way, the matches of a leaf first only select the keys, and {@link
+ * #finishLeaf} collects those documents that may have one. Each leaf then adds at most one page.
  */
 final class CompositeAggregator extends BucketAggregator {
   /** The map entries and the tuple of a bucket. */
   private static final long ENTRY_BYTES = 160;
+
+  /** An element of a list that grows by half. */
+  private static final long DEFERRED_DOCUMENT_BYTES = 6;
+
+  /** The bucket of a key on the page whose documents are all deferred. */
+  private static final int UNALLOCATED = -2;
 
   private final Aggregation.Composite definition;
   private final List<CompositeColumn> columns;
@@ -48,10 +59,13 @@ final class CompositeAggregator extends BucketAggregator {
   private final Map<LongList, Integer> bucketsByTuple = new HashMap<>();
   private final long[] lowestTuple;
   private final long[] highestTuple;
+  private final IntArrayList deferredDocuments = new IntArrayList();
+  private int collectedDeferredCount;
 
   // The state of the current document.
   private final List<LongArrayList> codesBySource;
   private final long[] tuple;
+  private boolean isDeferring;
 
   private CompositeAggregator(
       AggregationPlan plan,
@@ -121,9 +135,29 @@ final class CompositeAggregator extends BucketAggregator {
   void collect(int[] documents, int[] parents, int count, Scratch scratch) {
     RowBatch rows = openBucketRows(scratch);
     for (int i = 0; i < count; i++) {
+      isDeferring = !children.isEmpty() && getBucketCount() >= 2 * definition.size();
       visitTuples(documents[i], 0, rows);
     }
     rows.finish();
+  }
+
+  @Override
+  boolean finishLeaf() {
+    isDeferring = false;
+    int end = Math.min(deferredDocuments.size(), collectedDeferredCount + Scratch.BATCH_SIZE);
+    RowBatch rows = openBucketRows(Scratch.getForThread());
+    while (collectedDeferredCount < end) {
+      visitTuples(deferredDocuments.getInt(collectedDeferredCount++), 0, rows);
+    }
+    rows.finish();
+    if (end < deferredDocuments.size()) {
+      return false;
+    }
+    CurrentTask.releaseMemory(DEFERRED_DOCUMENT_BYTES * end);
+    deferredDocuments.clear();
+    deferredDocuments.trim();
+    collectedDeferredCount = 0;
+    return true;
   }
 
   @Override
@@ -205,9 +239,27 @@ final class CompositeAggregator extends BucketAggregator {
     }
     if (children.isEmpty()) {
       addDocCount(bucket, 1);
+    } else if (isDeferring) {
+      deferDocument(document);
     } else {
-      rows.addRow(document, bucket, 0);
+      rows.addRow(document, bucket == UNALLOCATED ? allocateBucket() : bucket, 0);
     }
+  }
+
+  private void deferDocument(int document) {
+    if (deferredDocuments.isEmpty() || deferredDocuments.topInt() != document) {
+      CurrentTask.reserveMemory(DEFERRED_DOCUMENT_BYTES);
+      deferredDocuments.add(document);
+    }
+  }
+
+  /** Gives the key of {@link #tuple}, which is on the page, its bucket. */
+  private int allocateBucket() {
+    int bucket = getBucketCount();
+    ensureBucketCount(bucket + 1L);
+    bucketsByKey.put(decodeTuple(), bucket);
+    bucketsByTuple.replace(LongArrayList.wrap(tuple), bucket);
+    return bucket;
   }
 
   /**
@@ -218,7 +270,7 @@ final class CompositeAggregator extends BucketAggregator {
     if (existing != null) {
       return existing;
     }
-    int bucket = getBucketCount();
+    int bucket = isDeferring ? UNALLOCATED : getBucketCount();
     if (bucketsByKey.size() == definition.size()) {
       Map.Entry<SortValue, Integer> last = bucketsByKey.pollLastEntry();
       if (bucketsByTuple.remove(LongArrayList.wrap(highestTuple)) != null) {

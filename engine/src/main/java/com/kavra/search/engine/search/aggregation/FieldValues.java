@@ -111,6 +111,14 @@ public record FieldValues(
     return new FieldValues(substitute, substitute, ValueFormat.UNMAPPED, missing);
   }
 
+  /** Returns the encoded points of {@code field} as longs, which can only be counted. */
+  static FieldValues resolveEncodedPoints(FieldMapping field) {
+    return resolve(
+        new FieldMapping(0, field.name(), FieldType.LONG, FieldOptions.DEFAULTS, null),
+        field.name(),
+        null);
+  }
+
   /**
    * Returns the distances of the points in {@code fieldName} from the only origin of {@code
    * measure}.
