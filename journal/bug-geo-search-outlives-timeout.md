@@ -14,6 +14,9 @@ A step was bounded by documents, but each clause read all values of each. Ranges
 
 Every loop over a document's array starts at `NumericColumn.getValueCount` or `KeywordOrdinals.visitOrdinals`. Both now poll if the document has several values.
 
+A probe of 40 large requests then measured the CPU time between polls. `random_score` on keywords of 8 KB took 1.2 s, and a disjunction of 900 clauses on nested points 0.25 s, so
+both poll too. The longest other gaps were 0.13 s, for wildcards and sorts on such keywords.
+
 ## Cost
 
 About a nanosecond for each array. Single values are not affected.

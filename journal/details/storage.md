@@ -24,7 +24,7 @@ The leader stores a budget for the smallest replica's heap in each entry, so all
 
 | Limit | Value | Past it |
 |---|---|---|
-| Sources and tokens of an entry | 16 MiB, or 1/32 of the heap; an eighth for documents over 16 KiB | The rest is sent again; 429 under both 3 s and half of `timeout` |
+| Sources and tokens of an entry | 16 MiB, or 1/32 of the heap; an eighth for documents over 16 KiB, each of which counts for at most half | The rest is sent again; 429 under both 3 s and half of `timeout` |
 | Analysis of a document | A third of the heap: 50 bytes a token, 150 a term | 413 |
 | Values of a document; its size | 1,000,000; 15 MB | 413 |
 

@@ -49,11 +49,12 @@ final class PreemptionTest {
             directory,
             """
             {"shops": {"type": "geo_point"}, "sizes": {"type": "long"}, "tags": {"type": "keyword"},
+             "sku": {"type": "keyword"},
              %s}"""
                 .formatted(joinItems(TEXT_FIELD_COUNT, "\"f%d\": {\"type\": \"text\"}"::formatted)),
             "{}");
     String source =
-        "{\"shops\": [%s], \"sizes\": [%s], \"tags\": [%s]}"
+        "{\"shops\": [%s], \"sizes\": [%s], \"tags\": [%s], \"sku\": \"a\"}"
             .formatted(
                 joinItems(VALUE_COUNT, i -> "[" + i / 10.0 + ", 1]"),
                 joinItems(VALUE_COUNT, i -> Integer.toString(100 * i)),
@@ -91,6 +92,17 @@ final class PreemptionTest {
   @ParameterizedTest(name = "{index}")
   @MethodSource("listArraySearches")
   void searchPollsForEachArrayOfEachClause(String body) {
+    assertPolls(() -> fixture.searchWithoutCache(body), CLAUSE_COUNT * DOCUMENT_COUNT);
+  }
+
+  /** A keyword has up to 32 KB. */
+  @Test
+  void randomScorePollsForEachKeywordThatItHashes() {
+    String body =
+        repeatClause(
+            "{'query': {'function_score': {'functions': [%s]}}}",
+            "{'random_score': {'field': 'sku', 'seed': #}}");
+
     assertPolls(() -> fixture.searchWithoutCache(body), CLAUSE_COUNT * DOCUMENT_COUNT);
   }
 

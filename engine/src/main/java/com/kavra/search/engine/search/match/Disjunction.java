@@ -4,6 +4,7 @@ import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -197,6 +198,7 @@ public final class Disjunction extends Matcher {
   void fillWords(Window window, long[] words, Scratch scratch) {
     clauses[0].fillWords(window, words, scratch);
     for (int i = 1; i < clauses.length; i++) {
+      CurrentTask.pollPreemption();
       clauses[i].orWords(window, words, scratch);
     }
   }

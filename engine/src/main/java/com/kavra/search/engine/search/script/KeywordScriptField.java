@@ -4,6 +4,7 @@ import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.model.script.ScriptField;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
@@ -45,6 +46,8 @@ record KeywordScriptField(TermIds terms) implements ScriptField {
   }
 
   private String getTerm(int termId) {
+    // A keyword has up to 32 KB.
+    CurrentTask.pollPreemption();
     return terms.getTerm(termId, new BytesRef()).utf8ToString();
   }
 }
