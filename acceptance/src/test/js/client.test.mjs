@@ -64,6 +64,11 @@ test('manages templates', async () => {
   assert.equal((await indices.flush({ index })).body._shards.failed, 0);
   assert.equal((await indices.forcemerge({ index })).body._shards.failed, 0);
 
+  await indices.create({ index: 'unmapped' });
+  assert.equal((await indices.close({ index: 'unmapped' })).body.indices.unmapped.closed, false);
+  assert.equal((await indices.open({ index: 'unmapped' })).body.acknowledged, true);
+  await indices.delete({ index: 'unmapped' });
+
   await indices.delete({ index });
   await indices.deleteTemplate({ name });
   await indices.deleteIndexTemplate({ name });

@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.kavra.search.server.http.RouteCoverage;
@@ -214,6 +215,14 @@ class JavaClientIT implements JavaClientSearchCases, JavaClientTransferCases {
         .contains("price");
     assertThat(indices.flush(f -> f.index("offers")).shards().failed()).isZero();
     assertThat(indices.forcemerge(f -> f.index("offers")).shards().failed()).isZero();
+
+    indices.create(c -> c.index("unmapped"));
+    assertThat(indices.close(c -> c.index("unmapped")).indices().get("unmapped").closed())
+        .isFalse();
+    assertThat(indices.open(o -> o.index("unmapped")).acknowledged()).isTrue();
+    assertThatThrownBy(() -> indices.close(c -> c.index("offers")))
+        .hasMessageContaining("which has fields");
+    indices.delete(d -> d.index("unmapped"));
 
     indices.delete(d -> d.index("offers-1"));
     indices.deleteTemplate(t -> t.name("legacy"));
