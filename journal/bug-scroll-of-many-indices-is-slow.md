@@ -8,6 +8,6 @@
 
 **Fix.** It fetches a page of ids at once, and repeats with fewer only if an unlisted hit may have displaced a listed one.
 
-**Cost.** Where indices share ids, a batch can take two searches. An unsorted scroll of more indices than `max_result_window` still gets 400, in `IdOrderScroll.fetchTiedHits`.
+**Cost.** Where indices share ids, a batch can take two searches.
 
 **Test.** `ScrollPagesIT.pageOfManyIndicesTakesItsHitsInOneSearch`.

@@ -97,6 +97,35 @@ final class ScrollPagesIT {
     assertThat(page.get("hits").findValuesAsString("_id")).containsExactlyInAnyOrder("a", "b");
   }
 
+  @Test
+  void unsortedScrollReadsMoreIndicesThanTheWindow() {
+    assertThat(scrollNarrowIndices("many", List.of("a", "a", "b")))
+        .containsExactlyInAnyOrder("a", "a", "b");
+  }
+
+  @Test
+  @ExpectedToFail("one search must return all documents with one id")
+  void unsortedScrollReadsAnIdThatMoreIndicesThanTheWindowHave() {
+    assertThat(scrollNarrowIndices("shared", List.of("a", "a", "a"))).hasSize(3);
+  }
+
+  /** Puts each of {@code ids} in an index of its own, and returns the ids of a scroll of all. */
+  private static List<String> scrollNarrowIndices(String prefix, List<String> ids) {
+    for (int index = 0; index < ids.size(); index++) {
+      String path = "/%s-%d".formatted(prefix, index);
+      cluster.getClient(0).put(path, "{\"settings\": {\"max_result_window\": 2}}").requireSuccess();
+      post(path + "/_doc/" + ids.get(index), "{}");
+    }
+    List<String> foundIds = new ArrayList<>();
+    JsonNode page = post("/%s-*/_search?scroll=1m".formatted(prefix), "{\"size\": 1}");
+    while (!page.at("/hits/hits").isEmpty()) {
+      assertThat(page.at("/hits/total/value").asInt()).isEqualTo(ids.size());
+      foundIds.addAll(page.get("hits").findValuesAsString("_id"));
+      page = post("/_search/scroll/" + page.get("_scroll_id").asString(), "");
+    }
+    return foundIds;
+  }
+
   /** Elasticdump stops at the total. */
   @ParameterizedTest
   @CsvSource({"1, 7, []", "2, 5, [\"_id\"]", "3, 1, []", "4, 20, [\"_doc\"]"})

@@ -123,9 +123,8 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
               }
               int indexCount = response.indices().size();
               List<HitKey> fewerKeys = selectIds(pageKeys, Math.max(1, pageSize / indexCount));
-              int idCount = (int) fewerKeys.stream().map(HitKey::id).distinct().count();
-              return searches
-                  .runSearch(cursor.createBodyForKeys(fewerKeys, idCount * indexCount))
+              return cursor
+                  .fetchHitsOfIds(fewerKeys, searches)
                   .thenApply(all -> new Batch(all, fewerKeys.size()));
             });
   }
@@ -146,11 +145,7 @@ record FixedOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence
 
   /** Returns a size that leaves room for concurrent inserts, or throws a 400. */
   private long chooseListSize(long hitCount) {
-    int maxWindow =
-        searches.getIndices().stream()
-            .mapToInt(index -> index.schema().maxResultWindow())
-            .min()
-            .orElseThrow();
+    int maxWindow = searches.getMaxResultWindow();
     if (hitCount > maxWindow) {
       throw ErrorType.VALIDATION.createException(
           "a scroll with [sort] fixes the order of all its %d hits, which must fit index.max_result_window of %d; for more, remove [sort] or use [search_after]",

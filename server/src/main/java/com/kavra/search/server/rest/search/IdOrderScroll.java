@@ -58,8 +58,8 @@ record IdOrderScroll(ScrollCursor cursor, ParsedSearch search, SearchSequence se
     if (keys.isEmpty()) {
       return completedFuture(List.of());
     }
-    return searches
-        .runSearch(cursor.createBodyForKeys(keys.subList(0, 1), searches.getIndices().size()))
+    return cursor
+        .fetchHitsOfIds(keys.subList(0, 1), searches)
         .thenApply(
             response ->
                 response.hits().stream()

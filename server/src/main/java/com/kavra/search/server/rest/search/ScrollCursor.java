@@ -185,6 +185,23 @@ record ScrollCursor(
     return restricted;
   }
 
+  /**
+   * Returns every document that has the id of one of {@code keys}. Asks for more hits than {@code
+   * index.max_result_window}, and so gets a 400, only if that many exist.
+   */
+  CompletableFuture<SearchResponse> fetchHitsOfIds(List<HitKey> keys, SearchSequence searches) {
+    int maxHitCount =
+        (int) keys.stream().map(HitKey::id).distinct().count() * searches.getIndices().size();
+    int size = Math.min(maxHitCount, searches.getMaxResultWindow());
+    return searches
+        .runSearch(createBodyForKeys(keys, size).put("track_total_hits", size < maxHitCount))
+        .thenCompose(
+            response ->
+                response.totalHits() != null && response.totalHits().value() > size
+                    ? searches.runSearch(createBodyForKeys(keys, maxHitCount))
+                    : CompletableFuture.completedFuture(response.withHits(null, response.hits())));
+  }
+
   /** Returns the page of {@code hits}, with the count and the aggregations of {@code response}. */
   Page createPage(
       ParsedSearch search,

@@ -101,6 +101,11 @@ final class SearchSequence {
     return indices;
   }
 
+  /** Returns the lowest {@code index.max_result_window} of {@link #getIndices}. */
+  int getMaxResultWindow() {
+    return indices.stream().mapToInt(index -> index.schema().maxResultWindow()).min().orElseThrow();
+  }
+
   private static <T> CompletableFuture<T> runAttempt(
       Searcher searcher,
       IndexTarget target,
