@@ -32,12 +32,14 @@ public record HealthView(
 
   /**
    * @param summary null if no controller answers
+   * @param localNode the node whose view this is
    * @param awaitedVoters the silent voters for which this node withholds a vote
    */
   static HealthView create(
       ClusterMap map,
       @Nullable HealthSummary summary,
       Predicate<NodeId> isReachable,
+      NodeId localNode,
       List<NodeId> awaitedVoters) {
     if (map.getVersion() == 0) {
       return new HealthView(
@@ -54,8 +56,7 @@ public record HealthView(
             .filter(
                 shard ->
                     summary == null
-                        ? shard.getVoters().stream().filter(isReachable).count()
-                            <= shard.getVoters().size() / 2
+                        ? lacksMajority(shard, isReachable)
                         : summary.unavailableShards().contains(shard.id()))
             .toList();
     List<NodeInfo> unreachableNodes =
@@ -110,9 +111,14 @@ public record HealthView(
                 .formatted(shard.id(), map.getIndex(shard.indexId()).name()));
       }
     }
+    boolean withholdsNeededVote =
+        shardsInUse.stream()
+            .filter(shard -> shard.getVoters().stream().anyMatch(awaitedVoters::contains))
+            .anyMatch(shard -> lacksMajority(shard, isReachable.and(node -> !node.equals(localNode))));
     boolean canServe =
-        unavailableShards.isEmpty()
-            || (summary != null && unavailableShards.size() < shardsInUse.size());
+        summary == null
+            ? unavailableShards.isEmpty() && !withholdsNeededVote
+            : unavailableShards.isEmpty() || unavailableShards.size() < shardsInUse.size();
     return new HealthView(
         health,
         summary != null,
@@ -120,5 +126,9 @@ public record HealthView(
         unavailableShards.stream().map(ShardInfo::id).toList(),
         problems,
         canServe);
+  }
+
+  private static boolean lacksMajority(ShardInfo shard, Predicate<NodeId> isVoting) {
+    return shard.getVoters().stream().filter(isVoting).count() <= shard.getVoters().size() / 2;
   }
 }

@@ -2,6 +2,8 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.health.HealthMonitor;
+import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.Json;
@@ -100,6 +102,60 @@ final class RollbackScenarioTest {
     rollBackMachineAndStartTwoNodes();
 
     assertThat(canServeReads(outdated)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("after a reboot, an empty log cannot be told from that of a new group")
+  void rebootedDiskFromBeforeTheFirstEntryDoesNotVote() {
+    var entries =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().startsWith("raft.")
+                        && message.toHost().equals(restored.getName())
+                        && message.body().toString().contains("shard-1"));
+    NodeClient client = new NodeClient(cluster, intact);
+    client.createIndex("new", "{'number_of_shards':1,'number_of_replicas':2}", "{}");
+    outdated.crash();
+    simulator.runFor(Duration.ofSeconds(5));
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    entries.stopHolding();
+    assertThat(client.executeBulk(NodeClient.createIndexRequest("new", "id", "{}")))
+        .containsExactly(200);
+    List.of(intact, restored).forEach(SimulatedNode::crash);
+    backup.restore();
+    restored.getMachine().clearSharedMemory();
+    List.of(restored, outdated).forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(canServeReads(outdated)).as("a shard serves without its write").isFalse();
+  }
+
+  @Test
+  void rebootedVoterIsNotReadyWhileItWithholdsItsVote() {
+    List.of(intact, restored).forEach(SimulatedNode::crash);
+    simulator.runFor(Duration.ofSeconds(5));
+    reboot(restored);
+    ClusterNode node = restored.getClusterNode();
+    HealthMonitor monitor =
+        HealthMonitor.start(
+            node.getEnvironment(),
+            node.getMapSource(),
+            node.getReplicationService()::listAwaitedVoters);
+    HealthMonitor.start(
+        outdated.getClusterNode().getEnvironment(),
+        outdated.getClusterNode().getMapSource(),
+        List::of);
+    simulator.runFor(Duration.ofSeconds(15));
+    assertThat(canServeReads(restored)).isFalse();
+    assertThat(monitor.getView().unreachableNodeCount()).isEqualTo(1);
+
+    assertThat(monitor.getView().canServe()).isFalse();
+
+    intact.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(15));
+    assertThat(monitor.getView().canServe()).isTrue();
   }
 
   @Test
