@@ -11,6 +11,6 @@
 
 **Cost.** A job whose repository fails during its commit stays active until the repository returns.
 
-**Not covered.** A new controller that takes over during that outage does not know of the write, and fails the job.
+**Not covered.** A new controller that takes over during that outage does not know of the write, and fails the job. `SnapshotScenarioTest.snapshotThatANewControllerHasFailedDoesNotSucceedLater` is expected to fail.
 
 **Tests.** `S3SnapshotIT.commitWhoseResponseIsLostBeforeAnOutageIsReportedAsASuccess` and `SnapshotScenarioTest.nextSnapshotFreesTheFilesOfAFailedOneThatLeftTheMap`.

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.kavra.search.cluster.snapshot.RepositoryAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
 import com.kavra.search.cluster.snapshot.repository.Repository;
+import com.kavra.search.cluster.snapshot.repository.SnapshotAttempt;
+import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
+import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.cluster.snapshot.repository.StallDetector;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot or deletion ends whatever fails, and a finished snapshot restores. */
 @ParameterizedClass(name = "seed {0}")
@@ -78,6 +82,36 @@ final class SnapshotScenarioTest {
     uploads.release();
 
     assertThat(scenario.awaitFailure(job)).isEmpty();
+  }
+
+  /** The test's own commit stands for a write that the storage applies after an outage. */
+  @Test
+  @ExpectedToFail("a new controller does not know that its predecessor has begun the commit")
+  void snapshotThatANewControllerHasFailedDoesNotSucceedLater() throws IOException {
+    scenario.createWideIndex(/* replicaCount= */ 2);
+    var uploads = scenario.holdMessages("snapshot.upload");
+    SnapshotJob job = scenario.startSnapshot("first", "wide");
+    simulator.runFor(Duration.ofSeconds(1));
+    Path directory = scenario.getRepositoryDirectory();
+    SnapshotAttempt attempt =
+        Repository.openDirectory(directory, new StallDetector())
+            .beginSnapshot(job.id(), "first", cluster.getNewestMap().getClusterId());
+    Path hiddenDirectory = Files.move(directory, directory.resolveSibling("hidden"));
+    Files.createFile(directory);
+    scenario.client.crash();
+    scenario.client = scenario.getOtherNodes().getFirst();
+    uploads.stopHolding();
+    simulator.runFor(Duration.ofSeconds(30));
+    Files.delete(directory);
+    Files.move(hiddenDirectory, directory);
+    SnapshotJob storedJob = cluster.getNewestMap().findSnapshotJob(job.id());
+
+    attempt.commitSnapshot(
+        new SnapshotSummary("first", job.id(), List.of(), 0, 0, 0, null),
+        new SnapshotContent(List.of()));
+
+    assertThat(scenario.getSnapshot("first").state()).isEqualTo(SnapshotInfo.State.SUCCESS);
+    assertThat(storedJob.isActive()).as("the job was not reported as failed").isTrue();
   }
 
   @Test
