@@ -12,8 +12,8 @@ A job keeps its cursor and change positions across a recovery, and the cutover c
 may lack their progress or their end.
 
 Rejected: ending the job with an error from outside, because its owner could still write after that end; and refusing a swap to any destination
-that was ever recovered, which would fail a later, correct reindex. A swap that is recorded before the recovery takes effect, as if the majority
-had been lost just after it.
+that was ever recovered, which would fail a later, correct reindex. For a swap that is recorded before the recovery, see
+[bug-recorded-swap-deletes-source.md](bug-recorded-swap-deletes-source.md).
 
 ## Cost
 

@@ -8,6 +8,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobChange;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** Validates each {@link JobChange} against a map. The controller stores jobs, and runs none. */
 final class JobPlanner {
@@ -132,6 +134,48 @@ final class JobPlanner {
     action.checkSource(source.name(), source.aliases());
     planner.replaceIndex(
         source, resolveIndex(map, requireNonNull(plan.destination())), action.deletesSource());
+  }
+
+  /**
+   * Returns the live reindex whose swap is {@code change}. Its destination has no alias until the
+   * swap is published, after which the job may still be active during another change.
+   */
+  static Optional<Job> findSwappingJob(ClusterMap map, SchemaChange change) {
+    return map.getJobs().stream()
+        .filter(job -> job.isActive() && job.state().cutover() == JobState.Cutover.SWAPPING)
+        .filter(job -> change.getIndexIds().containsAll(listLiveIndices(job)))
+        .filter(job -> map.getIndex(getDestinationId(job)).aliases().isEmpty())
+        .findFirst();
+  }
+
+  /**
+   * Cancels a live reindex whose pending swap is {@code change}, if a recovery has declared a shard
+   * of its destination lost. The indices still get the next epoch, which some shards may have.
+   * Returns no change if the map was recovered too: the swap may then have been published, and the
+   * destination may hold writes that the source lacks.
+   */
+  static List<MapChange> planSwapReversal(ClusterMap map, SchemaChange change) {
+    Job job = findSwappingJob(map, change).orElse(null);
+    if (job == null
+        || !map.getSchemaChanges().contains(change)
+        || map.mayLackChangesOfShards()
+        || !QuorumLossDetector.isAwaitingRecovery(map, getDestinationId(job))) {
+      return List.of();
+    }
+    List<IndexMetadata> indices =
+        change.updatedIndices().stream()
+            .map(next -> map.getIndex(next.id()).withSchema(next.schema()))
+            .toList();
+    return List.of(
+        new MapChange.RemoveSchemaChange(change.id()),
+        new MapChange.PutSchemaChange(
+            new SchemaChange(map.getNextOperationId(), indices, List.of())),
+        new MapChange.PutJobState(
+            job.id(), job.state().asCancelled().withCutover(JobState.Cutover.NOT_STARTED)));
+  }
+
+  private static IndexId getDestinationId(Job job) {
+    return requireNonNull(requireNonNull(job.plan()).destination()).id();
   }
 
   private static void advanceCutover(

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.membership.MembershipMessages;
 import com.kavra.search.cluster.planner.CreationPacing;
+import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
@@ -92,6 +93,9 @@ final class SchemaCoordinator {
       if (change.canBeAbandoned(map)) {
         context.commitIfNeeded(
             "abandon creation " + change.id(), current -> planAbandonment(current, change));
+      } else if (!JobPlanner.planSwapReversal(map, change).isEmpty()) {
+        context.commitIfNeeded(
+            "revert swap " + change.id(), current -> JobPlanner.planSwapReversal(current, change));
       } else if (!listMissingAliasHolders(map, change).isEmpty()) {
         context.commitIfNeeded(
             "extend creation " + change.id(), current -> planExtension(current, change));
@@ -155,13 +159,29 @@ final class SchemaCoordinator {
         confirmations.add(storeMapOnHosts(map, index.id()));
       }
     }
-    for (IndexId indexId : change.deletedIndices()) {
-      if (map.getIndex(indexId).open()) {
-        getInitializedShards(map, indexId)
-            .forEach(shard -> confirmations.add(context.shardClient().markIndexDeleted(shard)));
-      }
+    if (JobPlanner.findSwappingJob(map, change).isEmpty()) {
+      confirmations.addAll(markDeletedIndices(map, change));
+      return confirmations;
     }
-    return confirmations;
+    // The source stays usable until the destination has the swap, which may yet be reverted.
+    return List.of(
+        Futures.collectAll(confirmations)
+            .thenComposeAsync(
+                _ ->
+                    Futures.collectAll(
+                        isPending(context.getMap(), change)
+                            ? markDeletedIndices(map, change)
+                            : List.of()),
+                context.getExecutor())
+            .thenAccept(_ -> {}));
+  }
+
+  private List<CompletableFuture<Void>> markDeletedIndices(ClusterMap map, SchemaChange change) {
+    return change.deletedIndices().stream()
+        .filter(indexId -> map.getIndex(indexId).open())
+        .flatMap(indexId -> getInitializedShards(map, indexId))
+        .map(context.shardClient()::markIndexDeleted)
+        .toList();
   }
 
   /**

@@ -85,7 +85,13 @@ public final class HealthMonitor {
     long nowNanos = environment.executor().getMonotonicNanos();
     if (summary != null) {
       lastAnswerNanos = nowNanos;
-      setView(HealthView.create(map, summary, map::isReachable, environment.getLocalNodeId(), listAwaitedVoters.get()));
+      setView(
+          HealthView.create(
+              map,
+              summary,
+              map::isReachable,
+              environment.getLocalNodeId(),
+              listAwaitedVoters.get()));
     }
     return nowNanos - lastAnswerNanos > CONTROLLER_TIMEOUT.toNanos()
         ? probeNodes(map)
@@ -98,7 +104,12 @@ public final class HealthMonitor {
         .thenAccept(
             answers ->
                 setView(
-                    HealthView.create(map, null, answers::containsKey, environment.getLocalNodeId(), listAwaitedVoters.get())));
+                    HealthView.create(
+                        map,
+                        null,
+                        answers::containsKey,
+                        environment.getLocalNodeId(),
+                        listAwaitedVoters.get())));
   }
 
   private void setView(HealthView newView) {

@@ -114,7 +114,8 @@ public record HealthView(
     boolean withholdsNeededVote =
         shardsInUse.stream()
             .filter(shard -> shard.getVoters().stream().anyMatch(awaitedVoters::contains))
-            .anyMatch(shard -> lacksMajority(shard, isReachable.and(node -> !node.equals(localNode))));
+            .anyMatch(
+                shard -> lacksMajority(shard, isReachable.and(node -> !node.equals(localNode))));
     boolean canServe =
         summary == null
             ? unavailableShards.isEmpty() && !withholdsNeededVote

@@ -220,11 +220,39 @@ final class IndexRecovery {
   /** Checks one partition at a time. */
   private CompletableFuture<Void> removeDuplicates(IndexShardStates survey) {
     CompletableFuture<Boolean> result = completedFuture(true);
-    for (DuplicateCheck check : survey.listDuplicateChecks()) {
+    for (DuplicateCheck check : survey.listDuplicateChecks(/* isSuspended= */ true)) {
       NodeId nodeId = requireNonNull(survivors.get(check.copy().shard().shardId())).nodeId();
       result = result.thenCompose(_ -> runCheck(nodeId, check));
     }
     return result.thenAccept(_ -> {});
+  }
+
+  /**
+   * Takes the last step of a restore on the shards that have a majority. {@link #recoverIndex}
+   * checks the others.
+   */
+  CompletableFuture<Void> removeRestoredDuplicates(IndexShardStates survey) {
+    CompletableFuture<Boolean> result = completedFuture(true);
+    for (DuplicateCheck check : survey.listDuplicateChecks(/* isSuspended= */ false)) {
+      result = result.thenCompose(_ -> groups.retryWhileUnavailable(() -> runCheckOnLeader(check)));
+    }
+    return result.thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Boolean> runCheckOnLeader(DuplicateCheck check) {
+    ShardLocation shard = check.copy().shard();
+    return shardClient
+        .getLeaderDirectory()
+        .probeLeader(shard)
+        .thenComposeAsync(
+            leader -> {
+              if (leader.isEmpty()) {
+                throw ErrorType.UNAVAILABLE.createException(
+                    "shard %s has no leader", shard.shardId());
+              }
+              return runCheck(leader.get().route().leader(), check);
+            },
+            groups.environment().executor());
   }
 
   private CompletableFuture<Boolean> runCheck(NodeId nodeId, DuplicateCheck check) {

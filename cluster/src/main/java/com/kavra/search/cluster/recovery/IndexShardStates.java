@@ -57,8 +57,7 @@ record IndexShardStates(
 
     /** Two partitions that one log owns are from the same moment, and so have no id in common. */
     private boolean mayShareIdsWith(Copy later) {
-      return isSuspended
-          && later.content.id().generation() > content.id().generation()
+      return later.content.id().generation() > content.id().generation()
           && !(later.shardId.equals(shardId) && getPhase().isOwned() && later.getPhase().isOwned());
     }
 
@@ -270,9 +269,10 @@ record IndexShardStates(
   }
 
   /**
-   * Returns a check for each copy on a suspended shard that may share ids with a later partition.
+   * Returns a check for each copy that may share ids with a later partition, either on the
+   * suspended shards or on the others.
    */
-  List<DuplicateCheck> listDuplicateChecks() {
+  List<DuplicateCheck> listDuplicateChecks(boolean isSuspended) {
     Map<Integer, List<Copy>> copiesBySlot =
         groupCopiesByPartition().values().stream()
             .flatMap(List::stream)
@@ -286,7 +286,7 @@ record IndexShardStates(
       for (Copy copy : copies) {
         List<PartitionCopy> laterCopies =
             copies.stream().filter(copy::mayShareIdsWith).map(this::locateCopy).toList();
-        if (!laterCopies.isEmpty()) {
+        if (copy.isSuspended() == isSuspended && !laterCopies.isEmpty()) {
           checks.add(new DuplicateCheck(locateCopy(copy), laterCopies, List.copyOf(lostShards)));
         }
       }

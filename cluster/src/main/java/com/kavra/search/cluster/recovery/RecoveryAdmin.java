@@ -70,7 +70,7 @@ public final class RecoveryAdmin {
                     "[%s] is not the confirmation code of the current plan; request the plan again",
                     confirmationCode);
               }
-              return runPlan(plan, surveys)
+              return runPlan(plan, surveys, plan)
                   .thenCompose(_ -> retryAbandonedShards(plan, surveys.keySet()))
                   .thenCompose(_ -> admin.finishRecovery())
                   .thenApply(_ -> plan);
@@ -97,7 +97,7 @@ public final class RecoveryAdmin {
                 .map(indexId -> groups.retryWhileUnavailable(() -> reopenShards(indexId)))
                 .toList())
         .thenRunAsync(() -> {}, task -> environment.executor().schedule(REOPENING_DELAY, task))
-        .thenCompose(_ -> recoverShardsOfNewMap(confirmedSurvivors));
+        .thenCompose(_ -> recoverShardsOfNewMap(plan, confirmedSurvivors));
   }
 
   /** A shard that is not kept stays closed, because the moves into it may have been reclaimed. */
@@ -122,7 +122,8 @@ public final class RecoveryAdmin {
   }
 
   /** The metadata log may name nodes and shards that no stored map had. */
-  private CompletableFuture<Void> recoverShardsOfNewMap(Set<NodeId> confirmedSurvivors) {
+  private CompletableFuture<Void> recoverShardsOfNewMap(
+      RecoveryPlan confirmedPlan, Set<NodeId> confirmedSurvivors) {
     return surveyNodes()
         .thenComposeAsync(
             surveys -> {
@@ -130,17 +131,22 @@ public final class RecoveryAdmin {
                 throw ErrorType.VERSION_CONFLICT.createException(
                     "another node stopped answering; request the plan again");
               }
-              return runPlan(RecoveryPlan.create(mapSource.getMap(), surveys), surveys);
+              RecoveryPlan plan = RecoveryPlan.create(mapSource.getMap(), surveys);
+              plan.checkDeletionsConfirmed(confirmedPlan);
+              return runPlan(plan, surveys, confirmedPlan);
             },
             environment.executor());
   }
 
-  private CompletableFuture<Void> runPlan(RecoveryPlan plan, Map<NodeId, Survey> surveys) {
+  private CompletableFuture<Void> runPlan(
+      RecoveryPlan plan, Map<NodeId, Survey> surveys, RecoveryPlan confirmedPlan) {
     return new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys)
         .start()
         .thenCompose(
             needsAnotherPlan ->
-                needsAnotherPlan ? recoverShardsOfNewMap(surveys.keySet()) : completedFuture(null));
+                needsAnotherPlan
+                    ? recoverShardsOfNewMap(confirmedPlan, surveys.keySet())
+                    : completedFuture(null));
   }
 
   /** Asks every member, and gives this node the newest map that any of them has. */

@@ -9,6 +9,7 @@ import com.google.common.hash.Hashing;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -107,6 +108,29 @@ public record RecoveryPlan(
 
   Optional<LostGroup> findMetadataGroup() {
     return groups.stream().filter(group -> group.shard() == null).findFirst();
+  }
+
+  /**
+   * Throws a 409 if this plan would delete a copy on a remaining node, unless {@code confirmed}
+   * showed that copy as unusable.
+   */
+  void checkDeletionsConfirmed(RecoveryPlan confirmed) {
+    for (LostGroup group : groups) {
+      for (NodeId host : group.membership().getHosts()) {
+        if (!group.candidates().isEmpty()
+            && !group.candidates().contains(host)
+            && !expelledNodes.contains(host)
+            && confirmed.groups.stream()
+                .noneMatch(
+                    earlier ->
+                        earlier.getId().equals(group.getId())
+                            && !earlier.survivors().contains(host))) {
+          throw ErrorType.VERSION_CONFLICT.createException(
+              "the copy of %s on node [%s] is unusable, and the recovery would delete it; request the plan again",
+              group.getId(), map.getNodeName(host));
+        }
+      }
+    }
   }
 
   /** Returns a code that changes with anything that the operator is asked to accept. */

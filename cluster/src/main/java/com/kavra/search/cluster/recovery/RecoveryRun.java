@@ -159,7 +159,15 @@ final class RecoveryRun {
             needsAnotherPlan ->
                 sendExpulsion()
                     .thenCompose(_ -> cancelDrainsIfNoNodeIsActive())
-                    .thenApply(_ -> needsAnotherPlan));
+                    .thenApply(_ -> needsAnotherPlan || hasRevertedDeletion()));
+  }
+
+  /** The source of a reverted swap may have suspended shards, which the next plan resumes. */
+  private boolean hasRevertedDeletion() {
+    ClusterMap map = mapSource.getMap();
+    return plan.map().getSchemaChanges().stream()
+        .flatMap(change -> change.deletedIndices().stream())
+        .anyMatch(indexId -> map.findIndex(indexId) != null && !map.isBeingDeleted(indexId));
   }
 
   /**

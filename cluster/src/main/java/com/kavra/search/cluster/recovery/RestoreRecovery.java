@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.search.serving.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Decides a restore that the map shows as running. That map may lack only the opening of the
@@ -22,8 +23,16 @@ record RestoreRecovery(GroupRecovery groups, String jobId, List<IndexRecovery> i
             surveys ->
                 surveys.stream().allMatch(IndexShardStates::hasEveryPartition)
                         || surveys.stream().anyMatch(IndexShardStates::hasWriteSession)
-                    ? keepIndices()
+                    ? removeDuplicates(surveys).thenCompose(_ -> keepIndices())
                     : failIfShardIsLost());
+  }
+
+  /** An index that has had writes was opened, and so has passed this step. */
+  private CompletableFuture<Void> removeDuplicates(List<IndexShardStates> surveys) {
+    return groups.awaitAll(
+        IntStream.range(0, indices.size())
+            .filter(index -> !surveys.get(index).hasWriteSession())
+            .mapToObj(index -> indices.get(index).removeRestoredDuplicates(surveys.get(index))));
   }
 
   private CompletableFuture<Boolean> keepIndices() {

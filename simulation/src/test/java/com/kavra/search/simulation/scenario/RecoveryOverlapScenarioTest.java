@@ -4,15 +4,21 @@ import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.job.Job;
+import com.kavra.search.model.job.JobState;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.check.SchemaEpochChecker;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.fault.DiskImage;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +27,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Tasks, snapshots and mapping changes that overlap a recovery from a lost majority. */
@@ -76,6 +84,153 @@ final class RecoveryOverlapScenarioTest {
     assertThat(shop.cluster.getNewestMap().getJobs())
         .singleElement()
         .matches(job -> job.state().isCancelled());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void recordedSwapKeepsItsSourceIfTheDestinationIsLost(
+      boolean deletesSource, boolean isSourceMarked) {
+    ShopFixture shop =
+        recoverDuringSwap(deletesSource, isSourceMarked, /* losesMetadataGroup= */ false);
+
+    assertThat(shop.readValues(ALIAS).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(2L);
+    assertThat(shop.cluster.getNewestMap().getJobs())
+        .singleElement()
+        .matches(job -> job.state().isCancelled());
+    assertThat(shop.client.planRecovery().isEmpty()).isTrue();
+    ShopFixture.writeAll(shop.client, ALIAS, 3);
+    ShopFixture.writeAll(shop.client, "destination", 4);
+    assertThat(shop.readValues("source").values()).containsOnly(3L);
+  }
+
+  @Test
+  @ExpectedToFail("a recovered map may lack the swap's publication, so the swap is not reverted")
+  void recordedSwapKeepsItsSourceIfTheMetadataGroupIsLostToo() {
+    ShopFixture shop =
+        recoverDuringSwap(
+            /* deletesSource= */ true, /* isSourceMarked= */ false, /* losesMetadataGroup= */ true);
+
+    assertThat(shop.readValues(ALIAS).values()).containsOnly(2L);
+  }
+
+  /**
+   * Loses the destination's majority while the swap is pending. Its survivor has only the value 1,
+   * and every node has a voter of the source, which has the value 2.
+   */
+  private static ShopFixture recoverDuringSwap(
+      boolean deletesSource, boolean isSourceMarked, boolean losesMetadataGroup) {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 5);
+    shop.client.createIndex(
+        "source",
+        "{'number_of_shards':1,'number_of_replicas':4,'max_voters':5}",
+        Listing.MAPPING,
+        ALIAS);
+    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
+    shop.cluster.waitUntilSettled();
+    ShopFixture.writeAll(shop.client, ALIAS, 1);
+    ShardInfo shard =
+        shop.cluster.getNewestMap().getShards(shop.client.getIndex("destination").id()).getFirst();
+    Map<Boolean, List<SimulatedNode>> nodesByIsHost =
+        shop.cluster.getNodes().stream()
+            .collect(
+                Collectors.partitioningBy(node -> shard.membership().isHostedBy(node.getId())));
+    shop.client = new NodeClient(shop.cluster, nodesByIsHost.get(false).getFirst());
+    SimulatedNode survivor = nodesByIsHost.get(true).getFirst();
+    Hold fences =
+        shop.cluster
+            .getNetwork()
+            .holdMessages(message -> message.body().toString().contains("FenceSource"));
+    shop.simulator.waitFor(shop.startLiveReindex("destination", deletesSource, 1));
+    while (shop.client.countDocuments("destination") < ShopFixture.DOCUMENT_COUNT) {
+      shop.simulator.runFor(Duration.ofMillis(500));
+    }
+    shop.simulator.runFor(Duration.ofMillis(500));
+    survivor.crash();
+    ShopFixture.writeAll(shop.client, ALIAS, 2);
+    shop.simulator.runFor(Duration.ofSeconds(8));
+    fences.stopHolding();
+    shop.simulator.waitUntil(
+        () ->
+            shop.cluster.getNewestMap().getJobs().stream()
+                .anyMatch(job -> job.state().cutover() == JobState.Cutover.SWAPPING));
+    nodesByIsHost.get(true).forEach(SimulatedNode::crash);
+    survivor.ensureRunning();
+    shop.simulator.runFor(Duration.ofSeconds(15));
+    ClusterMap map = shop.cluster.getNewestMap();
+    assertThat(map.getSchemaChanges()).hasSize(1);
+    if (isSourceMarked) {
+      ShardId source = map.getShards(shop.client.getIndex("source").id()).getFirst().id();
+      shop.simulator.waitFor(
+          shop.cluster
+              .findLeader(source)
+              .orElseThrow()
+              .findReplica(source)
+              .appendCommand(new ShardCommand.DeleteIndex()));
+    }
+    if (losesMetadataGroup) {
+      // Long enough for the stored maps to have the swap.
+      shop.simulator.runFor(Duration.ofSeconds(35));
+      List<SimulatedNode> nodes =
+          shop.cluster.getNodes().stream().filter(SimulatedNode::isRunning).toList();
+      loseMetadataLogs(shop, nodes);
+    }
+    assertThat(shop.client.planRecovery().groups().stream().anyMatch(lost -> lost.shard() == null))
+        .isEqualTo(losesMetadataGroup);
+    shop.client.runRecovery();
+    shop.waitUntilTasksEnd();
+    return shop;
+  }
+
+  /** Restarts {@code nodes} with unreadable logs of the metadata group. */
+  static void loseMetadataLogs(ShopFixture shop, List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::crash);
+    RecoveryFixture.damageLogs(
+        nodes.stream()
+            .filter(node -> RecoveryFixture.hasLog(node, MetadataReplica.GROUP_ID))
+            .toList(),
+        MetadataReplica.GROUP_ID);
+    nodes.forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(15));
+  }
+
+  /** The restarted node finds the damage only after the expulsion. */
+  @Test
+  void secondPlanDeletesNoCopyThatWasConfirmedAsASurvivor() {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 5);
+    shop.createIndex(INDEX, /* shardCount= */ 1, /* replicaCount= */ 4);
+    shop.cluster.waitUntilSettled();
+    ShopFixture.writeAll(shop.client, INDEX, 1);
+    ShardInfo shard = shop.cluster.getNewestMap().getShards().iterator().next();
+    List<SimulatedNode> survivors =
+        shop.cluster.getNodes().stream()
+            .filter(node -> shard.getVoters().contains(node.getId()))
+            .limit(2)
+            .toList();
+    SimulatedNode outdated = survivors.getFirst();
+    SimulatedNode unreadable = survivors.getLast();
+    outdated.crash();
+    shop.simulator.runFor(Duration.ofSeconds(3));
+    ShopFixture.writeAll(new NodeClient(shop.cluster, unreadable), INDEX, 2);
+    shop.cluster.getNodes().forEach(SimulatedNode::crash);
+    List<DiskImage> intactVotes =
+        RecoveryFixture.damageLogs(List.of(unreadable), ShardService.toGroupId(shard.id()));
+    survivors.forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(15));
+    shop.client = new NodeClient(shop.cluster, outdated);
+    assertThat(shop.client.planRecovery().groups())
+        .hasSize(2)
+        .last()
+        .matches(group -> group.survivors().contains(unreadable.getId()));
+
+    assertThat(shop.client.awaitStatus(shop.client.startRecovery())).isEqualTo(409);
+
+    intactVotes.forEach(DiskImage::restore);
+    unreadable.restart();
+    shop.simulator.runFor(Duration.ofSeconds(15));
+    shop.client.runRecovery();
+    assertThat(shop.readValues(INDEX).values()).containsOnly(2L);
   }
 
   @Test

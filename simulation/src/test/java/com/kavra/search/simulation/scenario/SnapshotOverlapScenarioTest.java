@@ -68,8 +68,9 @@ final class SnapshotOverlapScenarioTest {
     ShopFixture.writeAll(shop.client, ALIAS, 2);
   }
 
-  @Test
-  void tombstoneThatExpiredBetweenCheckpointsDoesNotDuplicateItsId() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tombstoneThatExpiredBetweenCheckpointsDoesNotDuplicateItsId(boolean isOpenedByRecovery) {
     IndexMetadata index = shop.client.getIndex(ALIAS);
     ClusterMap map = shop.cluster.getNewestMap();
     List<ShardId> shards =
@@ -120,7 +121,11 @@ final class SnapshotOverlapScenarioTest {
     SnapshotInfo snapshot = shop.awaitSnapshots().getFirst();
     shop.deleteIndex("source");
 
-    shop.restoreSnapshot(snapshot, "source");
+    if (isOpenedByRecovery) {
+      restoreWithRecovery(snapshot);
+    } else {
+      shop.restoreSnapshot(snapshot, "source");
+    }
 
     assertThat(shop.readValues(ALIAS)).containsEntry(id, 2L);
     applyWrite(ShopFixture.createWrite(ALIAS, numbers.getFirst(), 3));
@@ -170,6 +175,30 @@ final class SnapshotOverlapScenarioTest {
     shop.restoreSnapshot(shop.awaitSnapshots().getFirst(), "restored");
 
     assertThat(shop.readValues("restored")).isEqualTo(shop.readValues("single"));
+  }
+
+  /**
+   * Loses the metadata group before the restore has removed duplicates. The new controller cannot
+   * resume the restore, because its requests for downloads are held.
+   */
+  private void restoreWithRecovery(SnapshotInfo snapshot) {
+    Hold removals =
+        shop.cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().equals("recovery.remove_duplicates")
+                        || message.body().toString().contains("FindIds"));
+    var _ = shop.startRestore(snapshot, "source");
+    shop.simulator.runFor(Duration.ofSeconds(35));
+    assertThat(removals.getHeldCount()).isPositive();
+    RecoveryOverlapScenarioTest.loseMetadataLogs(shop, shop.cluster.getNodes());
+    removals.stopHolding();
+    shop.cluster
+        .getNetwork()
+        .holdMessages(message -> message.typeName().equals("snapshot.download"));
+
+    shop.client.runRecovery();
   }
 
   private WriteOutcome.Success applyWrite(WriteRequest request) {
