@@ -19,7 +19,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Benchmark design](benchmark-design.md)
 - [Capacity of the first release](capacity-of-first-release.md)
 - [Performance of the first release](performance-of-first-release.md)
-- [What the changes of releases 0.3.0 and 0.4.0 cost](cost-of-fixes.md)
+- [What the changes of releases 0.3.0 to 0.5.0 cost](cost-of-fixes.md)
 - [A load generator for two billion listings](distributed-benchmark.md)
 - [The first run with two billion listings](full-size.md)
 - [A quarter of the target on separate machines](quarter-size.md)
@@ -50,6 +50,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 
 ## Search across shards
 
+- [Statistics as a function of the documents](statistics-of-the-documents.md)
 - [Fan-out and exact cover](fan-out.md)
 - [Three round trips for a two-wave search](round-trips.md)
 - [Point in time](point-in-time.md)
@@ -107,6 +108,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 
 ## Overload and node health
 
+- [Ending a search that fills the heap without reserving](allocation-guard.md)
 - [The search scheduler](scheduler.md)
 - [One model for admission](admission.md)
 - [Overload of the main job](overload.md)

@@ -1,4 +1,4 @@
-# What the changes of releases 0.3.0 and 0.4.0 cost
+# What the changes of releases 0.3.0 to 0.5.0 cost
 
 The main job ran on release 0.2.0 (1bc35a2a) and on e2c3b844 alternately, three times each, on an idle 32-core AMD EPYC virtual machine.
 That commit has most fixes of the write path, the memory limits and the scheduler, but is not the final code.
@@ -187,3 +187,20 @@ One node with 400,000 listings, on three cores of a busy machine, took 488 µs a
 and it had twice the compilation. Its query phase took 31% more samples, so the new tiers may cost more than they save on small segments.
 
 Untried: running the synthetic warm-up only on idle CPU, skipping sorted prefixes and co-occurrence tiers on small segments, and planning once for all leaves.
+
+## Release 0.5.0
+
+Release 0.4.0 (06c55b07) and 0ea1a510 alternated, three times each, on an idle 32-core AMD EPYC virtual machine. That commit has nearly all fixes, but is not the final code.
+
+    bin/kavra bench small --cores 0-11 --load-cores 12-31 --heap 8g --warm-up-seconds 25 --rate 12000,18000 --seconds 15 --model-percent 10 --seed 1
+
+| Searches a second | Commit | Search p50, ms | Search p99, ms | Write p99, ms | CPU a search, µs | Of that on shards |
+|---|---|---|---|---|---|---|
+| 12,000 | 06c55b07 | 1.3, 1.5, 1.3 | 6.3, 7.2, 6.2 | 13.8, 17.0, 14.5 | 637, 672, 638 | 230, 261, 236 |
+| 12,000 | 0ea1a510 | 8.6, 4.2, 4.7 | 40.2, 21.8, 23.9 | 27.9, 20.6, 23.3 | 868, 790, 803 | 454, 398, 406 |
+| 18,000 | 06c55b07 | 2.5, 4.2, 2.6 | 10.9, 16.5, 11.8 | 22.7, 27.9, 21.9 | 533, 565, 542 | 236, 255, 239 |
+| 18,000 | 0ea1a510 | 19.5, 18.9, 23.2 | 67.6, 77.3, 247.8 | 30.0, 28.5, 31.2 | 652, 648, 648 | 381, 373, 378 |
+
+The bulk load stored 35,270, 44,827 and 44,618 listings a second before, and 44,609, 48,589 and 52,562 after. No search failed, and every answer check passed.
+
+A search takes 20 to 26% more CPU by the medians, and 18,000 a second no longer meets 50 ms. The likely cause is the [counting round](statistics-of-the-documents.md) of each scored search; no fix was measured by itself.

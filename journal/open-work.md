@@ -1,28 +1,50 @@
 # Open work
 
-What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.md) has the open bugs that have tests.
+What 0.5.0 still needs, most urgent first. The README's [known issues](../README.md#known-issues) have the open bugs that have tests.
 
-## Worse than 0.3.0
+## Lost data and wrong answers
+
+- A swap that is pending when the map is recovered still deletes its source. Reverting is unsafe, because it may have been published. Untried: publishing it, but keeping the source. The same probably holds if the destination's majority is unreadable but not expelled.
+- A scroll without its point in time needs a stored marker of creation to be [complete within its total](bug-elasticdump-export-omits-documents.md).
+- Rolled-back disks: a rebooted disk from before a log's first entry is untried. `LogPositionExchange.getLastPosition` reports a repeatedly refused log as empty.
+- Before the finalization, these remain and have no test: rolled-back disks, statistics, alias swaps in two requests, a snapshot that is queued across a swap, and lost updates in a recovery beside a node of 0.3.0.
+- Read, and not run:
+  - `DocumentStore.omitUnsafeIntegers` rewrites by literal format, which may differ between replicas.
+  - Retirement trusts one replica's `retirableSlots` during `no_majority`. No test has `no_majority` with search replicas or running moves.
+  - A late `DeleteIndex` of a reverted swap can suspend a source shard.
+  - `JobTable.exportJobs` may make an `Activate` entry too large, and 255 unclosed entries would evict a running task's receipts.
+  - `MembershipStore.computeMaxStoredAge`: a recovery may lose 30 s of template and repository changes.
+  - `ShardReplica.submitCommand`: `Restore` lacks the guard against voter changes. `HitScoringTask` resolves `ids` in hidden copies.
+  - `SchemaResolver.rejectExtension` can fail another group's write. An explicit `PUT _mapping` of `long` leaves a field inferred.
+- Seen in comparisons, without a script: `score_mode: avg` with one function whose filter is empty; the order of missing values across an integer and a `double` index; date sort values as strings under `epoch_second`; a final 400 for scripts while a change to `strict` is stalled.
+- Unexplained, each seen once: a recovery that counted no document; the 503 after a repeated recovery; a run of `bench node` whose updates all failed; one 503 among 640 timed-out searches.
+
+## Crashes, stalls and health
+
+- No generated allocation or polling test lists every endpoint and type. `AllocationGuard` covers neither one large array nor work outside search workers. A request that ends a node is sent to the next one.
+- Token streams, fuzzy indexes, send queues, Kuromoji and idle connections with a key are in no account. `AllAccountsIT` passed once, and needs five runs. Thousands of created and deleted indices were not run.
+- Exports reserve no disk space. The windows of over four groups can fill the send queue to one node.
+- `TightPlacementTest` runs on the planner's model, without disk fill. Growth from 6 to 12 nodes at 70% of the column limit has not run on processes.
+- `/_ready`: the peers of a node that withholds its vote answer 200, and a joiner that the column limit refuses may never be ready.
+- Shedding, floods and cold nodes were not tuned; they need idle cores. The starved feed of updates, ten times the peak, large requests and indexing lag have no test. The counting round of a search precedes its admission.
+- Histories that missed the two minutes of progress were not rerun on idle cores, with a timer that starts when the faults end.
+
+## Before the release
+
+- **Scored searches cost [20 to 26% more CPU](cost-of-fixes.md#release-050),** and the main job misses 50 ms at 18,000 a second. [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
+- Never shown: a snapshot on NFS with default caching, and replicas with different time zone data.
+- Add the fixtures of format 5, once no format changes any more.
+- Not run on this code: the long fault tests, the power losses, `ToolsIT`, `AlertsIT`, the roll from 0.3.0 or from an unfinalized 0.4.0, and `RollingUpgradeIT` 20 times in a row.
+- The simulation's jobs, live reindexes and recoveries are separate runs, and none has a differing copy. No generated comparison with OpenSearch covers index expressions, date math or script members.
+- Weaker tests: the simulation always reboots in a crash of all nodes; `HttpServerTest` lacks the 408 of an incomplete head; `SearchCoordinationIT` lacks an overflowing statistics version; `UnopenedIndexRecoveryTest` lacks a readable repository. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
+
+## Slower since 0.3.0
 
 - **The main job has a lower peak.** It [held 22,000 searches a second](cost-of-fixes.md) in none of three runs, and 0.3.0 in two. CPU differs by at most 4% on a quiet host, and the cause is unknown.
 - A first bulk load of 2M listings is [20 to 29% slower](cost-of-fixes.md), because the synthetic warm-up takes 45 s of CPU on each node. Without it, nodes are cold after a load.
 - [Batch writes](admission.md#open) beside searches get too little capacity.
 - [Some searches of real titles](search-indexes-on-real-titles.md#speed), above all phrases with `collapse`. Only four of the 52 slower shapes were profiled.
 - [Cold nodes of 2 cores](restart-warm-up.md#on-an-idle-machine) miss 50 ms after a load or a crash, and in a few windows of a restart. Larger nodes are unmeasured.
-- A node once left service with no injected fault, and nothing checks that the others can carry its traffic.
-
-## Lost data, wrong answers and crashes
-
-- A recovery without its import's files once counted no document, and passed nine repeats. A clash of ports is suspected, and not proven.
-- Scores can [shift between pages](bug-pages-differ-during-version-change.md) when a shard's last partition retires. The fix for moves has not run on real nodes.
-- After a manual alias swap, an outdated `if_seq_no` can [still match](bug-reindexing-lost-writes.md).
-- Jobs refuse `source.slice`.
-- A stalled mapping change still blocks healthy shards.
-- With [all accounts full](memory-limits.md#all-accounts-at-once), a 512 MB heap has about 8 MB to spare. Token streams, fuzzy indexes, send queues and the dictionary of Kuromoji are in no account.
-- A `long` that 0.1.0 inferred [truncates](bug-old-inferred-long-truncates.md) until the operator sets `coerce` to false.
-- [Percentiles](composite-and-percentiles.md) of skewed dates are hours off, where OpenSearch's are minutes off.
-- Unexplained, each seen once: the 503 after a repeated recovery; "The replica of shard-N failed" for three shards in a fault run; a run of `bench node` whose updates all failed.
-- [Replica comparison](replica-comparison.md): health does not report a shard that stays `incomplete`, and a minority copy is not kept for inspection.
 
 ## The cost of a search
 
@@ -63,7 +85,6 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 
 ## Upgrades
 
-- **`RollingUpgradeIT` is intermittent.** Its [first failure](feature-versions.md#one-failed-write) is unexplained. The second was a 429: "shard.write to ADDRESS: no space for 73 bytes". Start at the send queue of the transport.
 - A roll from 0.3.0 can [delay writes by a second](feature-versions.md#the-roll-as-a-benchmark). The scenario takes 1,150 s, and has reached the finalization only on overloaded cores, so its latency is unmeasured.
 - Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps, a second JDK, and the console's panel.
 
@@ -77,7 +98,6 @@ What 0.4.0 still needs, most urgent first. [Known issues](../docs/known-issues.m
 - No test forces the race in `SharedBuilds`, starts a small heap with another collector, or fills the disk of a copy that the planner added.
 - `CooccurrenceSearchTest` misses `>=` for `>` in `PrefixTierSource.isRankingComplete`.
 - `ResidentTerm`, used from 8M documents, is checked only by the benchmark's hash of answers.
-- `UnopenedIndexRecoveryTest.restoreThatTheSurvivorLacksFails` depends on timing.
 - No `DeliberateBug` proves that `ReplicaComparisonChecker` catches a false difference.
 - `DamagedPostingsTest` does not assert that its co-occurrence case reads the damage.
 - `NettyTransportTest` no longer covers the shared event loops of nodes under 8 cores.
