@@ -11,6 +11,7 @@ import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -30,7 +31,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 
 /** Counts the terms of the examples of one {@code more_like_this} query in one index. */
 final class ExampleTerms {
@@ -63,11 +63,7 @@ final class ExampleTerms {
       Supplier<Set<String>> paths = Suppliers.memoize(() -> listSourcePaths(field));
       for (MoreLikeThis.Example example : examples) {
         CurrentTask.pollPreemption();
-        addTerms(
-            field,
-            listValues(example, field, paths),
-            example instanceof MoreLikeThis.Text ? query.analyzer() : null,
-            terms);
+        addTerms(listValues(example, field, paths), selectAnalyzer(example, field), terms);
       }
       termsByField.put(field, terms);
     }
@@ -129,16 +125,20 @@ final class ExampleTerms {
     return values;
   }
 
-  private void addTerms(
-      FieldMapping field,
-      List<String> values,
-      @Nullable String analyzerName,
-      Multiset<String> terms) {
+  private TextAnalyzer selectAnalyzer(MoreLikeThis.Example example, FieldMapping field) {
     IndexAnalyzers analyzers = IndexAnalyzers.forSettings(schema.analysis());
-    TextAnalyzer analyzer =
-        analyzerName == null
-            ? analyzers.getIndexAnalyzer(field)
-            : analyzers.getAnalyzer(analyzerName);
+    if (!(example instanceof MoreLikeThis.Text)) {
+      return analyzers.getIndexAnalyzer(field);
+    }
+    if (query.analyzer() != null) {
+      return analyzers.getAnalyzer(query.analyzer());
+    }
+    return schema.featureVersion().isAtLeast(FeatureVersion.V5)
+        ? analyzers.getSearchAnalyzer(field)
+        : analyzers.getIndexAnalyzer(field);
+  }
+
+  private void addTerms(List<String> values, TextAnalyzer analyzer, Multiset<String> terms) {
     for (Token token : analyzer.listTokens(values)) {
       // As in the index, an unpaired surrogate becomes U+FFFD.
       String term = new BytesRef(token.term()).utf8ToString();
