@@ -208,7 +208,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   private void startSingleTerm(StatisticsKey key, LeafContext levelContext) {
     Leaf leaf = levelContext.getLeaf();
     Term term = new Term(key.field(), new BytesRef(key.term()));
-    if (termsOfLeaf.contains(term)) {
+    if (leaf.getTerms(key.field()) == null || termsOfLeaf.contains(term)) {
       moveToNextKey();
       return;
     }
@@ -257,13 +257,15 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     Matcher documents = current.documents();
     Term term = current.term();
     BlockSet blocks = current.steps().takeStep(documents, 0);
-    SortedMap<BytesRef, Long> frequencies =
-        frequenciesByField.computeIfAbsent(term.field(), _ -> new TreeMap<>());
-
-    if (!frequencies.containsKey(term.bytes())) {
-      CurrentTask.reserveMemory(MAP_ENTRY_BYTES + term.bytes().length);
+    long count = documents.count(blocks, scratch);
+    if (count > 0) {
+      SortedMap<BytesRef, Long> frequencies =
+          frequenciesByField.computeIfAbsent(term.field(), _ -> new TreeMap<>());
+      if (!frequencies.containsKey(term.bytes())) {
+        CurrentTask.reserveMemory(MAP_ENTRY_BYTES + term.bytes().length);
+      }
+      frequencies.merge(term.bytes(), count, Long::sum);
     }
-    frequencies.merge(term.bytes(), (long) documents.count(blocks, scratch), Long::sum);
     termCount = current.steps().hasMore() ? current : null;
   }
 
