@@ -57,9 +57,8 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
       return;
     }
     String syntax =
-        parseFilter(RequestTrees.parseObject(filter.getBytes(StandardCharsets.UTF_8)))
-            .request()
-            .version5Syntax();
+        ParsedSearch.findVersion5Syntax(
+            toSearchJson(RequestTrees.parseObject(filter.getBytes(StandardCharsets.UTF_8))));
     if (syntax != null) {
       version.checkSupports(FeatureVersion.V5, syntax);
     }
@@ -85,7 +84,7 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
     if (query.isEmpty()) {
       return null;
     }
-    ParsedSearch search = parseFilter(query);
+    ParsedSearch search = ParsedSearch.parse(toSearchJson(query));
     if (!search.request().innerHits().isEmpty()) {
       throw JsonCursor.rejectField("filter", "inner_hits");
     }
@@ -98,7 +97,7 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
     return Json.MAPPER.writeValueAsString(query);
   }
 
-  private static ParsedSearch parseFilter(ObjectNode query) {
-    return ParsedSearch.parse(Json.MAPPER.writeValueAsBytes(Map.of("query", query)));
+  private static byte[] toSearchJson(ObjectNode query) {
+    return Json.MAPPER.writeValueAsBytes(Map.of("query", query));
   }
 }

@@ -24,14 +24,14 @@ public record WrappedQuery(int startOffset, int endOffset, byte[] json) {
       }
       encoded = cursor.readString();
     }
+    // The MIME decoder would also skip characters that are not white space.
+    String base64 =
+        CharMatcher.whitespace().removeFrom(JsonCursor.require(encoded, "wrapper", "query"));
+    if (!base64.equals(encoded)) {
+      cursor.requireVersion5("white space in [query] of [wrapper]");
+    }
     try {
-      return JsonCursor.parse(
-          // The MIME decoder would also skip characters that are not white space.
-          Base64.getDecoder()
-              .decode(
-                  CharMatcher.whitespace()
-                      .removeFrom(JsonCursor.require(encoded, "wrapper", "query"))),
-          JsonCursor::readRawObject);
+      return JsonCursor.parse(Base64.getDecoder().decode(base64), JsonCursor::readRawObject);
     } catch (IllegalArgumentException e) {
       throw JsonCursor.createError("[query] of [wrapper] must be Base64: %s", e.getMessage());
     }

@@ -4,8 +4,10 @@ import com.google.common.collect.Streams;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.query.MoreLikeThis;
 import com.kavra.search.model.query.WrappedQuery;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -39,6 +41,21 @@ public record ParsedSearch(
     ObjectNode marked = Json.MAPPER.createObjectNode().put(SearchRequestParser.DERIVED_KEY, true);
     return SearchRequestParser.parseSearch(
         Json.MAPPER.writeValueAsBytes(marked.setAll(body)), /* isDerived= */ true);
+  }
+
+  /**
+   * Describes a part of the search {@code json} that nodes of release 0.4.0 cannot parse. Unlike
+   * {@link SearchRequest#version5Syntax}, it covers the wrappers, which a stored query keeps.
+   */
+  public static @Nullable String findVersion5Syntax(byte[] json) {
+    List<SearchRequest> requests = new ArrayList<>();
+    SearchRequestParser.parseSearch(
+        json, /* isDerived= */ false, /* wrapperDepth= */ 0, requests::add);
+    return requests.stream()
+        .map(SearchRequest::version5Syntax)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns this search with {@code queries} in place of its {@link #moreLikeThisClauses}. */

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -96,10 +97,12 @@ public final class SearchRequestParser {
   }
 
   static ParsedSearch parseSearch(byte[] json, boolean isDerived) {
-    return parseSearch(json, isDerived, 0);
+    return parseSearch(json, isDerived, 0, _ -> {});
   }
 
-  private static ParsedSearch parseSearch(byte[] json, boolean isDerived, int wrapperDepth) {
+  /** Gives {@code requestHandler} the request before and after each expansion of its wrappers. */
+  static ParsedSearch parseSearch(
+      byte[] json, boolean isDerived, int wrapperDepth, Consumer<SearchRequest> requestHandler) {
     if (wrapperDepth > MAX_WRAPPER_DEPTH) {
       throw ILLEGAL_ARGUMENT.createException(
           "[wrapper] queries may be nested at most %d levels deep", MAX_WRAPPER_DEPTH);
@@ -125,9 +128,10 @@ public final class SearchRequestParser {
         };
     ParsedSearch search =
         isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);
+    requestHandler.accept(search.request());
     return wrappers.isEmpty()
         ? search
-        : parseSearch(WrappedQuery.unwrapQueries(json, wrappers), isDerived, wrapperDepth + 1);
+        : parseSearch(WrappedQuery.unwrapQueries(json, wrappers), isDerived, wrapperDepth + 1, requestHandler);
   }
 
   /** Reads the options of {@code top_hits} or {@code inner_hits}, as a search without a query. */
