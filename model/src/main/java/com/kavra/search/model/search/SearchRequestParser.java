@@ -131,7 +131,11 @@ public final class SearchRequestParser {
     requestHandler.accept(search.request());
     return wrappers.isEmpty()
         ? search
-        : parseSearch(WrappedQuery.unwrapQueries(json, wrappers), isDerived, wrapperDepth + 1, requestHandler);
+        : parseSearch(
+            WrappedQuery.unwrapQueries(json, wrappers),
+            isDerived,
+            wrapperDepth + 1,
+            requestHandler);
   }
 
   /** Reads the options of {@code top_hits} or {@code inner_hits}, as a search without a query. */
