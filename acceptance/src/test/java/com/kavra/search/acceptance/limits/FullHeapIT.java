@@ -169,7 +169,7 @@ final class FullHeapIT {
     waitUntilAllCopiesServe();
   }
 
-  /** Health stays yellow while a node is at its column limit. */
+  /** Waits for no relocation, and for health that is green, or yellow from a column limit alone. */
   private void waitUntilAllCopiesServe() {
     await()
         .atMost(Duration.ofMinutes(2))
@@ -179,9 +179,22 @@ final class FullHeapIT {
               indices.forEach(
                   index -> client.get("/" + index.getName() + "/_count").requireSuccess());
               JsonNode health = client.get("/_cluster/health").requireSuccess();
-              assertThat(health.path("status").asString()).isNotEqualTo("red");
+              assertThat(health.path("status").asString()).isIn("green", "yellow");
+              assertThat(List.of("relocating_shards", "initializing_shards", "number_of_pending_tasks"))
+                  .allSatisfy(name -> assertThat(health.get(name).asInt()).as(name).isZero());
               assertThat(health.path("active_shards_percent_as_number").asDouble()).isEqualTo(100);
+              if (health.path("status").asString().equals("yellow")) {
+                assertColumnLimitIsOnlyProblem();
+              }
             });
+  }
+
+  private void assertColumnLimitIsOnlyProblem() {
+    JsonNode problems = client.get("/_kavra/stats").requireSuccess().findPath("problems");
+    assertThat(problems.valueStream().map(JsonNode::asString))
+        .filteredOn(problem -> !problem.startsWith("Cluster health is yellow"))
+        .isNotEmpty()
+        .allMatch(problem -> problem.contains("has reached its column limit"));
   }
 
   private void assertNodesRun() {
