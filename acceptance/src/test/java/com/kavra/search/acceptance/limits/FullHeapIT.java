@@ -180,7 +180,9 @@ final class FullHeapIT {
                   index -> client.get("/" + index.getName() + "/_count").requireSuccess());
               JsonNode health = client.get("/_cluster/health").requireSuccess();
               assertThat(health.path("status").asString()).isIn("green", "yellow");
-              assertThat(List.of("relocating_shards", "initializing_shards", "number_of_pending_tasks"))
+              assertThat(
+                      List.of(
+                          "relocating_shards", "initializing_shards", "number_of_pending_tasks"))
                   .allSatisfy(name -> assertThat(health.get(name).asInt()).as(name).isZero());
               assertThat(health.path("active_shards_percent_as_number").asDouble()).isEqualTo(100);
               if (health.path("status").asString().equals("yellow")) {

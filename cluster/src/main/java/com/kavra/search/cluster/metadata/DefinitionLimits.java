@@ -65,11 +65,13 @@ public final class DefinitionLimits {
 
   private static long sumMemoryBytes(Collection<IndexMetadata> definitions) {
     return definitions.stream()
-        .mapToLong(
-            index ->
-                MEMORY_BYTES_BY_DEFINITION.getUnchecked(index)
-                    + SynonymSizes.getKnownGrowthBytes(index.schema().analysis()))
-        .sum();
+            .mapToLong(
+                index ->
+                    MEMORY_BYTES_BY_DEFINITION.getUnchecked(index)
+                        + SynonymSizes.getKnownGrowthBytes(index.schema().analysis()))
+            .sum()
+        - SynonymSizes.sumDuplicateTableBytes(
+            definitions.stream().map(index -> index.schema().analysis()).toList());
   }
 
   /**
@@ -78,7 +80,8 @@ public final class DefinitionLimits {
    */
   public static void checkAnalyzerSizes(Collection<AnalysisSettings> settings) {
     PROCESS.checkTotalMemory(
-        settings.stream().mapToLong(SynonymSizes::measureExpansionBytes).sum());
+        settings.stream().mapToLong(SynonymSizes::measureExpansionBytes).sum()
+            - SynonymSizes.sumDuplicateTableBytes(settings));
   }
 
   /** Throws a 400 if a definition grows from {@code current} to {@code planned} past a limit. */

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Sets;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.mapping.AnalyzerSizes;
+import java.util.Set;
 
 /**
  * Measures the heap of synonyms that {@link AnalyzerSizes} cannot derive from their text, because a
@@ -24,6 +26,13 @@ public final class SynonymSizes {
           .executor(Runnable::run)
           .weakKeys()
           .build(SynonymSizes::measureGrowthBytes);
+
+  /** Has the tables that are part of {@link #GROWTH_BYTES}. */
+  private static final LoadingCache<AnalysisSettings, Long> TABLE_BYTES =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .build(TableSizes::estimateTotalBytes);
 
   private SynonymSizes() {}
 
@@ -49,6 +58,21 @@ public final class SynonymSizes {
     return requireNonNullElse(GROWTH_BYTES.getIfPresent(settings), 0L);
   }
 
+  /**
+   * Returns the tables that a sum over the measured {@code indexSettings} counts more than once,
+   * since indices with the same settings share their analyzers.
+   */
+  public static long sumDuplicateTableBytes(Iterable<AnalysisSettings> indexSettings) {
+    Set<AnalysisSettings> countedSettings = Sets.newIdentityHashSet();
+    long totalBytes = 0;
+    for (AnalysisSettings settings : indexSettings) {
+      if (!countedSettings.add(settings) && getKnownGrowthBytes(settings) > 0) {
+        totalBytes += TABLE_BYTES.get(settings);
+      }
+    }
+    return totalBytes;
+  }
+
   private static long measureGrowthBytes(AnalysisSettings settings) {
     long totalBytes = 0;
     for (Definition analyzer : settings.analyzers().values()) {
@@ -66,6 +90,6 @@ public final class SynonymSizes {
               ChainDefinition.resolveFilter(settings, name)
                   .measureSynonymGrowthBytes(MAX_MEASURED_BYTES));
     }
-    return totalBytes + TableSizes.estimateTotalBytes(settings);
+    return totalBytes + TABLE_BYTES.get(settings);
   }
 }

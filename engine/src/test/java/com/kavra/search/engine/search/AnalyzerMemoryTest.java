@@ -15,12 +15,34 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every copy of an analysis component is estimated or reserved. */
 final class AnalyzerMemoryTest {
   @Test
   void retainedHeapIsWithinASmallMultipleOfTheEstimate() throws Exception {
     SmallHeapProcess.runMain(RepeatedFilters.class, 512);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\s{2,}", "^0{1,3}", "\\d{3}-\\d{3}-\\d{4}", "(ab){2}", "\\p{L}+"})
+  void shortPatternWithBracesHasASmallEstimate(String pattern) {
+    String filter =
+        "{\"type\": \"pattern_replace\", \"pattern\": %s}"
+            .formatted(Json.MAPPER.writeValueAsString(pattern));
+
+    assertThat(SynonymSizes.measureExpansionBytes(parseSettings(filter, 1))).isLessThan(100 * 8000);
+  }
+
+  @Test
+  void tablesOfSharedSettingsCountOnce() {
+    String filter = "{\"type\": \"word_delimiter\", \"type_table\": [\"- => ALPHA\"]}";
+    List<AnalysisSettings> indexSettings = Collections.nCopies(20, parseSettings(filter, 1));
+    long indexBytes = SynonymSizes.measureExpansionBytes(indexSettings.getFirst());
+
+    assertThat(20 * indexBytes - SynonymSizes.sumDuplicateTableBytes(indexSettings))
+        .isBetween(indexBytes, 2 * indexBytes);
   }
 
   @Test
@@ -71,6 +93,9 @@ final class AnalyzerMemoryTest {
         {"type": "stop", "stopwords": ["_greek_", "_czech_", "_hindi_", "_estonian_"]}
         {"type": "word_delimiter", "type_table": ["\\uffe0 => ALPHA"]}
         {"type": "icu_folding", "unicode_set_filter": "[[:L:][:Mn:]]"}
+        {"type": "pattern_replace", "pattern": "(x{40}y){20}", "replacement": "y"}
+        {"type": "pattern_replace", "pattern": "x{2,450}", "replacement": "y"}
+        {"type": "pattern_replace", "pattern": "\\\\p{L}\\\\PL\\\\p{Ll}", "replacement": "y"}
         {"type": "pattern_replace", "pattern": "x{900}", "replacement": "y"}""";
 
     public static void main(String[] arguments) {
