@@ -23,6 +23,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 - No generated allocation or polling test lists every endpoint and type. `AllocationGuard` covers neither one large array nor work outside search workers. A request that ends a node is sent to the next one.
 - Token streams, fuzzy indexes, send queues, Kuromoji and idle connections with a key are in no account. `AllAccountsIT` passed once, and needs five runs. Thousands of created and deleted indices were not run.
+- Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
 - Exports reserve no disk space. The windows of over four groups can fill the send queue to one node.
 - `TightPlacementTest` runs on the planner's model, without disk fill. Growth from 6 to 12 nodes at 70% of the column limit has not run on processes.
 - `/_ready`: the peers of a node that withholds its vote answer 200, and a joiner that the column limit refuses may never be ready.
@@ -36,7 +37,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Add the fixtures of format 5, once no format changes any more.
 - Not run on this code: the long fault tests, the power losses, `ToolsIT`, `AlertsIT`, the roll from 0.3.0 or from an unfinalized 0.4.0, and `RollingUpgradeIT` 20 times in a row.
 - The simulation's jobs, live reindexes and recoveries are separate runs, and none has a differing copy. No generated comparison with OpenSearch covers index expressions, date math or script members.
-- Weaker tests: the simulation always reboots in a crash of all nodes; `HttpServerTest` lacks the 408 of an incomplete head; `SearchCoordinationIT` lacks an overflowing statistics version; `UnopenedIndexRecoveryTest` lacks a readable repository. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
+- Weaker tests: the simulation always reboots in a crash of all nodes; `FullHeapIT` accepts yellow health at the column limit; `HttpServerTest` lacks the 408 of an incomplete head; `SearchCoordinationIT` lacks an overflowing statistics version; `UnopenedIndexRecoveryTest` lacks a readable repository. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0
 
