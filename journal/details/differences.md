@@ -61,7 +61,7 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | `explain` | The same scores, in a tree with other descriptions. Hits have no `_shard` or `_node`. |
 | Point in time | It also fixes `now` and the mapping, and [ends](../../docs/reference/api.md#point-in-time) after 24 hours or when it keeps too much heap or disk. |
 | Scroll | [No snapshot](../../docs/reference/api.md#reading-or-deleting-every-match), and no order by score unless `sort` asks for it. |
-| `_seq_no`, `_primary_term` | `_seq_no` counts within a partition, from 2^34 times its generation, and `_primary_term` belongs to the index. It is 1 until the index is restored under an earlier name or with aliases, or gets an alias that is or was a name of another index. An earlier `if_seq_no` then gets 409, also for an unchanged document. `if_seq_no` works as usual. |
+| `_seq_no`, `_primary_term` | `_seq_no` counts within a partition, from 2^34 times its generation, and `_primary_term` belongs to the index. It is 1 until the index is restored under an earlier name or with aliases, is created under a former alias, gets an alias that is or was a name of another index, or becomes the write index of an alias. An earlier `if_seq_no` then gets 409, also for an unchanged document. `if_seq_no` works as usual. |
 | `_shards` of a write | Counts the one replicated shard, not its replicas. Success means that a majority has the write. |
 | `wait_for_active_shards` | Only 1 is accepted; a write always waits for a majority. |
 | `_bulk` | A malformed `update` body or a missing `_id` fails only its item. OpenSearch fails the whole request. |

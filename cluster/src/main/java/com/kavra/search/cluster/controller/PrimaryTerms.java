@@ -1,12 +1,15 @@
 package com.kavra.search.cluster.controller;
 
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexNameResolver;
+import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.SnapshotJob;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,36 +30,71 @@ final class PrimaryTerms {
    */
   record Assignment(List<IndexMetadata> definitions, long changeId) {}
 
+  /**
+   * Returns the indices that a change makes the write index of an existing alias, by their flag or
+   * as its only index. They need not be among {@code definitions}.
+   */
+  static Set<IndexId> findNewWriteIndices(
+      ClusterMap map, Collection<IndexMetadata> definitions, Set<IndexId> deletedIndices) {
+    Set<String> aliases = new LinkedHashSet<>();
+    List<MapChange> changes = new ArrayList<>();
+    for (IndexId indexId : deletedIndices) {
+      aliases.addAll(map.getIndex(indexId).aliases());
+      changes.add(new MapChange.RemoveIndex(indexId));
+    }
+    for (IndexMetadata next : definitions) {
+      IndexMetadata previous = map.findIndex(next.id());
+      if (previous != null
+          && !(previous.aliases().equals(next.aliases())
+              && previous.aliasOptions().equals(next.aliasOptions()))) {
+        aliases.addAll(previous.aliases());
+      }
+      changes.add(new MapChange.PutIndex(next));
+    }
+    if (aliases.isEmpty() || !map.getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+      return Set.of();
+    }
+    IndexNameResolver nextResolver = map.applyChanges(changes).getNameResolver();
+    Set<IndexId> indexIds = new LinkedHashSet<>();
+    for (String alias : aliases) {
+      List<IndexId> nextIds = listWriteIndexIds(nextResolver, alias);
+      if (nextIds.size() == 1 && !nextIds.equals(listWriteIndexIds(map.getNameResolver(), alias))) {
+        indexIds.addAll(nextIds);
+      }
+    }
+    return indexIds;
+  }
+
   /** Gives each of {@code definitions} that takes a name of another index a term of its own. */
   static Assignment assignTerms(
-      ClusterMap map, Collection<IndexMetadata> definitions, long firstOperationId) {
+      ClusterMap map,
+      Collection<IndexMetadata> definitions,
+      Set<IndexId> deletedIndices,
+      long firstOperationId) {
     List<IndexMetadata> assigned = new ArrayList<>();
-    Set<String> earlierAliases = new HashSet<>();
+    Set<IndexId> newWriteIndices = findNewWriteIndices(map, definitions, deletedIndices);
     long operationId = firstOperationId;
     for (IndexMetadata next : definitions) {
       boolean needsTerm =
           map.getFeatureVersion().isAtLeast(FeatureVersion.V4)
-              && (takesOverName(map, next) || sharesNewAlias(map, next, earlierAliases));
+              && (newWriteIndices.contains(next.id()) || acquiresUsedName(map, next));
       assigned.add(
           needsTerm
               ? next.withPredecessorCount(Math.max(operationId++, next.predecessorCount() + 1))
               : next);
-      earlierAliases.addAll(next.aliases());
     }
     return new Assignment(assigned, Math.max(firstOperationId, operationId - 1));
   }
 
-  private static boolean sharesNewAlias(ClusterMap map, IndexMetadata next, Set<String> aliases) {
-    return next.aliases().stream()
-        .anyMatch(
-            alias -> aliases.contains(alias) && map.getNameResolver().findIndices(alias).isEmpty());
+  private static List<IndexId> listWriteIndexIds(IndexNameResolver resolver, String alias) {
+    return resolver.findWriteIndices(alias).stream().map(IndexMetadata::id).toList();
   }
 
-  private static boolean takesOverName(ClusterMap map, IndexMetadata next) {
+  private static boolean acquiresUsedName(ClusterMap map, IndexMetadata next) {
     IndexMetadata previous = map.findIndex(next.id());
     if (previous == null) {
-      return next.aliases().stream()
-          .anyMatch(alias -> hasOtherIndex(map, alias, next) || map.wasNameReleased(alias));
+      return map.wasAliasReleased(next.name())
+          || next.aliases().stream().anyMatch(alias -> isUsedName(map, alias, next));
     }
     if (!previous.open()) {
       // The snapshot may be of another cluster, whose names this map does not know.
@@ -66,13 +104,7 @@ final class PrimaryTerms {
     }
     Set<String> previousAliases = Set.copyOf(previous.aliases());
     return next.aliases().stream()
-        .anyMatch(
-            alias ->
-                previousAliases.contains(alias)
-                    ? isWriteIndex(next, alias)
-                        && !isWriteIndex(previous, alias)
-                        && hasOtherIndex(map, alias, next)
-                    : hasOtherIndex(map, alias, next) || map.wasNameReleased(alias));
+        .anyMatch(alias -> !previousAliases.contains(alias) && isUsedName(map, alias, next));
   }
 
   private static boolean isRestoredUnderStoredName(ClusterMap map, IndexMetadata index) {
@@ -88,12 +120,9 @@ final class PrimaryTerms {
                     && restored.sourceName().equals(index.name()));
   }
 
-  private static boolean hasOtherIndex(ClusterMap map, String name, IndexMetadata index) {
-    return map.getNameResolver().findIndices(name).stream()
-        .anyMatch(other -> !other.id().equals(index.id()));
-  }
-
-  private static boolean isWriteIndex(IndexMetadata index, String alias) {
-    return Boolean.TRUE.equals(index.getAliasOptions(alias).isWriteIndex());
+  private static boolean isUsedName(ClusterMap map, String name, IndexMetadata index) {
+    return map.wasNameReleased(name)
+        || map.getNameResolver().findIndices(name).stream()
+            .anyMatch(other -> !other.id().equals(index.id()));
   }
 }

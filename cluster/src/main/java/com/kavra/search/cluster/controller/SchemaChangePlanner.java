@@ -88,7 +88,7 @@ final class SchemaChangePlanner {
   void replaceIndex(IndexMetadata source, IndexMetadata destination, boolean deletesSource) {
     List<String> aliases = new ArrayList<>(source.aliases());
     if (deletesSource) {
-      deleteIndices(List.of(source.id()));
+      planDeletions(List.of(source.id()));
       aliases.add(source.name());
     } else {
       IndexSettings writeBlock =
@@ -188,6 +188,11 @@ final class SchemaChangePlanner {
    * Deletes indices. A pending update of just one of them is dropped, since it may never finish.
    */
   void deleteIndices(List<IndexId> indexIds) {
+    planDeletions(indexIds);
+    includeNewWriteIndices();
+  }
+
+  private void planDeletions(List<IndexId> indexIds) {
     for (IndexMetadata index :
         indexIds.stream().map(map::findIndex).filter(Objects::nonNull).toList()) {
       if (index.open()) {
@@ -282,7 +287,7 @@ final class SchemaChangePlanner {
         .filter(action -> action.type() == AliasAction.Type.REMOVE_INDEX)
         .forEach(
             action ->
-                deleteIndices(ConcreteIndices.resolveForDeletion(map, action.indexExpression())));
+                planDeletions(ConcreteIndices.resolveForDeletion(map, action.indexExpression())));
     AliasEdits edits = new AliasEdits();
     List<String> missingAliases = new ArrayList<>();
     Map<String, List<IndexMetadata>> targetsByExpression = new HashMap<>();
@@ -306,6 +311,7 @@ final class SchemaChangePlanner {
       throw ErrorType.NOT_FOUND.createException("aliases %s missing", missingAliases);
     }
     checkWriteIndices();
+    includeNewWriteIndices();
   }
 
   /** Returns a pending change that must finish before this request can be planned, if any. */
@@ -337,7 +343,7 @@ final class SchemaChangePlanner {
             .mapToLong(index -> opensRestore ? index.predecessorCount() + 1 : 0)
             .reduce(map.getNextOperationId(), Math::max);
     PrimaryTerms.Assignment assignment =
-        PrimaryTerms.assignTerms(map, updatedIndices.values(), firstOperationId);
+        PrimaryTerms.assignTerms(map, updatedIndices.values(), deletedIndices, firstOperationId);
     List<IndexMetadata> definitions = assignment.definitions();
     return Optional.of(
         new SchemaChange(
@@ -365,6 +371,21 @@ final class SchemaChangePlanner {
    */
   List<MapChange> getPreparations() {
     return preparations;
+  }
+
+  /** An index that is left with the writes of an alias must be in the change to get a term. */
+  private void includeNewWriteIndices() {
+    PrimaryTerms.findNewWriteIndices(map, updatedIndices.values(), deletedIndices)
+        .forEach(this::includeIndex);
+  }
+
+  /** Advances the epoch of an index, unless the request already changes or deletes it. */
+  private void includeIndex(IndexId indexId) {
+    if (!updatedIndices.containsKey(indexId) && !deletedIndices.contains(indexId)) {
+      IndexMetadata index = map.getIndex(indexId);
+      checkShardsReachable(index);
+      putIndex(index.createSuccessor(index.settings(), index.schema().mapping(), index.aliases()));
+    }
   }
 
   /** Builds one successor for each edited index, whatever the number of actions. */
@@ -440,14 +461,8 @@ final class SchemaChangePlanner {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "Invalid alias name [%s], an index exists with the same name as the alias", alias);
     }
-    for (IndexMetadata index : map.getNameResolver().findIndices(alias)) {
-      if (!updatedIndices.isEmpty()
-          && !updatedIndices.containsKey(index.id())
-          && !deletedIndices.contains(index.id())) {
-        checkShardsReachable(index);
-        putIndex(
-            index.createSuccessor(index.settings(), index.schema().mapping(), index.aliases()));
-      }
+    if (!updatedIndices.isEmpty()) {
+      map.getNameResolver().findIndices(alias).forEach(index -> includeIndex(index.id()));
     }
   }
 

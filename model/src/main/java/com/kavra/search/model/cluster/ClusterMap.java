@@ -240,7 +240,12 @@ public final class ClusterMap {
    * since feature version 5.
    */
   public boolean wasNameReleased(String name) {
-    return releasedNames.contains(name);
+    return releasedNames.contains(name) || wasAliasReleased(name);
+  }
+
+  /** Like {@link #wasNameReleased}, but only if {@code name} was an alias when it last left. */
+  public boolean wasAliasReleased(String name) {
+    return releasedNames.contains(MapChange.PutReleasedNames.ALIAS_PREFIX + name);
   }
 
   /** Returns the partition map of an index, which is empty if the index is unknown. */

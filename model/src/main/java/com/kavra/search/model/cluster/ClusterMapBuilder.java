@@ -7,7 +7,6 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.job.Job;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -170,9 +169,13 @@ final class ClusterMapBuilder {
     Set<String> removedNames = new LinkedHashSet<>(previous.listNames());
     removedNames.removeAll(Set.copyOf(retainedNames));
     if (!removedNames.isEmpty()) {
-      List<String> names = new ArrayList<>(releasedNames);
-      names.removeAll(removedNames);
-      names.addAll(removedNames);
+      Set<String> names = new LinkedHashSet<>(releasedNames);
+      for (String name : removedNames) {
+        String aliasEntry = MapChange.PutReleasedNames.ALIAS_PREFIX + name;
+        names.remove(name);
+        names.remove(aliasEntry);
+        names.add(name.equals(previous.name()) ? name : aliasEntry);
+      }
       releasedNames =
           names.stream().skip(Math.max(0, names.size() - MAX_RELEASED_NAME_COUNT)).toList();
     }

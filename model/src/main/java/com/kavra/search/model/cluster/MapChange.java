@@ -47,7 +47,10 @@ public sealed interface MapChange {
   /**
    * Sets the names of {@link ClusterMap#wasNameReleased}, oldest first. Needs feature version 5.
    */
-  record PutReleasedNames(List<String> names) implements MapChange {}
+  record PutReleasedNames(List<String> names) implements MapChange {
+    /** Precedes each of {@code names} that was an alias. No valid name contains it. */
+    static final String ALIAS_PREFIX = "#";
+  }
 
   record PutPlacement(IndexId indexId, IndexPlacement placement) implements MapChange {}
 

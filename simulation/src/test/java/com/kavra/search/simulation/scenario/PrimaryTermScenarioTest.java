@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.job.JobState;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,6 +20,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However a name gets another index, it never repeats a pair of {@code _seq_no} and term. */
 final class PrimaryTermScenarioTest {
@@ -94,6 +98,69 @@ final class PrimaryTermScenarioTest {
     shop.createIndex("second", /* shardCount= */ 1, /* replicaCount= */ 0, ALIAS);
 
     assertThat(terms).doesNotContain(writeDocument(ALIAS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void remainingIndexOfAnAliasGetsANewTerm(boolean deletesWriteIndex) {
+    startCluster(/* seed= */ 1);
+    shop.createIndex("second", /* shardCount= */ 1, /* replicaCount= */ 0);
+    shop.updateAliases(createWriteFlag("second", true));
+    terms.add(writeDocument(ALIAS));
+    // Like an index that has shared its alias since release 0.4.0.
+    assertThat(writeDocument("first")).isEqualTo(1);
+
+    if (deletesWriteIndex) {
+      shop.deleteIndex("second");
+    } else {
+      shop.updateAliases(new AliasAction(AliasAction.Type.REMOVE, "second", ALIAS));
+    }
+
+    assertThat(terms).doesNotContain(writeDocument(ALIAS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexThatIsCreatedUnderAReleasedAliasHasAnotherTerm(boolean deletesIndex) {
+    startCluster(/* seed= */ 1);
+
+    if (deletesIndex) {
+      shop.deleteIndex("first");
+    } else {
+      shop.updateAliases(new AliasAction(AliasAction.Type.REMOVE, "first", ALIAS));
+    }
+    shop.createIndex(ALIAS, /* shardCount= */ 1, /* replicaCount= */ 0);
+
+    assertThat(terms).doesNotContain(writeDocument(ALIAS));
+  }
+
+  @Test
+  void indexThatIsCreatedUnderTheNameOfADeletedIndexHasTerm1() {
+    startCluster(/* seed= */ 1);
+
+    shop.deleteIndex("first");
+    shop.createIndex("first", /* shardCount= */ 1, /* replicaCount= */ 0);
+
+    assertThat(writeDocument("first")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a map of feature version 4 does not record released names",
+      withExceptions = AssertionError.class)
+  void aliasThatIsReleasedAtFeatureVersion4GetsAnotherTerm() {
+    SimulationSettings settings = SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V4);
+    shop =
+        new ShopFixture(
+            NodeClient.connectToController(
+                SimulatedCluster.start(/* seed= */ 1, /* nodeCount= */ 3, settings)));
+    shop.createIndex("first", /* shardCount= */ 1, /* replicaCount= */ 0, ALIAS);
+    long firstTerm = writeDocument(ALIAS);
+
+    shop.updateAliases(new AliasAction(AliasAction.Type.REMOVE, "first", ALIAS));
+    shop.createIndex(ALIAS, /* shardCount= */ 1, /* replicaCount= */ 0);
+
+    assertThat(writeDocument(ALIAS)).isNotEqualTo(firstTerm);
   }
 
   @Test
