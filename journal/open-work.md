@@ -11,6 +11,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Read, and not run:
   - `DocumentStore.omitUnsafeIntegers` rewrites by literal format, which may differ between replicas.
   - Retirement trusts one replica's `retirableSlots` during `no_majority`. No test has `no_majority` with search replicas or running moves.
+  - An index that `kavra recover` drops may leave its alias's writes to another index without a [new primary term](bug-alias-takeover-without-new-term.md).
   - A late `DeleteIndex` of a reverted swap can suspend a source shard.
   - `JobTable.exportJobs` may make an `Activate` entry too large, and 255 unclosed entries would evict a running task's receipts.
   - `MembershipStore.computeMaxStoredAge`: a recovery may lose 30 s of template and repository changes.

@@ -52,7 +52,7 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | `range` aggregation | Bounds are rounded to a `float` or `scaled_float` field's precision, as in a `range` query. |
 | `missing` | A fraction is kept in `terms` on an integer field. On a `float` field it is rounded like a stored value. |
 | `random_score` | A hash of `seed` and `_id`, or of the lowest value of `field`. `_seq_no` stands for `_id`, so updates keep the order. The numbers differ from OpenSearch's, which depend on the shard. |
-| `more_like_this` | Terms are selected once for the whole index, from the 2,048 most frequent of each field's examples; equal weights are ordered by term. `_index` must be a searched index. Without `fields`, all text fields of a document count. `fields` also applies to a `doc`, of which OpenSearch uses every field. An example has the values that `copy_to` adds. The selected terms are highlighted. Scrolls, by-query requests and alias filters refuse it. |
+| `more_like_this` | Terms are selected once for the whole index, from the 2,048 most frequent of each field's examples; equal weights are ordered by term. `_index` must be a searched index. Without `fields`, all text fields of a document count. `fields` also applies to a `doc`, of which OpenSearch uses every field. An example has the values that `copy_to` adds. A document in `unlike` also removes words of a text in `like`. A text has the analyzer of the first mapped field. The selected terms are highlighted. Scrolls, by-query requests and alias filters refuse it. |
 | `search_as_you_type` | A phrase is scored on the field that it names; OpenSearch uses the shingles. A prefix on a shingle field needs a whole shingle; OpenSearch also matches the last words of a text. |
 | `matched_queries` | In the order of the request, inner queries first. The last query with a name has it. A name inside `nested` shows only in the inner hits of that path, even with `include_in_parent`. `include_named_queries_score`, and `_name` in an alias filter, get 400. |
 | `min_score` in `function_score` | Always compared with the boosted score. OpenSearch leaves the boost out if `size` is 0. |
