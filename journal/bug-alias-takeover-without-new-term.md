@@ -12,4 +12,4 @@
 
 **Open.** A map of feature version 4 cannot record released names without a format that 0.4.0 refuses. An alias that leaves its last index before the finalization can therefore repeat a term, as can one that is followed by 1,000 other released names.
 
-**Tests.** `PrimaryTermScenarioTest.remainingIndexOfAnAliasGetsANewTerm` and `indexThatIsCreatedUnderAReleasedAliasHasAnotherTerm`. `aliasThatIsReleasedAtFeatureVersion4GetsAnotherTerm` is expected to fail.
+**Tests.** `PrimaryTermScenarioTest.remainingIndexOfAnAliasGetsANewTerm` and `indexThatIsCreatedUnderAReleasedAliasHasAnotherTerm`. `aliasThatIsReleasedAtFeatureVersion4GetsAnotherTerm` and `aliasThatPrecedesAThousandReleasedNamesGetsAnotherTerm` are expected to fail.

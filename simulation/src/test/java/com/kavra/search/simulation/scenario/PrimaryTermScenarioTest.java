@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -161,6 +162,27 @@ final class PrimaryTermScenarioTest {
     shop.createIndex(ALIAS, /* shardCount= */ 1, /* replicaCount= */ 0);
 
     assertThat(writeDocument(ALIAS)).isNotEqualTo(firstTerm);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the map records only the last 1,000 released names",
+      withExceptions = AssertionError.class)
+  void aliasThatPrecedesAThousandReleasedNamesGetsAnotherTerm() {
+    startCluster(/* seed= */ 1);
+    shop.updateAliases(new AliasAction(AliasAction.Type.REMOVE, "first", ALIAS));
+
+    for (int batch = 0; batch < 20; batch++) {
+      for (AliasAction.Type type : List.of(AliasAction.Type.ADD, AliasAction.Type.REMOVE)) {
+        shop.updateAliases(
+            IntStream.range(50 * batch, 50 * (batch + 1))
+                .mapToObj(number -> new AliasAction(type, "first", "alias-" + number))
+                .toArray(AliasAction[]::new));
+      }
+    }
+    shop.createIndex(ALIAS, /* shardCount= */ 1, /* replicaCount= */ 0);
+
+    assertThat(terms).doesNotContain(writeDocument(ALIAS));
   }
 
   @Test
