@@ -38,7 +38,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Add the fixtures of format 5, once no format changes any more.
 - Not run on this code: the long fault tests, the power losses, `ToolsIT`, `AlertsIT`, the roll from 0.3.0 or from an unfinalized 0.4.0, and `RollingUpgradeIT` 20 times in a row.
 - The simulation's jobs, live reindexes and recoveries are separate runs, and none has a differing copy. No generated comparison with OpenSearch covers index expressions, date math or script members.
-- Weaker tests: the simulation always reboots in a crash of all nodes; `FullHeapIT` accepts yellow health at the column limit; `HttpServerTest` lacks the 408 of an incomplete head; `SearchCoordinationIT` lacks an overflowing statistics version; `UnopenedIndexRecoveryTest` lacks a readable repository. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
+- Weaker tests: CI does not roll from 0.3.0; `StoredFormatGeneratorIT` omits the `_primary_term` of a restored index; `FullHeapIT` accepts yellow health at the column limit; `HttpServerTest` lacks the 408 of an incomplete head; `SearchCoordinationIT` lacks an overflowing statistics version, and compares only `max_score` after writes; `UnopenedIndexRecoveryTest` lacks a readable repository. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0
 

@@ -172,7 +172,7 @@ final class FullHeapIT {
   /** Waits for no relocation, and for health that is green, or yellow from a column limit alone. */
   private void waitUntilAllCopiesServe() {
     await()
-        .atMost(Duration.ofMinutes(2))
+        .atMost(Duration.ofSeconds(100))
         .ignoreExceptions()
         .untilAsserted(
             () -> {

@@ -35,7 +35,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
  */
 @TestMethodOrder(OrderAnnotation.class)
 final class ConsoleIT {
-  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final String MARKUP = "<img src=x onerror=document.title=1> lamp";
   private static final String MAPPING =
       """
@@ -191,7 +191,7 @@ final class ConsoleIT {
     client.post("/_kavra/nodes/node-2/drain", "").requireSuccess();
     waitForText("moves", "Draining node-2, replicas left: 1");
     cluster.sendSignal(3, "CONT");
-    waitForText("nodes", "drained");
+    await().atMost(Duration.ofSeconds(90)).until(() -> getText("nodes").contains("drained"));
     cluster.waitUntilGreen();
 
     cluster.getNode(2).kill();
@@ -217,7 +217,7 @@ final class ConsoleIT {
   void healthIsUnknownWhileTheServingNodeIsPausedOrKilled() throws IOException {
     cluster.sendSignal(1, "STOP");
     // The page's own timeout is 6 s.
-    await().atMost(Duration.ofSeconds(30)).until(() -> getText("health").equals("unknown"));
+    await().atMost(TIMEOUT).until(() -> getText("health").equals("unknown"));
     assertThat(getText("error")).contains("Not up to date");
     assertThat(getText("load")).isEmpty();
     cluster.sendSignal(1, "CONT");

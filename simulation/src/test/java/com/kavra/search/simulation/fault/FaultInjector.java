@@ -86,9 +86,15 @@ public final class FaultInjector {
       }
       default -> {
         if (random.nextInt(3) == 0) {
-          cluster
-              .getNodes()
-              .forEach(it -> rebootAfter(it, duration.multipliedBy(random.nextInt(3))));
+          for (SimulatedNode crashedNode : cluster.getNodes()) {
+            Duration downtime = duration.multipliedBy(random.nextInt(3));
+            // The parity selects the fault, so that no further random value is drawn.
+            if (duration.toMillis() % 2 == 0) {
+              crashFor(crashedNode, downtime);
+            } else {
+              rebootAfter(crashedNode, downtime);
+            }
+          }
         }
       }
     }

@@ -145,7 +145,7 @@ final class UpgradeScenarioTest {
         .hasMessageContaining("[%s] does not answer", others.get(0))
         .hasMessageContaining("[%s] runs release 0.3.0", others.get(1));
     assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(V3);
-    assertThat(scenario.cluster.getNodes()).noneMatch(UpgradeScenarioTest::refusesEarlierReleases);
+    assertThat(scenario.cluster.getNodes()).allMatch(node -> readMembershipFormat(node) == 1);
   }
 
   @Test
@@ -233,11 +233,13 @@ final class UpgradeScenarioTest {
 
   /** Earlier releases refuse this file if it has the latest format version. */
   private static boolean refusesEarlierReleases(SimulatedNode node) {
+    return readMembershipFormat(node) == LATEST.getNumber();
+  }
+
+  private static int readMembershipFormat(SimulatedNode node) {
     try {
-      return ByteBuffer.wrap(
-                  Files.readAllBytes(node.getDataDirectory().resolve("member/membership")))
-              .getInt()
-          == LATEST.getNumber();
+      Path file = node.getDataDirectory().resolve("member/membership");
+      return ByteBuffer.wrap(Files.readAllBytes(file)).getInt();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
