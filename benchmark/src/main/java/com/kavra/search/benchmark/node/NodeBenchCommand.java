@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Spec;
     footer = "%nExits with 1 on a wrong answer.")
 public final class NodeBenchCommand implements Callable<Integer> {
   private static final int COORDINATOR_COUNT = 39;
+  private static final int MAX_SESSION_ATTEMPT_COUNT = 30;
 
   /** The shares of the first rate in the equal parts of the warm-up. */
   private static final double[] WARM_UP_SHARES = {0.05, 0.2, 0.5, 1};
@@ -128,7 +130,7 @@ public final class NodeBenchCommand implements Callable<Integer> {
           new TrafficContext(shard, expectedState, new SeenTexts(), new LatencyRecorder(), checks);
       new Run(
               voters,
-              startCoordinators(context, closer),
+              startCoordinators(voters, context, closer),
               context.recorder(),
               closer.register(new NodeMonitor(voters)))
           .runSteps();
@@ -162,21 +164,36 @@ public final class NodeBenchCommand implements Callable<Integer> {
     checkArgument(loadCores == null || node.cores != null, "--load-cores needs --cores");
   }
 
-  private List<Coordinator> startCoordinators(TrafficContext context, Closer closer)
-      throws IOException {
+  private List<Coordinator> startCoordinators(
+      ShardVoters voters, TrafficContext context, Closer closer) throws IOException {
     List<Coordinator> coordinators = new ArrayList<>();
     for (int index = 0; index < COORDINATOR_COUNT; index++) {
       NettyTransport transport = node.startTransport(index);
       closer.register(transport::close);
-      coordinators.add(
-          new Coordinator(
-              context,
-              transport,
-              hasDistinctTexts
-                  ? SearchGenerator::generateDistinctSearch
-                  : SearchGenerator::generateSimpleSearch));
+      coordinators.add(createCoordinator(voters, context, transport));
     }
     return coordinators;
+  }
+
+  /** Opening the session fails while the measured node is not the leader, or not yet ready. */
+  private Coordinator createCoordinator(
+      ShardVoters voters, TrafficContext context, NettyTransport transport) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return new Coordinator(
+            context,
+            transport,
+            hasDistinctTexts
+                ? SearchGenerator::generateDistinctSearch
+                : SearchGenerator::generateSimpleSearch);
+      } catch (CompletionException e) {
+        if (attempt == MAX_SESSION_ATTEMPT_COUNT) {
+          throw e;
+        }
+        var _ = voters.transferLeadership();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      }
+    }
   }
 
   private void printLine(String line) {
