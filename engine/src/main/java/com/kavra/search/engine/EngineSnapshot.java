@@ -1,6 +1,7 @@
 package com.kavra.search.engine;
 
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +119,15 @@ public interface EngineSnapshot {
    * a reader whose result does not depend on them. It shares this snapshot's references.
    */
   default EngineSnapshot ignoreOmittedFields() {
+    return this;
+  }
+
+  /**
+   * Returns a view whose columns have the types of {@code previousMapping}, for a search that is
+   * compiled under it. A field that was widened since must hold no fraction yet. The view shares
+   * this snapshot's references.
+   */
+  default EngineSnapshot withColumnsOf(Mapping previousMapping) {
     return this;
   }
 

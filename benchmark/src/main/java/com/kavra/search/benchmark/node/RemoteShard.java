@@ -61,7 +61,8 @@ final class RemoteShard {
         new StatisticsService(
             environment,
             dispatcher,
-            new ReadServer(transport, environment.executor(), scheduler, _ -> null));
+            new ReadServer(
+                transport, environment.executor(), scheduler, environment.mapSource(), _ -> null));
     plan = dispatcher.getPlan(map, map.getIndices().iterator().next());
     node = map.getNode(plan.routes().getFirst().replicas().getFirst());
   }

@@ -173,6 +173,7 @@ final class SubRequestSender {
               /* searchId= */ requestId,
               shard.getIndex().id(),
               shard.getIndex().schema().epoch(),
+              /* toleratesNextEpoch= */ false,
               index.plan().newestGeneration(),
               ReadMessages.DEFAULT_TIMEOUT.toMillis(),
               /* toleratesQueueing= */ false,

@@ -50,7 +50,11 @@ public final class SearchService implements SearchCoordinator {
             environment.random());
     server =
         new ReadServer(
-            environment.transport(), environment.executor(), environment.scheduler(), replicas);
+            environment.transport(),
+            environment.executor(),
+            environment.scheduler(),
+            environment.mapSource(),
+            replicas);
     statistics = new StatisticsService(environment, dispatcher, server);
     queries = new QueryService(environment, dispatcher, server, statistics);
     gets = new GetService(dispatcher, server, new RetentionCheck(environment.tombstoneRetention()));

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.column;
 
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ public final class NumericColumn {
   private final long minimum;
   private final long maximum;
   private final boolean isDense;
+  private final boolean narrowsValues;
+  private final boolean narrowsElementValues;
   private int locatedDocument = -1;
   private int overflowStart;
   private int overflowEnd;
@@ -49,6 +52,33 @@ public final class NumericColumn {
     this.minimum = column.getMinimum();
     this.maximum = column.getMaximum();
     this.isDense = isDense;
+    this.narrowsValues = false;
+    this.narrowsElementValues = false;
+  }
+
+  private NumericColumn(NumericColumn widened, boolean hasElementValues) {
+    this.column = widened.column;
+    this.version = widened.version;
+    this.flatValues = widened.flatValues;
+    this.sparseDocuments = widened.sparseDocuments;
+    this.overflow = widened.overflow;
+    this.bounds = widened.bounds;
+    this.minimum = widened.minimum;
+    this.maximum = widened.maximum;
+    this.isDense = widened.isDense;
+    this.narrowsValues = !hasElementValues;
+    this.narrowsElementValues = hasElementValues;
+  }
+
+  /**
+   * Returns a reader of the longs that this column held before its {@link LongWidening}. It has no
+   * index, since those hold doubles.
+   *
+   * @param hasElementValues whether the column holds {@link ElementValues}, which only {@link
+   *     #getValues} then converts
+   */
+  public NumericColumn narrowValues(boolean hasElementValues) {
+    return new NumericColumn(this, hasElementValues);
   }
 
   /** Returns true only if every live document has a value. */
@@ -63,13 +93,15 @@ public final class NumericColumn {
 
   /** Returns the only value of {@code document}, or {@link #ABSENT}. */
   public long get(int document) {
-    return flatValues.get(sparseDocuments == null ? document : sparseDocuments.findEntry(document));
+    return convertValue(
+        flatValues.get(sparseDocuments == null ? document : sparseDocuments.findEntry(document)));
   }
 
   /** Sets {@code values[i] = get(documents[i])} for i below {@code count}. */
   public void gather(int[] documents, int count, long[] values) {
     if (sparseDocuments == null) {
       flatValues.gather(documents, count, values);
+      convertValues(values, count);
       return;
     }
     int[] members = sparseDocuments.documents();
@@ -82,7 +114,7 @@ public final class NumericColumn {
         entry = sparseDocuments.findFirstEntry(document);
         nextMember = entry < members.length ? members[entry] : Integer.MAX_VALUE;
       }
-      values[i] = document == nextMember ? flatValues.get(entry) : ABSENT;
+      values[i] = document == nextMember ? convertValue(flatValues.get(entry)) : ABSENT;
     }
   }
 
@@ -90,6 +122,7 @@ public final class NumericColumn {
   public void readBlock(int block, long[] values) {
     if (sparseDocuments == null) {
       flatValues.readBlock(block, values);
+      convertValues(values, BLOCK_SIZE);
       return;
     }
     Arrays.fill(values, 0, BLOCK_SIZE, ABSENT);
@@ -97,7 +130,7 @@ public final class NumericColumn {
     for (int entry = sparseDocuments.findFirstEntry(block * BLOCK_SIZE);
         entry < documents.length && documents[entry] / BLOCK_SIZE == block;
         entry++) {
-      values[documents[entry] % BLOCK_SIZE] = flatValues.get(entry);
+      values[documents[entry] % BLOCK_SIZE] = convertValue(flatValues.get(entry));
     }
   }
 
@@ -136,7 +169,7 @@ public final class NumericColumn {
       return value;
     }
     locateOverflow(document);
-    return overflow.getValue(overflowStart + valueIndex);
+    return convertValue(overflow.getValue(overflowStart + valueIndex));
   }
 
   /** Returns all values of {@code document} in ascending order. */
@@ -145,29 +178,31 @@ public final class NumericColumn {
     for (int i = 0; i < values.length; i++) {
       values[i] = getValue(document, i);
     }
-    return values;
+    return narrowsElementValues
+        ? ElementValues.reencodeValues(values, LongWidening::narrowValue)
+        : values;
   }
 
   /** Returns a lower bound of all values, or Long.MAX_VALUE if there is none. */
   public long getMinimum() {
-    return minimum;
+    return convertValue(minimum);
   }
 
   /** Returns an upper bound of all values, or Long.MIN_VALUE if there is none. */
   public long getMaximum() {
-    return maximum;
+    return convertValue(maximum);
   }
 
   /** Returns a lower bound of the values in {@code block}, or Long.MAX_VALUE if it has none. */
   public long getBlockMinimum(int block) {
     int index = findBoundsIndex(block);
-    return index < bounds.length ? bounds[index] : Long.MAX_VALUE;
+    return index < bounds.length ? convertValue(bounds[index]) : Long.MAX_VALUE;
   }
 
   /** Returns an upper bound of the values in {@code block}, or Long.MIN_VALUE if it has none. */
   public long getBlockMaximum(int block) {
     int index = findBoundsIndex(block);
-    return index < bounds.length ? bounds[index + 1] : Long.MIN_VALUE;
+    return index < bounds.length ? convertValue(bounds[index + 1]) : Long.MIN_VALUE;
   }
 
   /**
@@ -187,7 +222,7 @@ public final class NumericColumn {
    * sparse column, or list a document under each of several values.
    */
   public @Nullable ValueIndex findLookupIndex() {
-    return column.getValueIndex().findBuiltIndex(version);
+    return narrowsValues ? null : column.getValueIndex().findBuiltIndex(version);
   }
 
   /** Builds a part of the index of {@link #findLookupIndex}, if that is missing or stale. */
@@ -203,7 +238,7 @@ public final class NumericColumn {
   }
 
   private boolean isIndexable() {
-    return !isMultiValued() && sparseDocuments == null;
+    return !isMultiValued() && sparseDocuments == null && !narrowsValues;
   }
 
   /**
@@ -211,13 +246,26 @@ public final class NumericColumn {
    * not be growing.
    */
   public @Nullable UpdateLog findUpdateLog(int documentCount) {
-    return isMultiValued() || sparseDocuments != null
-        ? null
-        : column.obtainUpdateLog(documentCount);
+    return isIndexable() ? column.obtainUpdateLog(documentCount) : null;
   }
 
   long getVersion() {
     return version;
+  }
+
+  /** Keeps {@link #ABSENT} and the bounds of an empty set, which encode no finite double. */
+  private long convertValue(long stored) {
+    return narrowsValues && stored != Long.MIN_VALUE && stored != Long.MAX_VALUE
+        ? LongWidening.narrowValue(stored)
+        : stored;
+  }
+
+  private void convertValues(long[] values, int count) {
+    if (narrowsValues) {
+      for (int i = 0; i < count; i++) {
+        values[i] = convertValue(values[i]);
+      }
+    }
   }
 
   /** Returns where the bounds of {@code block} start, or an index past all if it has no value. */

@@ -37,6 +37,7 @@ final class SearchFixture implements AutoCloseable {
   private final SearchCache cache = new SearchCache(1 << 26);
   private final SnapshotSearcher searcher = new LeafSearcher(cache);
   private int documentCount;
+  private boolean hasPendingSchema;
 
   /** The response to a search, and the number of time slices that it took. */
   record Response(
@@ -93,6 +94,13 @@ final class SearchFixture implements AutoCloseable {
             MappingParser.parse(Json.MAPPER.readTree("{\"properties\":" + propertiesJson + "}")),
             IndexSettings.parse(Json.MAPPER.readTree(settingsJson)).getAnalysis());
     harness.setSchema(schema);
+  }
+
+  /** Gives the engine {@code next}. Searches are compiled under {@code published}. */
+  void setPendingSchema(IndexSchema published, IndexSchema next) {
+    schema = published;
+    harness.setSchema(next);
+    hasPendingSchema = !published.equals(next);
   }
 
   IndexSchema getSchema() {
@@ -180,7 +188,8 @@ final class SearchFixture implements AutoCloseable {
   private Response search(String json, LongUnaryOperator drift, SnapshotSearcher searcher) {
     SearchRequest request = SearchRequestParser.parse(json.getBytes(UTF_8));
     CompiledSearch search = CompiledSearch.compile(request, new IndexId(1), schema, 0);
-    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    EngineSnapshot snapshot =
+        hasPendingSchema ? createSnapshot().withColumnsOf(schema.mapping()) : createSnapshot();
     try {
       long[] statistics =
           searcher

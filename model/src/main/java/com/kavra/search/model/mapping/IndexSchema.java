@@ -91,11 +91,19 @@ public record IndexSchema(
    * every request that is valid under that one.
    */
   public boolean isEquivalentSuccessorOf(IndexSchema previous) {
-    return epoch == previous.epoch + 1
-        && featureVersion == previous.featureVersion
+    return isReadableSuccessorOf(previous)
         && maxResultWindow >= previous.maxResultWindow
         && mapping.equals(previous.mapping)
         && analysis.equals(previous.analysis);
+  }
+
+  /**
+   * Returns whether this is the epoch after {@code previous}, and a search that is compiled under
+   * that one can read a shard with this schema. Fields keep their ordinals and index-time analyzers
+   * in every change, but a new feature version may change what they store.
+   */
+  public boolean isReadableSuccessorOf(IndexSchema previous) {
+    return epoch == previous.epoch + 1 && featureVersion == previous.featureVersion;
   }
 
   /** Returns the schema of a new index. Keeps the epoch, as {@link #withFeatureVersion} does. */

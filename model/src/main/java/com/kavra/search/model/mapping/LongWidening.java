@@ -106,6 +106,15 @@ public final class LongWidening {
     return builder.build();
   }
 
+  /**
+   * Inverts the widening of a column value. A fraction is truncated, and the order of values is
+   * kept.
+   */
+  public static long narrowValue(long encodedDouble) {
+    return Math.clamp(
+        (long) FieldMapping.decodeDouble(encodedDouble), -MAX_SAFE_INTEGER, MAX_SAFE_INTEGER);
+  }
+
   static boolean isStateChange(FieldMapping current, FieldMapping requested) {
     return current.type() == FieldType.LONG
         && current.options().isInferred()

@@ -33,7 +33,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Stalls each kind of change of an index at each of its steps, while clients run (I1). */
@@ -43,6 +42,7 @@ final class SchemaStallScenarioTest {
   enum Kind {
     DYNAMIC_FIELD,
     MAPPING,
+    ANALYZER,
     SETTING,
     ALIAS
   }
@@ -191,11 +191,16 @@ final class SchemaStallScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a shard that has the pending mapping cannot compile under the published one")
   void searchSucceedsWhileAnExplicitMappingIsStalled() {
     var _ = stallChange(() -> startChange(Kind.MAPPING), Step.APPLYING_ON_THE_LAST_SHARD);
 
     assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MAPPING", "ANALYZER"})
+  void requestsSucceedForAsLongAsAShardLacksTheChange(Kind kind) {
+    assertRequestsSucceedDuringStall(() -> startChange(kind), Step.APPLYING_ON_THE_LAST_SHARD);
   }
 
   private GetResult getDocument(String id) {
@@ -393,6 +398,10 @@ final class SchemaStallScenarioTest {
       case DYNAMIC_FIELD ->
           admin.addDynamicFields(cluster.getIndex().id(), 1, MappingParser.parse(mapping));
       case MAPPING -> admin.putMapping(INDEX, mapping);
+      case ANALYZER ->
+          admin.updateSettings(
+              INDEX,
+              parseJson("{'analysis': {'analyzer': {'words': {'tokenizer': 'whitespace'}}}}"));
       case SETTING -> admin.updateSettings(INDEX, parseJson("{'max_result_window': 500}"));
       case ALIAS ->
           admin.updateAliases(List.of(new AliasAction(AliasAction.Type.ADD, INDEX, "live")));

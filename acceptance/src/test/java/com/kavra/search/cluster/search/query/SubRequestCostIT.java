@@ -123,6 +123,7 @@ final class SubRequestCostIT {
             /* searchId= */ requestId,
             target.index(),
             target.schemaEpoch(),
+            /* toleratesNextEpoch= */ false,
             0,
             5000,
             /* toleratesQueueing= */ false,

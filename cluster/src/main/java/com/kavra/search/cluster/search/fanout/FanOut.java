@@ -82,7 +82,7 @@ final class FanOut<Q, R> {
       List<ShardTarget> targets,
       boolean coversPlan,
       boolean toleratesQueueing,
-      long schemaEpoch) {}
+      boolean expectsPendingEpoch) {}
 
   FanOut(ReadDispatcher dispatcher, ReadScope scope, ReadPlan plan, ReadOperation<Q, R> operation) {
     this.dispatcher = dispatcher;
@@ -194,13 +194,15 @@ final class FanOut<Q, R> {
   private Collection<List<PendingPartitions>> groupByEpoch(List<PendingPartitions> sets) {
     return pendingEpochReads == null
         ? List.of(sets)
-        : sets.stream().collect(Collectors.groupingBy(this::getSchemaEpoch)).values();
+        : sets.stream().collect(Collectors.groupingBy(this::expectsPendingEpoch)).values();
   }
 
-  private long getSchemaEpoch(PendingPartitions pendingSet) {
-    boolean isSelected =
-        pendingEpochReads != null && pendingEpochReads.getSelectedSets().contains(pendingSet);
-    return plan.index().schema().epoch() + (isSelected ? 1 : 0);
+  private boolean expectsPendingEpoch(PendingPartitions pendingSet) {
+    return pendingEpochReads != null && pendingEpochReads.getSelectedSets().contains(pendingSet);
+  }
+
+  private boolean keepsPublishedEpoch() {
+    return pendingEpochReads == null || pendingEpochReads.keepsPublishedEpoch();
   }
 
   /** Throws if a shard has refused the pending epoch too. */
@@ -255,7 +257,7 @@ final class FanOut<Q, R> {
         targets,
         planUnchanged && targets.size() == plan.routes().size(),
         toleratesQueueing,
-        getSchemaEpoch(assignedSets.getFirst()));
+        expectsPendingEpoch(assignedSets.getFirst()));
   }
 
   private void send(Outgoing outgoing) {
@@ -265,7 +267,9 @@ final class FanOut<Q, R> {
             request.getRequestId(),
             scope.getSearchId(),
             plan.index().id(),
-            outgoing.schemaEpoch(),
+            plan.index().schema().epoch()
+                + (outgoing.expectsPendingEpoch() && !keepsPublishedEpoch() ? 1 : 0),
+            /* toleratesNextEpoch= */ outgoing.expectsPendingEpoch() && keepsPublishedEpoch(),
             plan.newestGeneration(),
             Math.max(
                 0, TimeUnit.NANOSECONDS.toMillis(scope.getRemainingNanos(request.getStartNanos()))),
@@ -348,6 +352,7 @@ final class FanOut<Q, R> {
       // Another shard of the same request may have caused the refusal of the published epoch.
       if (failure != null
           && pendingEpochReads != null
+          && !pendingEpochReads.keepsPublishedEpoch()
           && pendingEpochReads.getSelectedSets().remove(pendingSet)) {
         continue;
       }

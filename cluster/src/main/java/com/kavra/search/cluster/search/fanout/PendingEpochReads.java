@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -19,21 +20,37 @@ final class PendingEpochReads {
   private final Set<PendingPartitions> selectedSets = new HashSet<>();
   private final ReadScope scope;
   private final IndexMetadata index;
-  private final boolean dependsOnSchema;
+  private final IndexSchema next;
+  private final boolean keepsPublishedEpoch;
   private @Nullable CompletableFuture<Void> confirmation;
 
   /**
-   * Throws a {@link StaleSchemaException} unless {@code map} has a pending change that affects no
-   * result.
+   * Throws a {@link StaleSchemaException} unless {@code map} has a pending change under which
+   * shards can answer.
    */
   PendingEpochReads(ReadScope scope, ClusterMap map, IndexMetadata index, boolean dependsOnSchema) {
     this.scope = scope;
     this.index = index;
-    this.dependsOnSchema = dependsOnSchema;
-    checkPending(map);
+    checkPublished(map);
+    next = map.getNewestDefinition(index.id()).schema();
+    keepsPublishedEpoch = dependsOnSchema && !next.isEquivalentSuccessorOf(index.schema());
+    if (next.epoch() != index.schema().epoch() + 1
+        || (keepsPublishedEpoch
+            && !(map.getFeatureVersion().isAtLeast(FeatureVersion.V5)
+                && next.isReadableSuccessorOf(index.schema())))) {
+      throw new StaleSchemaException(index);
+    }
   }
 
-  /** Returns the sets that are requested with the next epoch. Modifiable. */
+  /**
+   * Returns whether the change can affect the result. Shards are then asked to answer under the
+   * published epoch although they have the next, and otherwise under the next.
+   */
+  boolean keepsPublishedEpoch() {
+    return keepsPublishedEpoch;
+  }
+
+  /** Returns the sets whose shards have refused the published epoch. Modifiable. */
   Set<PendingPartitions> getSelectedSets() {
     return selectedSets;
   }
@@ -51,17 +68,16 @@ final class PendingEpochReads {
   }
 
   private void checkPending(ClusterMap map) {
-    IndexMetadata published = map.findIndex(index.id());
-    if (published == null
-        || published.schema().epoch() != index.schema().epoch()
-        || !givesSameResult(map.getNewestDefinition(index.id()).schema())) {
+    checkPublished(map);
+    if (!map.getNewestDefinition(index.id()).schema().equals(next)) {
       throw new StaleSchemaException(index);
     }
   }
 
-  private boolean givesSameResult(IndexSchema next) {
-    return dependsOnSchema
-        ? next.isEquivalentSuccessorOf(index.schema())
-        : next.epoch() == index.schema().epoch() + 1;
+  private void checkPublished(ClusterMap map) {
+    IndexMetadata published = map.findIndex(index.id());
+    if (published == null || published.schema().epoch() != index.schema().epoch()) {
+      throw new StaleSchemaException(index);
+    }
   }
 }

@@ -11,6 +11,9 @@ import java.util.List;
  *
  * @param requestId unique among the sender's requests; names the read in probes and releases
  * @param searchId equal for all requests of one client read, whatever their index
+ * @param toleratesNextEpoch whether a shard that has applied the next epoch should answer under
+ *     {@code schemaEpoch} too. The sender then confirms that the next is unpublished. Needs feature
+ *     version 5.
  * @param newestGeneration the coordinator reads every generation up to this one without being told
  * @param timeoutMillis the read is cancelled if it has not ended by then
  * @param toleratesQueueing whether an overloaded node should queue the read for longer than usual,
@@ -22,12 +25,15 @@ public record ReadRequest<Q>(
     long searchId,
     IndexId indexId,
     long schemaEpoch,
+    boolean toleratesNextEpoch,
     int newestGeneration,
     long timeoutMillis,
     boolean toleratesQueueing,
     List<ShardTarget> targets,
     List<Long> releasedIds,
     Q body) {
+  private static final int TOLERATES_QUEUEING_FLAG = 1;
+  private static final int TOLERATES_NEXT_EPOCH_FLAG = 2;
 
   static <Q> Codec<ReadRequest<Q>> createCodec(Codec<Q> bodyCodec) {
     return Codec.of(
@@ -39,22 +45,33 @@ public record ReadRequest<Q>(
               .writeVarLong(request.schemaEpoch)
               .writeVarInt(request.newestGeneration)
               .writeVarLong(request.timeoutMillis)
-              .writeBoolean(request.toleratesQueueing)
+              .writeByte(
+                  (request.toleratesQueueing ? TOLERATES_QUEUEING_FLAG : 0)
+                      | (request.toleratesNextEpoch ? TOLERATES_NEXT_EPOCH_FLAG : 0))
               .writeList(request.targets, ShardTarget.CODEC::write)
               .writeList(request.releasedIds, BinaryWriter::writeLong);
           bodyCodec.write(writer, request.body);
         },
-        reader ->
-            new ReadRequest<>(
-                reader.readLong(),
-                reader.readLong(),
-                new IndexId(reader.readLong()),
-                reader.readVarLong(),
-                reader.readVarInt(),
-                reader.readVarLong(),
-                reader.readBoolean(),
-                reader.readList(ShardTarget.CODEC::read),
-                reader.readList(BinaryReader::readLong),
-                bodyCodec.read(reader)));
+        reader -> {
+          long requestId = reader.readLong();
+          long searchId = reader.readLong();
+          IndexId indexId = new IndexId(reader.readLong());
+          long schemaEpoch = reader.readVarLong();
+          int newestGeneration = reader.readVarInt();
+          long timeoutMillis = reader.readVarLong();
+          int flags = reader.readByte();
+          return new ReadRequest<>(
+              requestId,
+              searchId,
+              indexId,
+              schemaEpoch,
+              (flags & TOLERATES_NEXT_EPOCH_FLAG) != 0,
+              newestGeneration,
+              timeoutMillis,
+              (flags & TOLERATES_QUEUEING_FLAG) != 0,
+              reader.readList(ShardTarget.CODEC::read),
+              reader.readList(BinaryReader::readLong),
+              bodyCodec.read(reader));
+        });
   }
 }

@@ -255,6 +255,7 @@ public final class SearchReplay {
               /* searchId= */ requestId,
               search.indexId(),
               search.schemaEpoch(),
+              /* toleratesNextEpoch= */ false,
               /* newestGeneration= */ Integer.MAX_VALUE,
               timeout.toMillis(),
               /* toleratesQueueing= */ false,

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.serving;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.protocol.PartitionCoverage;
 import com.kavra.search.cluster.search.protocol.PointInTimeRequest;
 import com.kavra.search.cluster.search.protocol.PreparedRequest;
@@ -18,6 +19,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -54,6 +56,7 @@ public final class ReadServer {
   private final Transport transport;
   private final SerialExecutor executor;
   private final Scheduler scheduler;
+  private final ClusterMapSource mapSource;
   private final ReadableReplica.Directory replicas;
   private final BarrierTracker barrierTracker = new BarrierTracker();
   private final CoverResolver coverResolver = new CoverResolver();
@@ -75,10 +78,12 @@ public final class ReadServer {
       Transport transport,
       SerialExecutor executor,
       Scheduler scheduler,
+      ClusterMapSource mapSource,
       ReadableReplica.Directory replicas) {
     this.transport = transport;
     this.executor = executor;
     this.scheduler = scheduler;
+    this.mapSource = mapSource;
     this.replicas = replicas;
     transport.register(ReadMessages.PROBE, this::handleProbe);
     transport.register(
@@ -302,6 +307,20 @@ public final class ReadServer {
       snapshot = replica.acquireSnapshot();
     } catch (ReadBarrierException e) {
       return createFailedCover(target, String.valueOf(e.getMessage()));
+    }
+    if (request.toleratesNextEpoch()
+        && snapshot.schema().getOldestServedEpoch() == request.schemaEpoch() + 1) {
+      IndexMetadata index = mapSource.getMap().findIndex(request.indexId());
+      if (index == null || index.schema().epoch() < request.schemaEpoch()) {
+        snapshot.release();
+        var _ = mapSource.refreshMap();
+        return createFailedCover(
+            target, "the cluster map lacks schema epoch " + request.schemaEpoch());
+      }
+      if (index.schema().epoch() == request.schemaEpoch()
+          && snapshot.schema().isReadableSuccessorOf(index.schema())) {
+        snapshot = snapshot.withPreviousSchema(index.schema());
+      }
     }
     long schemaEpoch = snapshot.schema().epoch();
     if (snapshot.isIndexDeleted()

@@ -35,6 +35,19 @@ public record ShardSnapshot(
             engine);
   }
 
+  /**
+   * Returns this snapshot under {@code previous}; see {@link IndexSchema#isReadableSuccessorOf}.
+   */
+  public ShardSnapshot withPreviousSchema(IndexSchema previous) {
+    return new ShardSnapshot(
+        appliedIndex,
+        previous,
+        isIndexDeleted,
+        partitions,
+        emptiedShards,
+        engine.withColumnsOf(previous.mapping()));
+  }
+
   public void release() {
     engine.release();
   }

@@ -91,7 +91,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
     executor = process.createSerialExecutor();
     transport = cluster.network.startTransport(process, id, id.toString());
     dispatcher = new ReadDispatcher(transport, executor, this, this, cluster.simulator.getRandom());
-    server = new ReadServer(transport, executor, this, this::findReplica);
+    server = new ReadServer(transport, executor, this, this, this::findReplica);
     server.register(READ, ReadNode::serveRead);
   }
 

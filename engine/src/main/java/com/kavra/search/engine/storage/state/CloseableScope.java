@@ -16,6 +16,13 @@ final class CloseableScope implements CacheScope {
   @SuppressWarnings("UnnecessaryMethodReference") // The reference has its own identity.
   private final CacheScope separateScope = this::addCloseListener;
 
+  /** Returns a scope for which nothing stays cached. */
+  static CacheScope createClosed() {
+    CloseableScope scope = new CloseableScope();
+    scope.closeScope();
+    return scope;
+  }
+
   /** Returns a scope with the same lifetime and another identity, which shares no cached value. */
   CacheScope getSeparateScope() {
     return separateScope;

@@ -289,7 +289,8 @@ public final class LeafSet {
   /**
    * Replaces each of {@code candidates} that has a column for one of {@code fields} by a leaf whose
    * column has that field's type: doubles for longs, or the reverse. A flush or merge of such a
-   * leaf becomes obsolete.
+   * leaf becomes obsolete. The reverse is for {@code ShardEngine.exportForReplay}, whose later
+   * changes replace each document with a fraction.
    */
   public void reencodeColumns(
       List<OpenLeaf> candidates, Mapping mapping, List<FieldMapping> fields) {
@@ -316,24 +317,13 @@ public final class LeafSet {
                 leaf.getContent().getDocumentCount(),
                 LongWidening.isWidened(field)
                     ? value -> FieldMapping.encodeDouble((double) value)
-                    : LeafSet::narrowValue);
+                    : LongWidening::narrowValue);
       }
       leaves.add(leaves.indexOf(leaf), leaf.withColumns(columns));
       detachLeaf(leaf);
       leaf.markReplaced(context.memory(), replacedBytes);
       leaf.release();
     }
-  }
-
-  /**
-   * For {@code ShardEngine.exportForReplay}. The changes that follow replace each document with a
-   * fraction.
-   */
-  private static long narrowValue(long encodedDouble) {
-    return Math.clamp(
-        (long) FieldMapping.decodeDouble(encodedDouble),
-        -LongWidening.MAX_SAFE_INTEGER,
-        LongWidening.MAX_SAFE_INTEGER);
   }
 
   /** Removes and releases a leaf. */

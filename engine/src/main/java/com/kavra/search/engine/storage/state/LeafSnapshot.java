@@ -14,7 +14,9 @@ import com.kavra.search.engine.leaf.ReadBatch;
 import com.kavra.search.engine.leaf.ReferenceCount;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -249,6 +251,14 @@ public final class LeafSnapshot implements EngineSnapshot {
   @Override
   public EngineSnapshot ignoreOmittedFields() {
     return new LeafSnapshot(this, views.stream().map(LeafView::ignoreOmittedFields).toList());
+  }
+
+  @Override
+  public EngineSnapshot withColumnsOf(Mapping previousMapping) {
+    List<Integer> ordinals = new ArrayList<>(LongWidening.listWidenedOrdinals(mapping));
+    ordinals.removeAll(LongWidening.listWidenedOrdinals(previousMapping));
+    return new LeafSnapshot(
+        this, views.stream().map(view -> view.narrowColumns(ordinals)).toList());
   }
 
   @Override

@@ -24,6 +24,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class LeafView implements Leaf {
   private final LeafColumns columns;
   private final Mapping mapping;
   private final OmittedFields omittedFields;
+  private final List<Integer> narrowedOrdinals;
   private final SourceLoader sourceLoader;
   private final long version;
   private final boolean isGrowing;
@@ -55,6 +57,7 @@ public final class LeafView implements Leaf {
     this.columns = leaf.getColumns();
     this.mapping = mapping;
     this.omittedFields = omittedFields;
+    this.narrowedOrdinals = List.of();
     this.sourceLoader = sourceLoader;
     this.version = version;
     this.isGrowing = isGrowing;
@@ -64,16 +67,20 @@ public final class LeafView implements Leaf {
     this.partitions = leaf.getPartitions();
   }
 
-  private LeafView(LeafView view) {
+  private LeafView(LeafView view, OmittedFields omittedFields, List<Integer> narrowedOrdinals) {
     this.leaf = view.leaf;
     this.content = view.content;
     this.columns = view.columns;
     this.mapping = view.mapping;
-    this.omittedFields = OmittedFields.NONE;
+    this.omittedFields = omittedFields;
+    this.narrowedOrdinals = narrowedOrdinals;
     this.sourceLoader = view.sourceLoader;
     this.version = view.version;
     this.isGrowing = view.isGrowing;
-    this.cacheScope = leaf.getCacheScope(isGrowing).getSeparateScope();
+    this.cacheScope =
+        narrowedOrdinals.isEmpty()
+            ? leaf.getCacheScope(isGrowing).getSeparateScope()
+            : CloseableScope.createClosed();
     this.documentCount = view.documentCount;
     this.liveCount = view.liveCount;
     this.partitions = view.partitions;
@@ -84,7 +91,14 @@ public final class LeafView implements Leaf {
    * has its own scope.
    */
   LeafView ignoreOmittedFields() {
-    return new LeafView(this);
+    return new LeafView(this, OmittedFields.NONE, narrowedOrdinals);
+  }
+
+  /** Returns a view that reads the widened columns of {@code fieldOrdinals} as longs, uncached. */
+  LeafView narrowColumns(List<Integer> fieldOrdinals) {
+    return fieldOrdinals.stream().allMatch(ordinal -> columns.getColumn(ordinal) == null)
+        ? this
+        : new LeafView(this, omittedFields, fieldOrdinals);
   }
 
   OmittedFields getOmittedFields() {
@@ -191,9 +205,13 @@ public final class LeafView implements Leaf {
   @Override
   public @Nullable NumericColumn getStoredColumn(FieldMapping field) {
     MutableColumn column = columns.getColumn(field.ordinal());
-    return column == null
-        ? null
-        : column.openReader(version, content.getLiveDocumentLimit(documentCount));
+    if (column == null) {
+      return null;
+    }
+    NumericColumn reader = column.openReader(version, content.getLiveDocumentLimit(documentCount));
+    return !narrowedOrdinals.isEmpty() && narrowedOrdinals.contains(field.ordinal())
+        ? reader.narrowValues(getLevels().isInNestedLevel(field))
+        : reader;
   }
 
   @Override
