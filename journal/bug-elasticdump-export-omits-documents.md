@@ -21,19 +21,32 @@ before any position never outnumber those of the point in time. Both orders are 
 | Omit documents above a `_seq_no` | An update raises it too. No stored value tells a new match from an updated one. |
 | Omit those that also have `_version` 1 | It misses external versions, updated inserts, and documents that start to match. |
 | Report a higher total | Clients show and compare it. |
-| Extend the page that reaches the total | Its size has no bound. |
+| Only extend the page that reaches the total | Every export beside inserts would end with a large page. |
 
-## Still open
+## Without the point in time
 
-A scroll that has no point in time behaves as before: after a restart of one of its nodes, an eviction, a pause beyond its keep-alive,
-at the limit of points in time, and before finalization. Failing it instead would break the clients that read until an empty page, which are correct.
-`ScrollPagesIT.newDocumentsDisplaceNoneAfterThePointInTimeHasEnded` is expected to fail.
+A restart of one of its nodes, an eviction or a pause beyond the keep-alive ends the point in time, and at the limit none is created. The export was then incomplete again.
+
+From feature version 5 on, the scroll id counts the returned hits. `ScrollPager` adds all remaining hits to the page that reaches the total, which is the last
+page that both kinds of client read. A page without a point in time also creates a new one, so only the matches that began before it add to that page.
+If they do not fit the memory of one request, the page gets a 413 that names the cause.
+
+No fix avoids both the larger page and the error. An update can make any document match, so telling the original matches from the others takes state
+that grows with the writes, and a scroll id never expires.
+
+| Rejected | Why |
+|---|---|
+| Fail when the point in time ends | Every restart would end every export. |
+| Store the `_seq_no` of each document's creation | It changes the files, moves and snapshots, and misses documents that start to match. |
+| Omit documents with `_version` 1 above a `_seq_no` | `external_gte` can rewrite an old document with version 1, which would then be lost. |
 
 ## Cost
 
 The first page takes two searches and a creation, and a later one two or three searches. An abandoned scroll retains overwritten values for its
 keep-alive. One page waits for a failed node of its point in time: in one run, 5.3 s for a paused node and 0.4 s for a killed one.
+The page that reaches the total takes two more searches. A client that reads until an empty page can now get the 413 too.
 
 ## Test
 
-`ScrollPagesIT.continuousMatchesComeWithinTheTotalWhileOthersStartAndStopMatching`.
+`ScrollPagesIT.continuousMatchesComeWithinTheTotalWhileOthersStartAndStopMatching`, `continuousMatchesComeByThePageAtTheTotalWhilePointsInTimeEnd`,
+`newDocumentsDisplaceNoneAfterThePointInTimeHasEnded` and `pageAtTheTotalGets413IfTheRemainingHitsExceedTheMemoryOfARequest`.

@@ -5,7 +5,6 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 ## Lost data and wrong answers
 
 - A swap that is pending when the map is recovered still deletes its source. Reverting is unsafe, because it may have been published. Untried: publishing it, but keeping the source. The same probably holds if the destination's majority is unreadable but not expelled.
-- A scroll without its point in time needs a stored marker of creation to be [complete within its total](bug-elasticdump-export-omits-documents.md).
 - Rolled-back disks: a rebooted disk from before a log's first entry is untried. `LogPositionExchange.getLastPosition` reports a repeatedly refused log as empty.
 - Before the finalization, these remain and have no test: rolled-back disks, statistics, alias swaps in two requests, a snapshot that is queued across a swap, and lost updates in a recovery beside a node of 0.3.0.
 - Read, and not run:

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A scroll in the order of ids returns each document once, in full pages. */
@@ -104,7 +104,6 @@ final class ScrollPagesIT {
   }
 
   @Test
-  @ExpectedToFail("one search must return all documents with one id")
   void unsortedScrollReadsAnIdThatMoreIndicesThanTheWindowHave() {
     assertThat(scrollNarrowIndices("shared", List.of("a", "a", "a"))).hasSize(3);
   }
@@ -198,19 +197,111 @@ final class ScrollPagesIT {
   }
 
   @Test
-  @ExpectedToFail("without its point in time, a scroll cannot tell new matches from updated ones")
   void newDocumentsDisplaceNoneAfterThePointInTimeHasEnded() {
     post("/displaced/_doc/b", "{}");
     post("/displaced/_doc/d", "{}");
     JsonNode page = post("/displaced/_search?scroll=1m", "{\"size\": 1, \"sort\": \"_id\"}");
-    cluster.getClient(0).delete("/_search/point_in_time/_all").requireSuccess();
+    deleteAllPointsInTime();
     post("/displaced/_doc/c", "{}");
 
-    assertThat(
-            post("/_search/scroll/" + page.get("_scroll_id").asString(), "")
-                .at("/hits/hits/0/_id")
-                .asString())
-        .isEqualTo("d");
+    JsonNode pageAtTotal = fetchNextPage(page);
+
+    assertThat(pageAtTotal.get("hits").findValuesAsString("_id")).containsExactly("c", "d");
+    assertThat(fetchNextPage(pageAtTotal).at("/hits/hits")).isEmpty();
+  }
+
+  @Test
+  void scrollThatLostItsPointInTimeOmitsTheDocumentsAfterItsNextPage() {
+    List.of("b", "d", "f").forEach(id -> post("/renewed/_doc/" + id, "{}"));
+    JsonNode page = post("/renewed/_search?scroll=1m", "{\"size\": 1, \"sort\": \"_id\"}");
+    deleteAllPointsInTime();
+    page = fetchNextPage(page);
+    post("/renewed/_doc/e", "{}");
+
+    assertThat(fetchNextPage(page).get("hits").findValuesAsString("_id")).containsExactly("f");
+  }
+
+  @Test
+  void pageAtTheTotalGets413IfTheRemainingHitsExceedTheMemoryOfARequest() {
+    cluster.getClient(0).put("/large", "{\"mappings\": {\"dynamic\": false}}").requireSuccess();
+    List.of("a", "z").forEach(id -> post("/large/_doc/" + id, "{}"));
+    JsonNode page = post("/large/_search?scroll=1m", "{\"size\": 1, \"sort\": \"_id\"}");
+    deleteAllPointsInTime();
+    String source = "{\"text\": \"%s\"}".formatted("x".repeat(1 << 20));
+    IntStream.range(0, 80).forEach(number -> post("/large/_doc/new-" + number, source));
+
+    RestResponse response =
+        cluster.getClient(0).post("/_search/scroll/" + page.get("_scroll_id").asString(), "");
+
+    assertThat(response.status()).isEqualTo(413);
+    assertThat(response.parseJson().at("/error/reason").asString())
+        .contains("start the scroll again");
+  }
+
+  /** The rest has more hits than one search may return. */
+  @Test
+  void pageAtTheTotalMayExceedTheWindow() {
+    cluster
+        .getClient(0)
+        .put("/rest", "{\"settings\": {\"max_result_window\": 2}}")
+        .requireSuccess();
+    List.of("a", "z").forEach(id -> post("/rest/_doc/" + id, "{}"));
+    JsonNode page = post("/rest/_search?scroll=1m", "{\"size\": 1, \"sort\": \"_id\"}");
+    deleteAllPointsInTime();
+    List.of("b", "c", "d", "e", "f").forEach(id -> post("/rest/_doc/" + id, "{}"));
+
+    assertThat(fetchNextPage(page).get("hits").findValuesAsString("_id"))
+        .containsExactly("b", "c", "d", "e", "f", "z");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 7, []", "6, 5, [\"_id\"]", "7, 1, []", "8, 20, [\"_doc\"]", "9, 2, []"})
+  void continuousMatchesComeByThePageAtTheTotalWhilePointsInTimeEnd(
+      int seed, int size, String sort) {
+    Random random = new Random(seed);
+    String prefix = "ending-" + seed;
+    Map<String, Integer> stocks = new HashMap<>();
+    writeRandomStocks(prefix, random, 80, stocks);
+    Set<String> expectedKeys = new HashSet<>(Maps.filterValues(stocks, it -> it > 0).keySet());
+    JsonNode page =
+        post(
+            "/%s-*/_search?scroll=1m".formatted(prefix),
+            "{\"size\": %d, \"sort\": %s, \"query\": {\"range\": {\"stock\": {\"gt\": 0}}}}"
+                .formatted(size, sort));
+    int totalCount = page.at("/hits/total/value").asInt();
+
+    List<String> keys = new ArrayList<>();
+    List<String> keysUntilTotal = List.of();
+    while (!page.at("/hits/hits").isEmpty()) {
+      boolean isBeforeTotal = keys.size() < totalCount;
+      for (JsonNode hit : page.at("/hits/hits")) {
+        keys.add(hit.get("_index").asString() + " " + hit.get("_id").asString());
+        assertThat(hit.at("/_source/stock").asInt()).isEqualTo(stocks.get(keys.getLast()));
+      }
+      if (isBeforeTotal) {
+        keysUntilTotal = List.copyOf(keys);
+      }
+      if (keys.size() < totalCount) {
+        assertThat(page.at("/hits/hits").size()).isLessThanOrEqualTo(size);
+      }
+      writeRandomStocks(prefix, random, 3 * size, stocks);
+      expectedKeys.removeIf(key -> stocks.get(key) == 0);
+      if (keys.size() == size || random.nextBoolean()) {
+        deleteAllPointsInTime();
+      }
+      page = fetchNextPage(page);
+    }
+
+    assertThat(keys).doesNotHaveDuplicates();
+    assertThat(keysUntilTotal).containsAll(expectedKeys);
+  }
+
+  private static void deleteAllPointsInTime() {
+    cluster.getClient(0).delete("/_search/point_in_time/_all").requireSuccess();
+  }
+
+  private static JsonNode fetchNextPage(JsonNode page) {
+    return post("/_search/scroll/" + page.get("_scroll_id").asString(), "");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package com.kavra.search.server.rest.search;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.SearchResponse;
@@ -66,18 +65,14 @@ record PointInTimeScroll(
 
   /** A short page could end the client's loop. */
   private CompletableFuture<Page> fillPage(Page page, ScrollCursor next, int missingCount) {
-    return next.withBody(next.body().deepCopy().put("size", missingCount))
+    return next.withSize(missingCount)
         .fetchPage(currentSearches)
         .thenApply(
-            rest -> {
-              SearchResponse response = page.response();
-              return new Page(
-                  page.search(),
-                  response.withHits(
-                      requireNonNull(response.totalHits()),
-                      Stream.concat(response.hits().stream(), rest.response().hits().stream())
-                          .toList()),
-                  next.withPositionOf(rest.next()));
-            });
+            rest ->
+                page.withHits(
+                        Stream.concat(
+                                page.response().hits().stream(), rest.response().hits().stream())
+                            .toList())
+                    .withNext(next.withPositionOf(rest.next())));
   }
 }

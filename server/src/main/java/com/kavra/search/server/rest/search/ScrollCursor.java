@@ -1,6 +1,7 @@
 package com.kavra.search.server.rest.search;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
@@ -12,6 +13,7 @@ import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.PointInTimeId;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +34,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param remainingHits for a {@link FixedOrderScroll}, the hits of the later pages; for an {@link
  *     IdOrderScroll}, the documents with the last id that have not been returned
  * @param nowMillis the time of the first page; null after it below feature version 4
- * @param pointInTimeId for a {@link PointInTimeScroll}, holds the matches of the first page
+ * @param pointInTimeId for a {@link PointInTimeScroll}, holds the matches of an earlier page
+ * @param progress null for a {@link FixedOrderScroll}, a single page, and below feature version 5
  */
 record ScrollCursor(
     PinnedIndices indices,
@@ -41,7 +44,8 @@ record ScrollCursor(
     long totalHitCount,
     List<HitKey> remainingHits,
     @Nullable Long nowMillis,
-    @Nullable PointInTimeId pointInTimeId) {
+    @Nullable PointInTimeId pointInTimeId,
+    @Nullable ScrollProgress progress) {
   ScrollCursor {
     remainingHits = List.copyOf(remainingHits);
   }
@@ -56,7 +60,15 @@ record ScrollCursor(
   }
 
   /** The hits at a cursor, and the cursor after them. */
-  record Page(ParsedSearch search, SearchResponse response, ScrollCursor next) {}
+  record Page(ParsedSearch search, SearchResponse response, ScrollCursor next) {
+    Page withNext(ScrollCursor cursor) {
+      return new Page(search, response, cursor);
+    }
+
+    Page withHits(List<SearchResponse.Hit> hits) {
+      return new Page(search, response.withHits(response.totalHits(), List.copyOf(hits)), next);
+    }
+  }
 
   /** Returns the cursor before the first hit of {@code search}, or throws a 400. */
   static ScrollCursor create(ParsedSearch search) {
@@ -79,6 +91,7 @@ record ScrollCursor(
         -1,
         List.of(),
         System.currentTimeMillis(),
+        null,
         null);
   }
 
@@ -117,12 +130,35 @@ record ScrollCursor(
 
   ScrollCursor withBody(ObjectNode newBody) {
     return new ScrollCursor(
-        indices, newBody, shownKeyIndexes, totalHitCount, remainingHits, nowMillis, pointInTimeId);
+        indices,
+        newBody,
+        shownKeyIndexes,
+        totalHitCount,
+        remainingHits,
+        nowMillis,
+        pointInTimeId,
+        progress);
   }
 
   ScrollCursor withPointInTime(@Nullable PointInTimeId id) {
     return new ScrollCursor(
-        indices, body, shownKeyIndexes, totalHitCount, remainingHits, nowMillis, id);
+        indices, body, shownKeyIndexes, totalHitCount, remainingHits, nowMillis, id, progress);
+  }
+
+  ScrollCursor withProgress(ScrollProgress newProgress) {
+    return new ScrollCursor(
+        indices,
+        body,
+        shownKeyIndexes,
+        totalHitCount,
+        remainingHits,
+        nowMillis,
+        pointInTimeId,
+        newProgress);
+  }
+
+  ScrollCursor withSize(int size) {
+    return withBody(body.deepCopy().put("size", size));
   }
 
   /** Returns this cursor of an {@link IdOrderScroll} after the same hit as {@code other}. */
@@ -134,7 +170,7 @@ record ScrollCursor(
 
   private ScrollCursor withRemainingHits(List<HitKey> keys) {
     return new ScrollCursor(
-        indices, body, shownKeyIndexes, totalHitCount, keys, nowMillis, pointInTimeId);
+        indices, body, shownKeyIndexes, totalHitCount, keys, nowMillis, pointInTimeId, progress);
   }
 
   /** Returns a copy of {@code body} that fetches only the ids and the sort values of its hits. */
@@ -185,21 +221,36 @@ record ScrollCursor(
     return restricted;
   }
 
-  /**
-   * Returns every document that has the id of one of {@code keys}. Asks for more hits than {@code
-   * index.max_result_window}, and so gets a 400, only if that many exist.
-   */
+  /** Returns every document that has the id of one of {@code keys}. */
   CompletableFuture<SearchResponse> fetchHitsOfIds(List<HitKey> keys, SearchSequence searches) {
-    int maxHitCount =
-        (int) keys.stream().map(HitKey::id).distinct().count() * searches.getIndices().size();
+    int idCount = (int) keys.stream().map(HitKey::id).distinct().count();
+    int maxHitCount = idCount * searches.getIndices().size();
     int size = Math.min(maxHitCount, searches.getMaxResultWindow());
     return searches
         .runSearch(createBodyForKeys(keys, size).put("track_total_hits", size < maxHitCount))
         .thenCompose(
             response ->
                 response.totalHits() != null && response.totalHits().value() > size
-                    ? searches.runSearch(createBodyForKeys(keys, maxHitCount))
+                    ? fetchHitsByIndex(keys, idCount, response, searches)
                     : CompletableFuture.completedFuture(response.withHits(null, response.hits())));
+  }
+
+  /** Searches few enough indices at a time that the hits fit {@code index.max_result_window}. */
+  private CompletableFuture<SearchResponse> fetchHitsByIndex(
+      List<HitKey> keys, int idCount, SearchResponse response, SearchSequence searches) {
+    List<SearchResponse.Hit> hits = new ArrayList<>();
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (List<IndexMetadata> group :
+        Lists.partition(response.indices(), Math.max(1, searches.getMaxResultWindow() / idCount))) {
+      done =
+          done.thenCompose(
+                  _ ->
+                      searches
+                          .narrowToIndices(group, response)
+                          .runSearch(createBodyForKeys(keys, idCount * group.size())))
+              .thenAccept(part -> hits.addAll(part.hits()));
+    }
+    return done.thenApply(_ -> response.withHits(null, hits));
   }
 
   /** Returns the page of {@code hits}, with the count and the aggregations of {@code response}. */
@@ -226,7 +277,8 @@ record ScrollCursor(
                     index -> index.schema().featureVersion().isAtLeast(FeatureVersion.V4))
                 ? nowMillis
                 : null,
-            pointInTimeId));
+            pointInTimeId,
+            progress));
   }
 
   private SearchResponse.Hit hideAddedKeys(SearchResponse.Hit hit) {

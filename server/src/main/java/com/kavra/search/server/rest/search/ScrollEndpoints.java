@@ -1,26 +1,19 @@
 package com.kavra.search.server.rest.search;
 
-import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.pointintime.PointInTimeService;
-import com.kavra.search.cluster.search.pointintime.PointInTimeTarget;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.mapping.TimeValues;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.PointInTimeId;
-import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -28,7 +21,6 @@ import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import com.kavra.search.server.rest.common.IndexSelector;
 import com.kavra.search.server.rest.common.Responses;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,9 +32,6 @@ import tools.jackson.databind.JsonNode;
 final class ScrollEndpoints {
   private static final long EXPECTED_BYTES_PER_LISTED_HIT = 16;
   private static final String[] PATHS = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
-
-  /** A client may name a short keep-alive, since its scroll never expires. */
-  private static final Duration MIN_KEEP_ALIVE = Duration.ofMinutes(1);
 
   /** A client may clear the ids of all its pages, which share one point in time. */
   private static final int MAX_CLEARED_ID_COUNT = 32;
@@ -72,21 +61,10 @@ final class ScrollEndpoints {
   }
 
   CompletableFuture<RestResponse> startScroll(RestRequest request, ParsedSearch search) {
-    Duration keepAlive =
-        Comparators.min(
-            Comparators.max(request.getDuration("scroll", Duration.ZERO), MIN_KEEP_ALIVE),
-            PointInTimeReference.MAX_LIFETIME);
     ScrollCursor cursor = ScrollCursor.create(search);
     long startNanos = System.nanoTime();
-    return SearchSequence.runWithRestarts(
-            SearchSequence.createSearcher(coordinator, request),
-            IndexSelector.of(request),
-            cursor::fetchPage)
-        .thenCompose(
-            page ->
-                needsPointInTime(page)
-                    ? repeatInPointInTime(request, cursor, page, keepAlive)
-                    : completedFuture(page))
+    return createPager(request)
+        .fetchFirstPage(cursor)
         .thenApply(
             page -> {
               ScrollAliases aliases =
@@ -98,46 +76,8 @@ final class ScrollEndpoints {
             });
   }
 
-  private boolean needsPointInTime(ScrollCursor.Page firstPage) {
-    return !FixedOrderScroll.isNeeded(firstPage.search().request().sort())
-        && firstPage.next().totalHitCount() > firstPage.response().hits().size()
-        && mapSource.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5);
-  }
-
-  /**
-   * Returns the first page from a new point in time, whose count is then the total. A scroll does
-   * not fail for lack of one: past the limit of points in time, it returns {@code firstPage}.
-   */
-  private CompletableFuture<ScrollCursor.Page> repeatInPointInTime(
-      RestRequest request, ScrollCursor cursor, ScrollCursor.Page firstPage, Duration keepAlive) {
-    // An owner may hold only as much as stays free, so scrolls leave room for points in time.
-    String ownerName = "scrolls of " + requireNonNullElse(request.findKeyName(), "anonymous");
-    return request
-        .cancelOnDisconnect(
-            pointsInTime.createPointInTime(
-                IndexSelector.of(request), keepAlive.toMillis(), ownerName))
-        .handle(
-            (summary, failure) ->
-                failure != null
-                    ? completedFuture(firstPage)
-                    : cursor
-                        .withPointInTime(summary.id())
-                        .fetchPage(createPinnedSearches(request, summary.id()))
-                        .exceptionallyCompose(
-                            searchFailure -> {
-                              deletePointsInTime(List.of(summary.id()));
-                              return PointInTimeScroll.isPointInTimeUsable(searchFailure)
-                                  ? CompletableFuture.failedFuture(searchFailure)
-                                  : completedFuture(firstPage);
-                            }))
-        .thenCompose(page -> page);
-  }
-
-  private SearchSequence createPinnedSearches(RestRequest request, PointInTimeId id) {
-    return new SearchSequence(
-        SearchSequence.createSearcher(coordinator, request),
-        new PointInTimeTarget(
-            new PointInTimeReference(id, /* keepAliveMillis= */ 0), request.getIndexScope()));
+  private ScrollPager createPager(RestRequest request) {
+    return new ScrollPager(request, mapSource, coordinator, pointsInTime);
   }
 
   private CompletableFuture<RestResponse> continueScroll(RestRequest request) {
@@ -146,7 +86,8 @@ final class ScrollEndpoints {
     String scrollId = readScrollId(request);
     ScrollCursor cursor = decodeCursor(scrollId, request);
     ScrollAliases aliases = ScrollAliases.readFrom(scrollId, cursor.indices());
-    return fetchLaterPage(request, cursor)
+    return createPager(request)
+        .fetchLaterPage(cursor)
         .thenApply(
             page -> {
               aliases.checkNotReplaced(mapSource.getMap());
@@ -156,29 +97,6 @@ final class ScrollEndpoints {
 
   private static ScrollCursor decodeCursor(String scrollId, RestRequest request) {
     return ScrollIds.decodeCursor(ScrollAliases.removeFrom(scrollId), request.getMemoryAccount());
-  }
-
-  private CompletableFuture<ScrollCursor.Page> fetchLaterPage(
-      RestRequest request, ScrollCursor cursor) {
-    SearchSequence searches =
-        new SearchSequence(
-            SearchSequence.createSearcher(coordinator, request),
-            cursor.indices().withIndexScope(request.getIndexScope()));
-    PointInTimeId id = cursor.pointInTimeId();
-    if (id == null) {
-      return cursor.fetchPage(searches);
-    }
-    return new PointInTimeScroll(cursor, createPinnedSearches(request, id), searches)
-        .fetchPage()
-        .thenApply(
-            page -> {
-              if (!page.response().hits().isEmpty() && page.next().pointInTimeId() != null) {
-                return page;
-              }
-              deletePointsInTime(List.of(id));
-              return new ScrollCursor.Page(
-                  page.search(), page.response(), page.next().withPointInTime(null));
-            });
   }
 
   /** Frees the points in time of the scrolls, which can continue without them. */
@@ -195,14 +113,10 @@ final class ScrollEndpoints {
       // An id such as _all names no point in time, and the others expire.
     }
     if (!ids.isEmpty()) {
-      deletePointsInTime(List.copyOf(ids));
+      // One that stays, because a node is unreachable, expires.
+      var _ = pointsInTime.deletePointsInTime(List.copyOf(ids));
     }
     return RestResponse.ofValue(ImmutableMap.of("succeeded", true, "num_freed", 0)).toFuture();
-  }
-
-  /** One that stays, because a node is unreachable, expires. */
-  private void deletePointsInTime(List<PointInTimeId> ids) {
-    var _ = pointsInTime.deletePointsInTime(ids);
   }
 
   private static Iterable<String> readClearedIds(RestRequest request) {

@@ -50,16 +50,24 @@ final class ScrollIds {
   /** Only a cluster of feature version 5 has such ids, and no client's scroll has this key. */
   private static final String POINT_IN_TIME_KEY = "pit";
 
+  /** Like {@link #POINT_IN_TIME_KEY}. */
+  private static final String PROGRESS_KEY = "scroll_progress";
+
   private ScrollIds() {}
 
   /** Returns the id of {@code cursor}. Throws a 400 if a first id is too long to be sent back. */
   static String encodeCursor(ScrollCursor cursor, boolean isFirstId) {
     BinaryWriter writer = new BinaryWriter();
     cursor.indices().writeTo(writer);
-    ObjectNode body = cursor.body();
+    ObjectNode body = cursor.body().objectNode().setAll(cursor.body());
     if (cursor.pointInTimeId() != null) {
-      body = body.objectNode().setAll(body);
       body.put(POINT_IN_TIME_KEY, cursor.pointInTimeId().toString());
+    }
+    ScrollProgress progress = cursor.progress();
+    if (progress != null) {
+      body.putArray(PROGRESS_KEY)
+          .add(Long.toString(progress.returnedHitCount()))
+          .add(Long.toString(progress.keepAliveMillis()));
     }
     writer
         .writeByteArray(Json.MAPPER.writeValueAsBytes(body))
@@ -104,6 +112,7 @@ final class ScrollIds {
     account.reserve(Json.estimateParsedBytes(json));
     ObjectNode body = JsonCursor.parseDerived(json, RequestTrees::readObject);
     JsonNode pointInTimeId = body.remove(POINT_IN_TIME_KEY);
+    JsonNode progress = body.remove(PROGRESS_KEY);
     int keyCount = ParsedSearch.parseDerived(body).request().sort().size();
     List<Integer> shownKeyIndexes =
         readList(
@@ -119,7 +128,12 @@ final class ScrollIds {
         totalHitCount,
         remainingHits,
         reader.getRemainingBytes() == 0 ? null : reader.readLong(),
-        pointInTimeId == null ? null : PointInTimeId.parse(pointInTimeId.asString("")));
+        pointInTimeId == null ? null : PointInTimeId.parse(pointInTimeId.asString("")),
+        progress == null
+            ? null
+            : new ScrollProgress(
+                Long.parseLong(progress.path(0).asString("")),
+                Long.parseLong(progress.path(1).asString(""))));
   }
 
   private static ScrollCursor.HitKey readHitKey(BinaryReader reader, int indexCount) {

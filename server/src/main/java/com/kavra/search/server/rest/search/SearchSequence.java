@@ -79,17 +79,30 @@ final class SearchSequence {
               if (target.findPointInTime() != null) {
                 return response;
               }
-              target =
-                  PinnedIndices.fromMetadata(indices)
-                      .withStatistics(response.statistics())
-                      .withAliasFilters(response.aliasFilters())
-                      .withIndexScope(target.indexScope());
+              target = pinIndices(indices, response);
               return response;
             });
   }
 
   CompletableFuture<SearchResponse> runSearch(ObjectNode body) {
     return runSearch(() -> ParsedSearch.parseDerived(body));
+  }
+
+  /**
+   * Returns a sequence that reads the latest state of some of the indices of {@code response}, with
+   * its alias filters and statistics.
+   */
+  SearchSequence narrowToIndices(List<IndexMetadata> selectedIndices, SearchResponse response) {
+    SearchSequence narrowed = new SearchSequence(searcher, pinIndices(selectedIndices, response));
+    narrowed.nowMillis = nowMillis;
+    return narrowed;
+  }
+
+  private IndexTarget pinIndices(List<IndexMetadata> selectedIndices, SearchResponse response) {
+    return PinnedIndices.fromMetadata(selectedIndices)
+        .withStatistics(response.statistics())
+        .withAliasFilters(response.aliasFilters())
+        .withIndexScope(target.indexScope());
   }
 
   void setNowMillis(long epochMillis) {

@@ -55,7 +55,8 @@ final class ScrollIdsTest {
                 /* totalHitCount= */ 1,
                 List.of(new ScrollCursor.HitKey(0, hitId)),
                 /* nowMillis= */ null,
-                /* pointInTimeId= */ null),
+                /* pointInTimeId= */ null,
+                /* progress= */ null),
             /* isFirstId= */ false);
 
     assertThatExceptionOfType(KavraException.class)

@@ -120,6 +120,7 @@ final class SearchSequenceTest {
                     hits.size(),
                     hits,
                     cursor.nowMillis(),
+                    null,
                     null),
                 /* isFirstId= */ true);
 
