@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 final class NettyTransportTest {
@@ -57,13 +58,18 @@ final class NettyTransportTest {
   private final List<NettyTransport> transports = new ArrayList<>();
   private final InetSocketAddress serverAddress = findFreeAddress();
 
+  /** Below 8 cores, all lanes share one event loop. */
+  private int coreCount = 8;
+
   @AfterEach
   void closeTransports() {
     transports.forEach(NettyTransport::close);
   }
 
-  @Test
-  void matchesConcurrentRequestsOfAllSizesWithTheirResponses() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8})
+  void matchesConcurrentRequestsOfAllSizesWithTheirResponses(int nodeCoreCount) throws IOException {
+    coreCount = nodeCoreCount;
     startServer(null).register(ECHO, (sender, text) -> completedFuture(sender + text));
     NettyTransport client = startClient(null);
     List<String> requests =
@@ -78,9 +84,21 @@ final class NettyTransportTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"QUORUM, false", "WRITE, false", "QUORUM, true"})
-  void dedicatedLaneDeliversEveryMessageInOrderOnItsOwnThread(
-      Lane lane, boolean usesTls, @TempDir Path directory) throws Exception {
+  @CsvSource({
+    "QUORUM, false, 8, quorum",
+    "WRITE, false, 8, write",
+    "QUORUM, true, 8, quorum",
+    "WRITE, false, 2, transport-\\d",
+    "QUORUM, true, 2, transport-\\d"
+  })
+  void laneDeliversEveryMessageInOrderOnOneThread(
+      Lane lane,
+      boolean usesTls,
+      int nodeCoreCount,
+      String threadNamePattern,
+      @TempDir Path directory)
+      throws Exception {
+    coreCount = nodeCoreCount;
     X509Bundle authority = createAuthority();
     TlsFiles tlsFiles = usesTls ? issueCertificate(directory, authority, authority) : null;
     OneWayMessageType<String> append = new OneWayMessageType<>("append", lane, TEXT);
@@ -101,7 +119,7 @@ final class NettyTransportTest {
     texts.forEach(text -> client.sendOneWay(SERVER, append, text));
 
     assertThat(client.send(SERVER, read, "", TIMEOUT).join()).isEqualTo(String.join("", texts));
-    assertThat(threadNames).singleElement().asString().containsIgnoringCase(lane.name());
+    assertThat(threadNames).singleElement().asString().containsPattern("(?i)" + threadNamePattern);
   }
 
   @Test
@@ -419,7 +437,7 @@ final class NettyTransportTest {
 
   private NettyTransport startTransport(NodeId node, InetSocketAddress address, TlsFiles tlsFiles)
       throws IOException {
-    transports.add(NettyTransport.start(node, address, address, tlsFiles, /* coreCount= */ 8));
+    transports.add(NettyTransport.start(node, address, address, tlsFiles, coreCount));
     return transports.getLast();
   }
 

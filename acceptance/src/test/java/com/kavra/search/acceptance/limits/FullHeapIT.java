@@ -110,6 +110,7 @@ final class FullHeapIT {
                 assertThat(drawIndex(random).addDocuments(DocumentShape.LISTING, random))
                     .isEmpty());
     indices.forEach(RecordedIndex::assertDocumentsReadable);
+    cluster.waitUntilGreen();
   }
 
   private void loadMixedDocuments() {

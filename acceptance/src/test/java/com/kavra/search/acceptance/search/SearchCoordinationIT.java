@@ -67,16 +67,10 @@ final class SearchCoordinationIT {
                 IntStream.range(0, NODE_COUNT).allMatch(node -> usesCachedCounts(node, "stable")));
 
     indexDocuments("stable", 2000, 2010, _ -> "blue shoe");
-    for (int node = 0; node < NODE_COUNT; node++) {
-      assertThat(search(node, "stable", RED_QUERY).at("/hits/max_score").asDouble())
-          .isCloseTo(computeScore(2010, 200), within(1e-6));
-    }
+    assertEqualHitsOnAllNodes("stable", computeScore(2010, 200));
 
     indexDocuments("stable", 2010, 2500, _ -> "red shoe");
-    for (int node = 0; node < NODE_COUNT; node++) {
-      assertThat(search(node, "stable", RED_QUERY).at("/hits/max_score").asDouble())
-          .isCloseTo(computeScore(2500, 690), within(1e-6));
-    }
+    assertEqualHitsOnAllNodes("stable", computeScore(2500, 690));
   }
 
   @Test
@@ -262,6 +256,21 @@ final class SearchCoordinationIT {
           .contains("kavra_indexing_paused " + (paused ? "1.0" : "0.0"))
           .contains("kavra_search_duration_seconds_bucket{class=\"simple\",le=\"+Inf\"}");
     }
+  }
+
+  private static void assertEqualHitsOnAllNodes(String index, double expectedScore) {
+    List<JsonNode> results =
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(node -> search(node, index, RED_QUERY).path("hits"))
+            .toList();
+    assertThat(results).containsOnly(results.getFirst());
+    assertThat(results.getFirst().path("max_score").asDouble())
+        .isCloseTo(expectedScore, within(1e-6));
+    assertThat(results.getFirst().path("hits"))
+        .hasSize(10)
+        .allSatisfy(
+            hit ->
+                assertThat(hit.path("_score").asDouble()).isCloseTo(expectedScore, within(1e-6)));
   }
 
   /** Returns BM25 for a term that occurs once in a field of the mean length. */

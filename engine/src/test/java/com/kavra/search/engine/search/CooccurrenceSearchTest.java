@@ -43,7 +43,8 @@ class CooccurrenceSearchTest {
   private static final String PROPERTIES =
       """
       {"title": {"type": "text", "similarity": "custom"}, "body": {"type": "text"},
-       "brand": {"type": "keyword"}, "price": {"type": "integer"}, "stock": {"type": "integer"}}""";
+       "brand": {"type": "keyword"}, "price": {"type": "integer"}, "stock": {"type": "integer"},
+       "grade": {"type": "integer"}}""";
   private static final String SETTINGS =
       """
       {"similarity": {"custom": {"type": "BM25", "k1": %s, "b": %s}}}""";
@@ -239,6 +240,19 @@ class CooccurrenceSearchTest {
         "\"_score\"");
   }
 
+  /** An eighth of the documents has grade 0, so the sorted prefixes end at the filter's bound. */
+  @Test
+  void hitsWithTheKeyAtWhichASortedPrefixEndsAreFound() {
+    for (int number = 0; number < 12; number++) {
+      assertEqualsExhaustiveSearch(
+          """
+          "size": 3, "track_total_hits": false,
+          "query": {"bool": {"must": {"match": {"title": "w%d w%d"}}, "filter": {"range": {"grade": {"lte": 0}}}}}"""
+              .formatted(number, 2 * number),
+          "\"grade\"");
+    }
+  }
+
   /** Repeats the search until it uses the caches. */
   private void assertEqualsExhaustiveSearch(String body, String key) {
     SearchFixture.Response expected =
@@ -303,6 +317,7 @@ class CooccurrenceSearchTest {
             .put("price", random.nextInt(100, 100_000));
     // A range of prices shares five words, which are far from independent.
     int price = listing.get("price").asInt();
+    listing.put("grade", price % 8);
     listing.put(
         "body",
         listing.get("body").asString()

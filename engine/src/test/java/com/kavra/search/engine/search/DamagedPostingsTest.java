@@ -58,19 +58,35 @@ class DamagedPostingsTest {
           String request = generateRequest(values, random);
           expectedAnswers.put(request, runSearch(fixture, request));
         }
+        // Only conjunctions read the co-occurrence file, and each reads little of it.
+        for (int i = 0; i < 400; i++) {
+          String request =
+              "{\"query\": {\"match\": {\"title\": {\"query\": \"%s\", \"operator\": \"and\"}}}, \"aggs\": {\"brands\": {\"terms\": {\"field\": \"brand\"}}}}"
+                  .formatted(values.generateText(2));
+          expectedAnswers.put(request, runSearch(fixture, request));
+        }
         damageFile(findFile(engineDirectory, extension), damage, random);
-        expectedAnswers.forEach(
-            (request, expected) -> assertFailsOrEquals(fixture, request, expected));
+        long failureCount =
+            expectedAnswers.entrySet().stream()
+                .filter(entry -> checkAnswerOrFailure(fixture, entry.getKey(), entry.getValue()))
+                .count();
+        assertThat(failureCount)
+            .as("searches that read the damaged %s file", extension)
+            .isPositive();
       }
     }
   }
 
-  private static void assertFailsOrEquals(SearchFixture fixture, String request, List<?> expected) {
+  /** Returns whether the search has failed. Otherwise its answer must be {@code expected}. */
+  private static boolean checkAnswerOrFailure(
+      SearchFixture fixture, String request, List<?> expected) {
     try {
       assertThat(runSearch(fixture, request)).as(request).isEqualTo(expected);
+      return false;
     } catch (DamagedFileException e) {
       assertThatThrownBy(() -> fixture.search("{\"size\": 0}"), "the engine must stop")
           .isInstanceOf(DamagedFileException.class);
+      return true;
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -104,6 +105,26 @@ final class SharedBuildTest implements CacheKey<LeafValue> {
               });
 
       assertThat(search.runToCompletion().hits()).hasSize(2);
+      snapshot.release();
+    }
+  }
+
+  /** Both tasks have missed the cache, and the first build ends before the second task asks. */
+  @Test
+  void valueThatWasCachedAfterTheMissIsNotBuiltAgain(@TempDir Path directory) throws IOException {
+    try (SearchFixture fixture =
+        new SearchFixture(
+            directory, "{}", "{}", /* chunkDocumentCount= */ 2, /* mergeFactor= */ 2)) {
+      fixture.addDocuments("{}", "{}");
+      EngineSnapshot snapshot = fixture.createSnapshot();
+      LeafContext first = new CacheSession(fixture.getCache(), snapshot).openLeaf(0);
+      LeafContext second = new CacheSession(fixture.getCache(), snapshot).openLeaf(0);
+      builtValue.complete(() -> 1);
+
+      first.buildSharedValue(this, this::buildValue);
+
+      assertThat(second.buildSharedValue(this, this::buildValue)).isSameAs(builtValue.join());
+      assertThat(buildCount).hasValue(1);
       snapshot.release();
     }
   }

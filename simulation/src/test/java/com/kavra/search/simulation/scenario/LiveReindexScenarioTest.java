@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.job.JobService;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.job.JobRequest;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.model.job.LiveStage;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -80,6 +82,83 @@ final class LiveReindexScenarioTest {
     node.ensureRunning();
 
     checkOutcome(fixture, workload);
+  }
+
+  /** The feed reads a write from the leader, and the GET goes to a follower without the commit. */
+  @Test
+  void writeThatOnlyTheLeaderHasAppliedIsCopied() {
+    ShopFixture fixture = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 5);
+    Simulator simulator = fixture.simulator;
+    SimulatedNetwork network = fixture.cluster.getNetwork();
+    fixture.createIndex("old", /* shardCount= */ 1, /* replicaCount= */ 2, ALIAS);
+    fixture.createIndex("new", /* shardCount= */ 1, /* replicaCount= */ 2);
+    fixture.cluster.waitUntilSettled();
+    ShardId shard =
+        fixture
+            .cluster
+            .getNewestMap()
+            .getShards(fixture.client.getIndex("old").id())
+            .getFirst()
+            .id();
+    String leader = fixture.cluster.findLeader(shard).orElseThrow().getName();
+    fixture.client =
+        new NodeClient(
+            fixture.cluster,
+            fixture.cluster.getNodes().stream()
+                .filter(node -> node.findReplica(shard) == null)
+                .findFirst()
+                .orElseThrow());
+    ShopFixture.writeAll(fixture.client, ALIAS, 0);
+    network.refuseRequests(
+        message ->
+            message.toHost().equals(leader)
+                ? message.typeName().equals("document.get")
+                : message.typeName().equals("document.changes"));
+    long jobId =
+        simulator
+            .waitFor(
+                fixture.startLiveReindex("new", /* deletesSource= */ false, JobState.UNTHROTTLED))
+            .id();
+    Hold feedRequests =
+        network.holdMessages(
+            message ->
+                message.typeName().equals("document.changes")
+                    && fixture
+                        .cluster
+                        .getNewestMap()
+                        .findJob(jobId)
+                        .state()
+                        .progress()
+                        .cursor()
+                        .equals(LiveStage.FOLLOWING.createCursor()));
+    simulator.waitUntil(() -> feedRequests.getHeldCount() > 0);
+
+    Hold acknowledgements =
+        network.holdMessages(
+            message ->
+                message.typeName().equals("raft.message") && message.toHost().equals(leader));
+    var write = fixture.client.startBulk(ShopFixture.createWrite(ALIAS, 0, 1));
+    simulator.runFor(Duration.ofMillis(10));
+    Hold commits =
+        network.holdMessages(
+            message ->
+                switch (message.typeName()) {
+                  case "raft.message", "group.applied_position" ->
+                      message.fromHost().equals(leader);
+                  case "group.applied_indexes" -> message.toHost().equals(leader);
+                  default -> false;
+                });
+    acknowledgements.release();
+    simulator.runFor(Duration.ofMillis(5));
+    feedRequests.release();
+    simulator.runFor(Duration.ofMillis(200));
+    assertThat(write).isNotDone();
+    commits.release();
+
+    assertThat(NodeClient.getStatuses(simulator.waitFor(write))).containsExactly(200);
+    fixture.waitUntilTasksEnd();
+    assertThat(fixture.client.getIndex(ALIAS).name()).isEqualTo("new");
+    assertThat(fixture.readValues(ALIAS)).containsEntry("id-0", 1L);
   }
 
   @Test

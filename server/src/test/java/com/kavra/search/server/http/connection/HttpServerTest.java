@@ -320,6 +320,16 @@ class HttpServerTest {
   }
 
   @Test
+  void incompleteHeadTimesOut() throws IOException {
+    stopServer();
+    startServer(Duration.ofMillis(500));
+    connection.send("GET /name/a HTTP/1.1\r\n" + "a:b\r\n".repeat(3000));
+
+    assertThat(connection.readResponse().status()).isEqualTo(408);
+    assertThat(connection.isClosedByServer()).isTrue();
+  }
+
+  @Test
   void incompleteBodyTimesOut() throws IOException {
     stopServer();
     startServer(Duration.ofMillis(100));
