@@ -6,13 +6,11 @@
 
 **Cause.** `ExampleTerms` used the field's index analyzer for every example. That is right only for documents.
 
-**Fix.** From feature version 5 on, a text in `like` or `unlike` uses the search analyzer of the first field.
+**Fix.** From feature version 5 on, a text in `like` or `unlike` uses the search analyzer of the first field. If that is unmapped, it uses the
+default search analyzer of the index, as OpenSearch does. The first mapped field had decided, so a keyword made the whole text one term.
 
 **Cost.** The hits of such a query change at the finalization.
 
-**Test.** `MoreLikeThisTest.textUsesTheSearchAnalyzer`.
+**Test.** `MoreLikeThisTest.textUsesTheSearchAnalyzer` and `textIsTokenizedIfTheFirstFieldIsUnmapped`.
 
-**Open.** Two related differences from OpenSearch 3.5 have had no attempt:
-
-- If the first entry of `fields` is unmapped, the first mapped field's analyzer is used, so a keyword makes the whole text one term. `MoreLikeThisTest.textIsTokenizedIfTheFirstFieldIsUnmapped` is expected to fail.
-- A document in `unlike` also removes words of a text in `like`. This is intended.
+**Intended difference.** A document in `unlike` also removes words of a text in `like`.

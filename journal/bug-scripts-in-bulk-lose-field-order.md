@@ -7,9 +7,16 @@
 **Cause.** `MappingExtension.infer` never made a field that a shard had asked for wait for earlier updates.
 
 **Fix.** Such a field now waits for each earlier update whose shard has not answered, if either is a script. Waiting for answered ones too would take one mapping change for each script.
-A nested execution ends before a script of another group. Still open: under `false_allow_templates`, a later item does not wait for the field of an earlier script
-(`ScriptedUpdateIT.fieldOfAScriptRefusesAnUnmappedValueOfALaterItem`).
+A nested execution ends before a script of another group.
 
-**Cost.** A bulk in which several scripts of one document add fields can take more mapping changes.
+Under `false_allow_templates`, a later item still overtook the script: its `"M"` was ignored and got 201, although the script made the field a `long`.
+Under the modes with templates, every write that parses a document now waits for an earlier script whose paths are not all mapped. Jobs are exempt, since their
+documents have no order. In any mode, an item that inference refuses waits for the earlier scripts, whose fields may accept it.
 
-**Test.** `ScriptedUpdateIT.scriptsOfABulkAddTheirFieldsInRequestOrder`.
+**Open.** Under `dynamic: true`, a script whose own result cannot be inferred, such as `[38, "M"]`, gets 400 although an earlier item makes the field text.
+Sending it again would reorder it with later writes of its id, and running all scripts with unmapped paths singly would slow the common `putAll` about sixfold.
+
+**Cost.** A bulk in which several scripts of one document add fields can take more mapping changes. Under the modes with templates, scripts with an unmapped path take one log round each:
+2,000 took 7.3 s instead of 1.3 s on a cold node with 3 shared cores.
+
+**Test.** `ScriptedUpdateIT.scriptsOfABulkAddTheirFieldsInRequestOrder` and `bulkWithScriptsHasTheOutcomesOfSingleRequests`. `fieldOfAScriptAcceptsTheMixedArrayOfALaterScript` is expected to fail.

@@ -6,15 +6,19 @@ import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -276,9 +280,6 @@ final class ScriptedUpdateIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an item does not wait for the fields of an earlier script",
-      withExceptions = AssertionError.class)
   void fieldOfAScriptRefusesAnUnmappedValueOfALaterItem() {
     String mapping =
         "{'mappings':{'dynamic':'false_allow_templates','dynamic_templates':[{'integers':{'match_mapping_type':'long','mapping':{'type':'long'}}}]}}";
@@ -293,6 +294,109 @@ final class ScriptedUpdateIT {
 
     assertThat(postJson("/templated/_bulk", body).requireSuccess().findValuesAsString("status"))
         .containsExactly("201", "400");
+  }
+
+  /** Items repeat no id, so they are independent but for the fields that they add. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, false_allow_templates",
+    "2, false_allow_templates",
+    "3, strict_allow_templates",
+    "4, strict_allow_templates"
+  })
+  void bulkWithScriptsHasTheOutcomesOfSingleRequests(int seed, String dynamic) {
+    Random random = new Random(seed);
+    String definition =
+        "{'aliases':{'%s-alias':{}},'mappings':{'dynamic':'%s','dynamic_templates':[{'integers':{'match_mapping_type':'long','mapping':{'type':'long'}}}]}}";
+    String singleIndex = "single-" + seed;
+    String bulkIndex = "bulk-" + seed;
+    for (String index : List.of(singleIndex, bulkIndex)) {
+      client
+          .put("/" + index, definition.formatted(index, dynamic).replace('\'', '"'))
+          .requireSuccess();
+    }
+    List<String> expectedStatuses = new ArrayList<>();
+    StringBuilder body = new StringBuilder();
+    for (int id = 0; id < 30; id++) {
+      String field = "f" + random.nextInt(8);
+      String value = List.of("42", "'M'", "'7'", "[1,'M']").get(random.nextInt(4));
+      String source = "{'%s':%s}".formatted(field, value);
+      String item =
+          switch (random.nextInt(4)) {
+            case 0 -> "{'index':{'_index':'%s','_id':'%d'}}\n" + source + "\n";
+            case 1 ->
+                "{'update':{'_index':'%s','_id':'%d'}}\n{'doc_as_upsert':true,'doc':"
+                    + source
+                    + "}\n";
+            default ->
+                "{'update':{'_index':'%s','_id':'%d'}}\n{'scripted_upsert':true,'upsert':{},'script':{'source':'ctx._source."
+                    + field
+                    + " = params."
+                    + field
+                    + "','params':"
+                    + source
+                    + "}}\n";
+          };
+      expectedStatuses.addAll(
+          postJson("/_bulk", item.formatted(singleIndex, id))
+              .requireSuccess()
+              .findValuesAsString("status"));
+      body.append(
+          item.formatted(
+              seed % 2 == 0 && random.nextBoolean() ? bulkIndex + "-alias" : bulkIndex, id));
+    }
+
+    assertThat(postJson("/_bulk", body.toString()).requireSuccess().findValuesAsString("status"))
+        .isEqualTo(expectedStatuses);
+    for (int number = 0; number < 8; number++) {
+      String query = "{'exists':{'field':'f%d'}}".formatted(number);
+      assertThat(countMatches(bulkIndex, query)).isEqualTo(countMatches(singleIndex, query));
+    }
+  }
+
+  @Test
+  void fieldOfAScriptAcceptsTheMixedArrayOfALaterItem() {
+    String body =
+        """
+        {'update':{'_id':'a'}}
+        {'script':'ctx._source.size = `M`','scripted_upsert':true,'upsert':{}}
+        {'index':{'_id':'b'}}
+        {'size':[38,'M']}
+        """;
+
+    assertThat(postJson("/mixed-item/_bulk", body).requireSuccess().findValuesAsString("status"))
+        .containsExactly("201", "201");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a shard infers the fields of a script without those of the earlier items",
+      withExceptions = AssertionError.class)
+  void fieldOfAScriptAcceptsTheMixedArrayOfALaterScript() {
+    client.put("/mixed-script", "{\"settings\":{\"number_of_shards\":1}}").requireSuccess();
+    String body =
+        """
+        {'update':{'_id':'a'}}
+        {'script':'ctx._source.size = `M`','scripted_upsert':true,'upsert':{}}
+        {'update':{'_id':'b'}}
+        {'script':'ctx._source.size = [38, `M`]','scripted_upsert':true,'upsert':{}}
+        """;
+
+    assertThat(postJson("/mixed-script/_bulk", body).requireSuccess().findValuesAsString("status"))
+        .containsExactly("201", "201");
+  }
+
+  @Test
+  void scriptsThatWriteAnIgnoredFieldAllApply() {
+    client
+        .put("/ignoring", "{\"mappings\":{\"dynamic\":\"false_allow_templates\"}}")
+        .requireSuccess();
+    String item =
+        "{'update':{'_id':'%d'}}\n{'script':'ctx._source.note = 1','scripted_upsert':true,'upsert':{}}\n";
+    String body = IntStream.range(0, 200).mapToObj(item::formatted).collect(Collectors.joining());
+
+    assertThat(postJson("/ignoring/_bulk", body).requireSuccess().findValuesAsString("status"))
+        .containsOnly("201");
   }
 
   private static int countMatches(String index, String query) {

@@ -44,9 +44,21 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
         hasOneName &= write.getGroupName().equals(candidates.getFirst().getGroupName());
       }
     }
-    return hasOneName
-        ? List.of(candidates)
-        : new Selection(mapSource.getMap(), validator).selectIndependentWrites(candidates);
+    if (!hasOneName) {
+      return new Selection(mapSource.getMap(), validator).selectIndependentWrites(candidates);
+    }
+    if (candidates.size() > 1
+        && candidates.stream().anyMatch(EarlierUpdates::isScript)
+        && requiresTemplates(mapSource.getMap(), candidates.getFirst().getGroupName())) {
+      // SchemaResolver decides which writes wait for the fields of a script.
+      candidates.getLast().awaitsEarlierField = true;
+    }
+    return List.of(candidates);
+  }
+
+  private static boolean requiresTemplates(ClusterMap map, String name) {
+    return map.getNameResolver().findWriteIndices(name).stream()
+        .anyMatch(index -> MappingExtension.requiresTemplates(index.schema().mapping()));
   }
 
   /** Chooses among candidates that have several names. Used once. */
@@ -129,17 +141,15 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
     private void recordPostponedWrite(PendingWrite write) {
       String indexName = resolveIndexName(write);
       postponedIndices.add(indexName);
-      if (requiresTemplates(indexName) && dependsOnFieldOrder(write)) {
+      if (requiresTemplates(indexName)
+          && (dependsOnFieldOrder(write) || EarlierUpdates.isScript(write))) {
         indicesWithPostponedFields.add(indexName);
       }
     }
 
     private boolean requiresTemplates(String name) {
       return requiresTemplatesByName.computeIfAbsent(
-          name,
-          _ ->
-              map.getNameResolver().findWriteIndices(name).stream()
-                  .anyMatch(index -> MappingExtension.requiresTemplates(index.schema().mapping())));
+          name, _ -> ChunkSelector.requiresTemplates(map, name));
     }
 
     /** Returns the name in {@code write} unless it is an alias of exactly one index. */

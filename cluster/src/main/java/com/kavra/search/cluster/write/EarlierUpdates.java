@@ -2,10 +2,12 @@ package com.kavra.search.cluster.write;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.kavra.search.model.document.UnmappedPaths;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.ObjectMapping;
+import com.kavra.search.model.script.UpdateScript;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -57,6 +59,28 @@ final class EarlierUpdates {
    */
   @Nullable PendingWrite findUpdateWithUnknownFields(PendingWrite write) {
     return isScript(write) ? firstUnansweredUpdate : firstUnansweredScript;
+  }
+
+  /** Returns a script that may yet add any field. */
+  @Nullable PendingWrite findUnansweredScript() {
+    return firstUnansweredScript;
+  }
+
+  /**
+   * Returns whether {@code write} is a client's script that may add a field to {@code mapping},
+   * which only its shard can tell. The documents of a job have no order.
+   */
+  static boolean mayAddFields(PendingWrite write, Mapping mapping) {
+    if (!(write.request.action() instanceof WriteAction.ScriptedUpdate update)
+        || write.request.indexId() != null
+        || !write.isUnfinishedUpdate()) {
+      return false;
+    }
+    return (update.isScriptedUpsert()
+            && update.upsert() != null
+            && !UnmappedPaths.collectPaths(mapping, update.upsert()).isEmpty())
+        || UpdateScript.decodeProgram(update.program()).getSourcePaths().stream()
+            .anyMatch(path -> mapping.findField(String.join(".", path)) == null);
   }
 
   static boolean isScript(PendingWrite write) {

@@ -77,6 +77,10 @@ record MappingExtension(
       } catch (RuntimeException e) {
         // An error that depends on fields which are not yet final is left to the next change.
         if (extendingWrites.isEmpty()) {
+          PendingWrite script = earlierUpdates.findUnansweredScript();
+          if (script != null) {
+            return new MappingExtension(mapping, extendingWrites, null, script);
+          }
           write.setRefusal(KavraException.from(e));
         } else if (isInvalid(base, write, inference)) {
           // The field of a later write could remove the error's cause.
@@ -174,7 +178,8 @@ record MappingExtension(
 
   /**
    * Sets {@link PendingWrite#awaitsEarlierField}, and withdraws the refusals for a field that an
-   * earlier write adds. Assumes that each of {@code writes} succeeds.
+   * earlier write adds, or that an earlier script may add. Assumes that each of {@code writes}
+   * succeeds.
    */
   static void markDependentWrites(IndexMetadata index, List<PendingWrite> writes) {
     Mapping base = index.schema().mapping();
@@ -182,6 +187,7 @@ record MappingExtension(
     Mapping extended = base;
     boolean isExtended = false;
     boolean followsPostponedWrite = false;
+    boolean followsScript = false;
     for (PendingWrite write : writes) {
       // A postponed write starts only when this chunk has ended, and the next marks what follows
       // it.
@@ -190,12 +196,19 @@ record MappingExtension(
         continue;
       }
       write.awaitsEarlierField =
-          isExtended
-              && write.validated != null
-              && (write.isUnfinishedUpdate()
-                  || dependsOnFields(write, base, extended, index.schema().featureVersion()));
-      if (isExtended && hasOutdatedRefusal(write, extended, inference)) {
+          write.validated != null
+              && ((followsScript && parsesDocument(write))
+                  || (isExtended
+                      && (write.isUnfinishedUpdate()
+                          || dependsOnFields(
+                              write, base, extended, index.schema().featureVersion()))));
+      if ((followsScript && hasStrictRefusal(write))
+          || (isExtended && hasOutdatedRefusal(write, extended, inference))) {
         write.refusal = null;
+      }
+      if (!followsScript && write.validated != null && EarlierUpdates.mayAddFields(write, base)) {
+        followsScript = true;
+        followsPostponedWrite = write.isPostponed;
       }
       if (write.needsSchemaChange() && write.probeFailure == null) {
         followsPostponedWrite |= write.isPostponed;
@@ -207,6 +220,11 @@ record MappingExtension(
         }
       }
     }
+  }
+
+  private static boolean parsesDocument(PendingWrite write) {
+    return !(write.request.action() instanceof WriteAction.Delete)
+        && !write.getValidated().isColumnUpdate();
   }
 
   /**

@@ -70,7 +70,7 @@ final class PendingBulk {
   private long chunkStartNanos;
   private @Nullable CompletableFuture<Void> pacedChunkEnd;
   private int partialChangeCount;
-  private long orderingDeadlineNanos;
+  private @Nullable Long orderingDeadlineNanos;
   private @Nullable CompletableFuture<Void> progress;
   private boolean hasUnknownOutcome;
   private @Nullable CompletableFuture<ClusterMap> mapConfirmation;
@@ -119,18 +119,25 @@ final class PendingBulk {
 
   /**
    * Records a mapping change that leaves the fields of later writes to another, or throws a 429.
-   * Such changes may take half of the time that remained at the first.
    */
   void admitPartialChange() {
+    checkOrderingTime();
+    partialChangeCount++;
+  }
+
+  /**
+   * Throws a 429 once the writes have waited for the fields of earlier ones for half of the time
+   * that remained at the first call.
+   */
+  void checkOrderingTime() {
     long nowNanos = context.executor().getMonotonicNanos();
-    if (partialChangeCount == 0) {
+    if (orderingDeadlineNanos == null) {
       orderingDeadlineNanos = nowNanos + computeRemainingTime(nowNanos).toNanos() / 2;
     } else if (nowNanos - orderingDeadlineNanos >= 0) {
       throw ErrorType.BUSY.createException(
           "not attempted, because the earlier items of this request took %d mapping changes and half of its timeout; send the item again",
           partialChangeCount);
     }
-    partialChangeCount++;
   }
 
   void recordOutcome(WriteOutcome outcome) {
@@ -308,8 +315,8 @@ final class PendingBulk {
   }
 
   private void copyPartialChanges(PendingBulk source) {
-    if (source.partialChangeCount > partialChangeCount) {
-      partialChangeCount = source.partialChangeCount;
+    partialChangeCount = Math.max(partialChangeCount, source.partialChangeCount);
+    if (orderingDeadlineNanos == null) {
       orderingDeadlineNanos = source.orderingDeadlineNanos;
     }
   }

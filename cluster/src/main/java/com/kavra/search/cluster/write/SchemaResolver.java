@@ -323,6 +323,11 @@ final class SchemaResolver {
         extension = inferFields(map, index, indexWrites, earlierCount);
       }
       if (extension.extendingWrites().isEmpty()) {
+        if (waiting.stream()
+            .anyMatch(write -> write.awaitsEarlierField && EarlierUpdates.isScript(write))) {
+          // Scripts that may add fields run one at a time.
+          bulk.checkOrderingTime();
+        }
         if (extension.awaitedUpdate() != null) {
           return awaitEarlierWrite(extension.awaitedUpdate());
         }
@@ -330,7 +335,7 @@ final class SchemaResolver {
         PendingWrite update = extension.unprobedUpdate();
         return update != null && waiting.contains(update)
             ? UpdateProbes.probeUpdates(bulk, waiting)
-            : awaitRetryDelay();
+            : awaitOtherWrites();
       }
       if (invalidated != null
           || extension.awaitedUpdate() != null
@@ -406,7 +411,11 @@ final class SchemaResolver {
     private CompletableFuture<Void> awaitEarlierWrite(PendingWrite earlierWrite) {
       return waiting.contains(earlierWrite)
           ? bulk.executeNested(selectLeadingWrites(earlierWrite))
-          : awaitRetryDelay().acceptEither(bulk.awaitProgress(), _ -> {});
+          : awaitOtherWrites();
+    }
+
+    private CompletableFuture<Void> awaitOtherWrites() {
+      return awaitRetryDelay().acceptEither(bulk.awaitProgress(), _ -> {});
     }
 
     /**

@@ -178,6 +178,12 @@ public final class IndexAnalyzers {
         .adaptToField(field);
   }
 
+  /** Returns the analyzer for query text on an unmapped field. */
+  public TextAnalyzer getDefaultSearchAnalyzer() {
+    return analyzers.getOrDefault(
+        "default_search", getAnalyzer(AnalysisSettings.DEFAULT_ANALYZER_NAME));
+  }
+
   /** Returns the analyzer for a phrase on {@code field}. */
   public TextAnalyzer getPhraseAnalyzer(FieldMapping field) {
     String name = field.options().getSearchQuoteAnalyzer();

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The candidate terms of {@code more_like_this}, and the memory for counting them. */
 final class MoreLikeThisTest {
@@ -76,7 +75,6 @@ final class MoreLikeThisTest {
   }
 
   @Test
-  @ExpectedToFail("the analyzer of the first mapped field is used, and not the default analyzer")
   void textIsTokenizedIfTheFirstFieldIsUnmapped() {
     assertThat(listTerms("'fields': ['unmapped', 'tag'], 'like': 'red sofa'"))
         .containsExactly("red", "sofa");

@@ -63,7 +63,10 @@ final class ExampleTerms {
       Supplier<Set<String>> paths = Suppliers.memoize(() -> listSourcePaths(field));
       for (MoreLikeThis.Example example : examples) {
         CurrentTask.pollPreemption();
-        addTerms(listValues(example, field, paths), selectAnalyzer(example, field), terms);
+        List<String> values = listValues(example, field, paths);
+        if (!values.isEmpty()) {
+          addTerms(values, selectAnalyzer(example, field), terms);
+        }
       }
       termsByField.put(field, terms);
     }
@@ -133,9 +136,20 @@ final class ExampleTerms {
     if (query.analyzer() != null) {
       return analyzers.getAnalyzer(query.analyzer());
     }
-    return schema.featureVersion().isAtLeast(FeatureVersion.V5)
-        ? analyzers.getSearchAnalyzer(field)
-        : analyzers.getIndexAnalyzer(field);
+    if (!schema.featureVersion().isAtLeast(FeatureVersion.V5)) {
+      return analyzers.getIndexAnalyzer(field);
+    }
+    // As in OpenSearch, the first field decides even if it is unmapped or not indexed.
+    for (String name : query.fields()) {
+      FieldMapping first = schema.mapping().findField(name);
+      if (first == null) {
+        return analyzers.getDefaultSearchAnalyzer();
+      }
+      if (first.type().hasTerms()) {
+        return analyzers.getSearchAnalyzer(first);
+      }
+    }
+    return analyzers.getSearchAnalyzer(field);
   }
 
   private void addTerms(List<String> values, TextAnalyzer analyzer, Multiset<String> terms) {
