@@ -20,10 +20,8 @@ public final class PreviousRelease {
   }
 
   /** Returns the libraries of an unpacked archive, or of a built checkout. */
-  public static String getClassPath() {
-    return getDirectory().resolve("lib/*")
-        + File.pathSeparator
-        + getDirectory().resolve("target/lib/*");
+  public static String getClassPath(Path directory) {
+    return directory.resolve("lib/*") + File.pathSeparator + directory.resolve("target/lib/*");
   }
 
   /** Runs that release's {@code kavra cluster}, which must succeed. */

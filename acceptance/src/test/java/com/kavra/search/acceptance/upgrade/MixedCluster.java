@@ -17,9 +17,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
-/** Node processes that each run this build or the {@link PreviousRelease}, on one configuration. */
+/** Node processes that each run this build or an earlier release, on one configuration. */
 final class MixedCluster implements AutoCloseable {
+  /** Names the directory of release 0.3.0, which also rolls to this build. */
+  static final String OLDER_RELEASE_PROPERTY = "older.release";
+
   enum Release {
+    OLDER,
     PREVIOUS,
     CURRENT
   }
@@ -61,9 +65,11 @@ final class MixedCluster implements AutoCloseable {
     Files.writeString(
         node.getConfigFile(), Joiner.on('\n').withKeyValueSeparator('=').join(properties));
     Path home =
-        release == Release.PREVIOUS
-            ? PreviousRelease.getDirectory()
-            : Path.of(System.getProperty("kavra.home"));
+        switch (release) {
+ case OLDER -> Path.of(System.getProperty(OLDER_RELEASE_PROPERTY));
+ case PREVIOUS -> PreviousRelease.getDirectory();
+ case CURRENT -> Path.of(System.getProperty("kavra.home"));
+};
     ProcessBuilder builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -81,9 +87,7 @@ final class MixedCluster implements AutoCloseable {
         .environment()
         .put(
             "CLASSPATH",
-            release == Release.PREVIOUS
-                ? PreviousRelease.getClassPath()
-                : System.getProperty("java.class.path"));
+            release == Release.CURRENT ? System.getProperty("java.class.path") : PreviousRelease.getClassPath(home));
     Process process =
         builder
             .redirectErrorStream(true)

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -45,26 +46,54 @@ final class RollingUpgradeIT {
   private RestClient client;
   private List<String> expectedOutcomes;
   private Map<String, String> expectedAnswers;
+  private Release previousRelease;
+
+  /** The newest version that {@link #previousRelease} supports. */
   private FeatureVersion previousVersion;
+
+  private FeatureVersion initialVersion;
   private int snapshotCount;
 
   @Test
   void clientsNoticeNoStepAndThePreviousReleaseIsRefusedAfterwards(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    runUpgrade(directory, Release.PREVIOUS, Release.PREVIOUS);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = MixedCluster.OLDER_RELEASE_PROPERTY, matches = ".+")
+  void olderReleaseRollsDirectly(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    runUpgrade(directory, Release.OLDER, Release.OLDER);
+  }
+
+  @Test
+  @Tag("long")
+  @EnabledIfSystemProperty(named = MixedCluster.OLDER_RELEASE_PROPERTY, matches = ".+")
+  void previousReleaseRollsAlthoughItWasNeverFinalized(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    runUpgrade(directory, Release.OLDER, Release.PREVIOUS);
+  }
+
+  /** The cluster is created by {@code initialRelease}, and rolled back to {@code rollbackRelease}. */
+  private void runUpgrade(Path directory, Release initialRelease, Release rollbackRelease) throws IOException {
+    previousRelease = rollbackRelease;
     try (var mixedCluster = new MixedCluster(directory, NODE_COUNT)) {
       cluster = mixedCluster;
       client = cluster.getClients().getFirst();
       for (LocalNode node : cluster.getNodes()) {
-        cluster.launchNode(node, Release.PREVIOUS);
+        cluster.launchNode(node, initialRelease);
       }
       cluster.waitUntilGreen();
+      if (initialRelease != previousRelease) {
+        for (LocalNode node : cluster.getNodes()) {
+          node.stop();
+          cluster.launchNode(node, previousRelease);
+          cluster.waitUntilGreen();
+        }
+      }
       client
           .put("/_snapshot/backups", "{\"type\":\"fs\",\"settings\":{\"location\":\"backups\"}}")
           .requireSuccess();
-      previousVersion =
-          client.get("/_kavra/upgrade").status() == 200
-              ? FeatureVersion.fromNumber(fetchUpgrade().get("feature_version").asInt())
-              : FeatureVersion.IMPLICIT;
+      previousVersion = fetchVersion("max_feature_version"); initialVersion = fetchVersion("feature_version");
       expectedOutcomes = FixedRequests.sendWrites(client);
       expectedAnswers = FixedRequests.sendSearches(client);
 
@@ -74,7 +103,7 @@ final class RollingUpgradeIT {
           directory,
           () -> {
             try (var balancedClient = new BalancedClient(cluster.getClients())) {
-              for (Release release : List.of(Release.CURRENT, Release.PREVIOUS, Release.CURRENT)) {
+              for (Release release : List.of(Release.CURRENT, previousRelease, Release.CURRENT)) {
                 rollNodes(release, balancedClient);
               }
             }
@@ -82,7 +111,7 @@ final class RollingUpgradeIT {
           });
 
       assertThat(expectedOutcomes.getLast())
-          .isEqualTo(previousVersion == FeatureVersion.V3 ? "400" : "200");
+          .isEqualTo(initialVersion == FeatureVersion.V3 ? "400" : "200");
       assertThat(FixedRequests.writeInferredNumber(client, "19.99")).isEqualTo(200);
       assertLastSnapshotRestores();
       assertPreviousReleaseCannotJoin();
@@ -152,9 +181,9 @@ final class RollingUpgradeIT {
         .contains("[node-1] runs release " + previousVersion.getRelease())
         .doesNotContain("node-0");
     assertThat(fetchUpgrade().get("feature_version").asInt())
-        .isEqualTo(previousVersion.getNumber());
+        .isEqualTo(initialVersion.getNumber());
     assertThat(fetchUpgrade().get("min_release").asString())
-        .isEqualTo(previousVersion.getRelease());
+        .isEqualTo(initialVersion.getRelease());
     assertThat(client.get("/_cat/nodes?h=name,release").body())
         .contains(
             "node-0 " + FeatureVersion.LATEST.getRelease(),
@@ -202,7 +231,7 @@ final class RollingUpgradeIT {
 
   private void assertPreviousReleaseCannotJoin() throws IOException {
     LocalNode joiner = cluster.defineNode(NODE_COUNT);
-    cluster.launchNode(joiner, Release.PREVIOUS);
+    cluster.launchNode(joiner, previousRelease);
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
@@ -221,11 +250,17 @@ final class RollingUpgradeIT {
     LocalNode node = cluster.getNodes().getLast();
     node.stop();
     Map<Path, HashCode> hashes = hashFiles(node.getDataDirectory());
-    assertThat(cluster.launchNode(node, Release.PREVIOUS).onExit()).succeedsWithin(TIMEOUT);
+    assertThat(cluster.launchNode(node, previousRelease).onExit()).succeedsWithin(TIMEOUT);
     assertThat(node.getLogFile())
         .content()
         .contains("has format version " + FeatureVersion.LATEST.getNumber());
     assertThat(hashFiles(node.getDataDirectory())).isEqualTo(hashes);
+  }
+
+  private FeatureVersion fetchVersion(String memberName) {
+    return client.get("/_kavra/upgrade").status() == 200
+              ? FeatureVersion.fromNumber(fetchUpgrade().get(memberName).asInt())
+              : FeatureVersion.IMPLICIT;
   }
 
   private JsonNode fetchUpgrade() {

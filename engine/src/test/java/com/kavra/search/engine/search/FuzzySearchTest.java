@@ -3,13 +3,15 @@ package com.kavra.search.engine.search;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.model.FeatureVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Compares fuzzy searches with ones that use no cache, and so no index of the vocabulary, and that
@@ -18,11 +20,12 @@ import org.junit.jupiter.api.io.TempDir;
 class FuzzySearchTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
-  @Test
-  void indexesCachesAndPruningChangeNoAnswer(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V5"})
+  void indexesCachesAndPruningChangeNoAnswer(FeatureVersion version, @TempDir Path directory) throws IOException {
     try (SearchFixture fixture =
         new SearchFixture(directory, "{\"title\": {\"type\": \"text\"}}", "{}", 4096, 2)) {
-      fixture.addDocuments(generateSources(8300));
+      fixture.setSearchFeatureVersion(version); fixture.addDocuments(generateSources(8300));
       List<String> queries = Stream.generate(this::generateQuery).limit(20).toList();
       for (int round = 0; round < 6; round++) {
         for (String query : queries) {

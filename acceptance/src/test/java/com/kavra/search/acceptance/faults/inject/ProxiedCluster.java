@@ -228,7 +228,7 @@ public final class ProxiedCluster implements AutoCloseable {
   private String getClassPath() {
     String otherBuild =
         isPreviousRelease
-            ? PreviousRelease.getClassPath()
+            ? PreviousRelease.getClassPath(PreviousRelease.getDirectory())
             : System.getProperty("faults.node.classpath");
     return Stream.of(otherBuild, System.getProperty("java.class.path"))
         .filter(Objects::nonNull)
