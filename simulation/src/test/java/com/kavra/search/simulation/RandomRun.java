@@ -29,7 +29,7 @@ public final class RandomRun {
   public static Summary run(long seed) {
     SplittableRandom random = new SplittableRandom(seed).split();
     SimulatedCluster cluster =
-        SimulatedCluster.start(seed, random.nextInt(3, 7), drawSettings(random));
+        SimulatedCluster.start(seed, random.nextInt(3, 7), drawSettings(seed, random));
     cluster.createIndex(random.nextInt(2, 5), random.nextInt(2, 4));
     Simulator simulator = cluster.getSimulator();
     Workload workload = new Workload(cluster);
@@ -68,11 +68,10 @@ public final class RandomRun {
         workload.getFailures().size());
   }
 
-  private static SimulationSettings drawSettings(SplittableRandom random) {
+  private static SimulationSettings drawSettings(long seed, SplittableRandom random) {
     SimulationSettings defaults = SimulationSettings.DEFAULT;
     Duration repairDelay = Duration.ofSeconds(random.nextBoolean() ? 60 : 3);
-    // With these short periods, a clock jump expires tombstones, idle sessions expire, and
-    // replicas are compared throughout the run.
+    // With these short periods, a clock jump expires tombstones, and idle sessions expire.
     ShardSettings shard = defaults.shard();
     ShardSettings expiringShard =
         new ShardSettings(
@@ -83,10 +82,14 @@ public final class RandomRun {
             shard.minEntryInterval(),
             Duration.ofSeconds(40),
             Duration.ofSeconds(4),
-            /* comparisonInterval= */ Duration.ofSeconds(1));
+            shard.comparisonInterval());
+    boolean hasShortPeriods = !random.nextBoolean();
+    ShardSettings drawnShard = hasShortPeriods ? expiringShard : shard;
+    // Frequent comparisons keep the logs busy, so each retention also runs without them.
+    boolean comparesOften = hasShortPeriods != (seed % 4 == 3);
     return defaults
         .withController(ControllerSettings.DEFAULT.withDelays(repairDelay, Duration.ofSeconds(1)))
-        .withShard(random.nextBoolean() ? shard : expiringShard)
+        .withShard(comparesOften ? drawnShard.withComparisonInterval(Duration.ofSeconds(1)) : drawnShard)
         .withWaves(random.nextBoolean() ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
   }
 }
