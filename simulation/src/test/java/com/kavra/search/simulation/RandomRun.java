@@ -89,7 +89,8 @@ public final class RandomRun {
     boolean comparesOften = hasShortPeriods != (seed % 4 == 3);
     return defaults
         .withController(ControllerSettings.DEFAULT.withDelays(repairDelay, Duration.ofSeconds(1)))
-        .withShard(comparesOften ? drawnShard.withComparisonInterval(Duration.ofSeconds(1)) : drawnShard)
+        .withShard(
+            comparesOften ? drawnShard.withComparisonInterval(Duration.ofSeconds(1)) : drawnShard)
         .withWaves(random.nextBoolean() ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
   }
 }

@@ -89,7 +89,9 @@ final class SnapshotRun {
             seed,
             random.nextInt(3, 7),
             SimulationSettings.DEFAULT.withShard(
-                seed % 4 == 3 ? ShardSettings.DEFAULT : ShardSettings.DEFAULT.withComparisonInterval(Duration.ofSeconds(1))));
+                seed % 4 == 3
+                    ? ShardSettings.DEFAULT
+                    : ShardSettings.DEFAULT.withComparisonInterval(Duration.ofSeconds(1))));
     ReplicaComparisonChecker.attach(cluster);
     return cluster;
   }

@@ -66,10 +66,10 @@ final class MixedCluster implements AutoCloseable {
         node.getConfigFile(), Joiner.on('\n').withKeyValueSeparator('=').join(properties));
     Path home =
         switch (release) {
- case OLDER -> Path.of(System.getProperty(OLDER_RELEASE_PROPERTY));
- case PREVIOUS -> PreviousRelease.getDirectory();
- case CURRENT -> Path.of(System.getProperty("kavra.home"));
-};
+          case OLDER -> Path.of(System.getProperty(OLDER_RELEASE_PROPERTY));
+          case PREVIOUS -> PreviousRelease.getDirectory();
+          case CURRENT -> Path.of(System.getProperty("kavra.home"));
+        };
     ProcessBuilder builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -87,7 +87,9 @@ final class MixedCluster implements AutoCloseable {
         .environment()
         .put(
             "CLASSPATH",
-            release == Release.CURRENT ? System.getProperty("java.class.path") : PreviousRelease.getClassPath(home));
+            release == Release.CURRENT
+                ? System.getProperty("java.class.path")
+                : PreviousRelease.getClassPath(home));
     Process process =
         builder
             .redirectErrorStream(true)

@@ -62,19 +62,24 @@ final class RollingUpgradeIT {
 
   @Test
   @EnabledIfSystemProperty(named = MixedCluster.OLDER_RELEASE_PROPERTY, matches = ".+")
-  void olderReleaseRollsDirectly(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+  void olderReleaseRollsDirectly(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws IOException {
     runUpgrade(directory, Release.OLDER, Release.OLDER);
   }
 
   @Test
   @Tag("long")
   @EnabledIfSystemProperty(named = MixedCluster.OLDER_RELEASE_PROPERTY, matches = ".+")
-  void previousReleaseRollsAlthoughItWasNeverFinalized(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+  void previousReleaseRollsAlthoughItWasNeverFinalized(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     runUpgrade(directory, Release.OLDER, Release.PREVIOUS);
   }
 
-  /** The cluster is created by {@code initialRelease}, and rolled back to {@code rollbackRelease}. */
-  private void runUpgrade(Path directory, Release initialRelease, Release rollbackRelease) throws IOException {
+  /**
+   * The cluster is created by {@code initialRelease}, and rolled back to {@code rollbackRelease}.
+   */
+  private void runUpgrade(Path directory, Release initialRelease, Release rollbackRelease)
+      throws IOException {
     previousRelease = rollbackRelease;
     try (var mixedCluster = new MixedCluster(directory, NODE_COUNT)) {
       cluster = mixedCluster;
@@ -93,7 +98,8 @@ final class RollingUpgradeIT {
       client
           .put("/_snapshot/backups", "{\"type\":\"fs\",\"settings\":{\"location\":\"backups\"}}")
           .requireSuccess();
-      previousVersion = fetchVersion("max_feature_version"); initialVersion = fetchVersion("feature_version");
+      previousVersion = fetchVersion("max_feature_version");
+      initialVersion = fetchVersion("feature_version");
       expectedOutcomes = FixedRequests.sendWrites(client);
       expectedAnswers = FixedRequests.sendSearches(client);
 
@@ -180,10 +186,8 @@ final class RollingUpgradeIT {
     assertThat(refusal.body())
         .contains("[node-1] runs release " + previousVersion.getRelease())
         .doesNotContain("node-0");
-    assertThat(fetchUpgrade().get("feature_version").asInt())
-        .isEqualTo(initialVersion.getNumber());
-    assertThat(fetchUpgrade().get("min_release").asString())
-        .isEqualTo(initialVersion.getRelease());
+    assertThat(fetchUpgrade().get("feature_version").asInt()).isEqualTo(initialVersion.getNumber());
+    assertThat(fetchUpgrade().get("min_release").asString()).isEqualTo(initialVersion.getRelease());
     assertThat(client.get("/_cat/nodes?h=name,release").body())
         .contains(
             "node-0 " + FeatureVersion.LATEST.getRelease(),
@@ -259,8 +263,8 @@ final class RollingUpgradeIT {
 
   private FeatureVersion fetchVersion(String memberName) {
     return client.get("/_kavra/upgrade").status() == 200
-              ? FeatureVersion.fromNumber(fetchUpgrade().get(memberName).asInt())
-              : FeatureVersion.IMPLICIT;
+        ? FeatureVersion.fromNumber(fetchUpgrade().get(memberName).asInt())
+        : FeatureVersion.IMPLICIT;
   }
 
   private JsonNode fetchUpgrade() {

@@ -22,10 +22,12 @@ class FuzzySearchTest {
 
   @ParameterizedTest
   @EnumSource(names = {"V3", "V5"})
-  void indexesCachesAndPruningChangeNoAnswer(FeatureVersion version, @TempDir Path directory) throws IOException {
+  void indexesCachesAndPruningChangeNoAnswer(FeatureVersion version, @TempDir Path directory)
+      throws IOException {
     try (SearchFixture fixture =
         new SearchFixture(directory, "{\"title\": {\"type\": \"text\"}}", "{}", 4096, 2)) {
-      fixture.setSearchFeatureVersion(version); fixture.addDocuments(generateSources(8300));
+      fixture.setSearchFeatureVersion(version);
+      fixture.addDocuments(generateSources(8300));
       List<String> queries = Stream.generate(this::generateQuery).limit(20).toList();
       for (int round = 0; round < 6; round++) {
         for (String query : queries) {

@@ -100,7 +100,10 @@ enum DeliberateBug {
           "new HealthSummary(health, unavailableShards,",
           "new HealthSummary(Health.GREEN, unavailableShards,")),
   COMPARE_REPLICAS_AT_DIFFERENT_ENTRIES(
-      new Edit("cluster.shard.state.ComparisonApplier", "== comparisonId ? digest.future() : null", "== comparisonId ? engine.computeDigest() : null")),
+      new Edit(
+          "cluster.shard.state.ComparisonApplier",
+          "== comparisonId ? digest.future() : null",
+          "== comparisonId ? engine.computeDigest() : null")),
   LET_A_ROLLED_BACK_DISK_VOTE(Edit.SKIP_DISK_EPOCH_CHECK),
   LET_AN_EMPTIED_DISK_VOTE(
       Edit.SKIP_DISK_EPOCH_CHECK,
