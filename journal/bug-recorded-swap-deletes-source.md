@@ -4,12 +4,19 @@
 
 **Symptom.** The destination of a live reindex lost its majority while the swap was pending. After `kavra recover`, the aliases named the rolled-back destination, and the intact source was deleted.
 
-**Cause.** A pending change omits the shards whose voters a recovery has expelled, so the swap was published without them.
+**Cause.** A pending change omits the shards whose voters a recovery has expelled, and a recovered survivor accepts it like any leader, so the swap was published without the lost documents.
 
-**Fix.** The controller reverts such a swap and cancels the task (`JobPlanner.planSwapReversal`). The indices still get the next epoch, which some shards may have. The source's shards learn of their deletion only after the destination's have the swap; if they already have, the recovery resumes them in a second plan.
+**Fix.** `SwapReversal` decides on such a swap before the recovery continues any shard.
 
-**Not covered.** If the metadata group is lost too, the swap still takes effect. The recovered map may lack its publication, and a reversal would then hide the writes that the destination has accepted since. It also takes effect if the destination's majority is unreadable but its nodes are not expelled.
+| Case | Outcome |
+|---|---|
+| The destination's nodes are expelled, or its logs are unreadable | The swap is reverted, and the task is cancelled. The map shows only the first, so the recovery cancels the task, which the controller permits for a pending swap during a recovery. |
+| The metadata group is lost too, and a shard of the source lacks the swap | Reverted. Publication waits for every shard, so that shard disproves it. The source gets the swap only after the destination, which makes this the usual case. |
+| The metadata group is lost too, and no shard of the source disproves the publication | The swap stands, because the destination may have taken writes. A source that it would delete is renamed to `replaced-by-task-ID`, with a write block. |
+| The swap's `DeleteIndex` reaches the source after the reversal | The shard ignores it: the command names the source's epoch, and the reversal advances that. The recovery resumes the shards that had it earlier in a second plan. |
 
-**Cost.** A swap that deletes its source takes one more round of shard commands. No format changes.
+**Not chosen.** Keeping the source under its own name: clients that address it would read documents that the destination has replaced.
 
-**Tests.** `RecoveryOverlapScenarioTest.recordedSwapKeepsItsSourceIfTheDestinationIsLost`; `recordedSwapKeepsItsSourceIfTheMetadataGroupIsLostToo` is expected to fail.
+**Cost.** A swap takes one more round of shard commands. `ShardContent.isServing` and `DeleteIndex.maxEpoch` need feature version 5. Before it, a swap in a recovered map always stands, and a late deletion suspends its shard until the next `kavra recover`.
+
+**Tests.** `RecoveryOverlapScenarioTest`: `recordedSwapKeepsItsSourceIfTheDestinationIsLost`, `recordedSwapKeepsItsSourceIfTheMetadataGroupIsLostToo`, `swapThatMayHaveBeenPublishedKeepsItsSourceUnderAnotherName` and `lateDeletionOfARevertedSwapLeavesTheSourceServing`.

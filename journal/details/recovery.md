@@ -16,7 +16,7 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | The survivor of an interrupted recovery becomes unreadable | The plan names the omitted copies. To use them, stop its node and run the command twice. |
 | A document reappears, and exists in a later generation | Only the later one is kept. |
 | A client holds the `_seq_no` of a lost write | Its conditional write gets 409: a recovery skips at least 2^30 numbers. |
-| A task uses an index with a lost shard, or the metadata group is lost | It is cancelled. A pending alias swap is reverted if the destination has lost its majority to expelled nodes and the metadata group has not; otherwise it takes effect. |
+| A task uses an index with a lost shard, or the metadata group is lost | It is cancelled. A pending alias swap takes effect if its destination is intact, and otherwise [keeps its source](../bug-recorded-swap-deletes-source.md). |
 | A listed survivor turns out to be unusable | The command gets 409, and the next plan shows it. |
 | A revived document has an integer beyond 2^53 in a field that has since become a `double` | Searches of that field that may match it get 503, which names it, until it is replaced or deleted. |
 | An expelled node returns | It joins as a new node. Its old data stays in `quarantine/` until you delete it. |

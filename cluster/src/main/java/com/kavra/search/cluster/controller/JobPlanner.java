@@ -98,15 +98,23 @@ final class JobPlanner {
     return changes;
   }
 
+  /** During a recovery, the cancellation of a pending swap is left to {@link SwapReversal}. */
   static List<MapChange> planCancellation(ClusterMap map, long jobId) {
-    JobState state = resolveActiveJob(map, jobId).state();
+    Job job = resolveActiveJob(map, jobId);
+    JobState state = job.state();
     if (state.cutover() == JobState.Cutover.SWAPPING) {
+      if (map.hasUnfinishedRecovery()
+          && map.findSchemaChange(getDestinationId(job))
+              .flatMap(change -> findSwappingJob(map, change))
+              .isPresent()) {
+        return List.of(new MapChange.PutJobState(jobId, state.withCancelled(true)));
+      }
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "task [%d] is swapping the aliases, and can no longer be cancelled", jobId);
     }
     return List.of(
         new MapChange.PutJobState(
-            jobId, state.asCancelled().withCutover(JobState.Cutover.NOT_STARTED)));
+            jobId, state.withCancelled(true).withCutover(JobState.Cutover.NOT_STARTED)));
   }
 
   static List<MapChange> planRethrottle(ClusterMap map, JobChange.Rethrottle rethrottle) {
@@ -148,33 +156,7 @@ final class JobPlanner {
         .findFirst();
   }
 
-  /**
-   * Cancels a live reindex whose pending swap is {@code change}, if a recovery has declared a shard
-   * of its destination lost. The indices still get the next epoch, which some shards may have.
-   * Returns no change if the map was recovered too: the swap may then have been published, and the
-   * destination may hold writes that the source lacks.
-   */
-  static List<MapChange> planSwapReversal(ClusterMap map, SchemaChange change) {
-    Job job = findSwappingJob(map, change).orElse(null);
-    if (job == null
-        || !map.getSchemaChanges().contains(change)
-        || map.mayLackChangesOfShards()
-        || !QuorumLossDetector.isAwaitingRecovery(map, getDestinationId(job))) {
-      return List.of();
-    }
-    List<IndexMetadata> indices =
-        change.updatedIndices().stream()
-            .map(next -> map.getIndex(next.id()).withSchema(next.schema()))
-            .toList();
-    return List.of(
-        new MapChange.RemoveSchemaChange(change.id()),
-        new MapChange.PutSchemaChange(
-            new SchemaChange(map.getNextOperationId(), indices, List.of())),
-        new MapChange.PutJobState(
-            job.id(), job.state().asCancelled().withCutover(JobState.Cutover.NOT_STARTED)));
-  }
-
-  private static IndexId getDestinationId(Job job) {
+  static IndexId getDestinationId(Job job) {
     return requireNonNull(requireNonNull(job.plan()).destination()).id();
   }
 

@@ -50,6 +50,9 @@ final class SchemaChangePlanner {
   /** Bounds the map, and the threads and files of a node that hosts a shard of every index. */
   private static final int MAX_INDEX_COUNT = 500;
 
+  static final IndexSettings WRITE_BLOCK =
+      new IndexSettings(new TreeMap<>(Map.of(IndexSettings.WRITE_BLOCK_KEY, List.of("true"))));
+
   private final ClusterMap map;
   private final Map<IndexId, IndexMetadata> updatedIndices = new LinkedHashMap<>();
   private final Set<IndexId> deletedIndices = new LinkedHashSet<>();
@@ -91,10 +94,8 @@ final class SchemaChangePlanner {
       planDeletions(List.of(source.id()));
       aliases.add(source.name());
     } else {
-      IndexSettings writeBlock =
-          new IndexSettings(new TreeMap<>(Map.of(IndexSettings.WRITE_BLOCK_KEY, List.of("true"))));
       changeIndex(
-          source, source.settings().merge(writeBlock), source.schema().mapping(), List.of());
+          source, source.settings().merge(WRITE_BLOCK), source.schema().mapping(), List.of());
     }
     AliasEdits edits = new AliasEdits();
     aliases.forEach(alias -> edits.addAlias(destination, alias, source.getAliasOptions(alias)));

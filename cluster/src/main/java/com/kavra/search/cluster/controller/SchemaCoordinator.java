@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.membership.MembershipMessages;
 import com.kavra.search.cluster.planner.CreationPacing;
 import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,9 +95,7 @@ final class SchemaCoordinator {
       if (change.canBeAbandoned(map)) {
         context.commitIfNeeded(
             "abandon creation " + change.id(), current -> planAbandonment(current, change));
-      } else if (!JobPlanner.planSwapReversal(map, change).isEmpty()) {
-        context.commitIfNeeded(
-            "revert swap " + change.id(), current -> JobPlanner.planSwapReversal(current, change));
+      
       } else if (!listMissingAliasHolders(map, change).isEmpty()) {
         context.commitIfNeeded(
             "extend creation " + change.id(), current -> planExtension(current, change));
@@ -105,12 +105,34 @@ final class SchemaCoordinator {
             .startTask(
                 "change schema " + change.id(),
                 () ->
-                    context
-                        .commitAfter(
-                            applyOnShards(map, change), current -> planPublication(current, change))
-                        .thenRun(() -> logChange(map, change)));
+                    SwapReversal.isRequired(map, change)
+                        ? publishUnlessReverted(map, change)
+                        : publishChange(
+                            map, change, current -> !SwapReversal.isRequired(current, change)));
       }
     }
+  }
+
+  private CompletableFuture<Void> publishUnlessReverted(ClusterMap map, SchemaChange swap) {
+    return new SwapReversal(context)
+        .protectSource(map, swap)
+        .thenComposeAsync(
+            next -> isPending(next, swap) ? publishChange(next, swap, _ -> true) : completedFuture(null),
+            context.getExecutor());
+  }
+
+  private CompletableFuture<Void> publishChange(
+      ClusterMap map, SchemaChange change, Predicate<ClusterMap> mayPublish) {
+    return context
+        .commitAfter(
+            applyOnShards(map, change),
+            current -> mayPublish.test(current) ? planPublication(current, change) : List.of())
+        .thenAccept(
+            next -> {
+              if (!isPending(next, change)) {
+                logChange(map, change);
+              }
+            });
   }
 
   private CompletableFuture<ClusterMap> awaitCompletion(SchemaChange change, long deadlineNanos) {
@@ -148,8 +170,31 @@ final class SchemaCoordinator {
   }
 
   private List<CompletableFuture<Void>> applyOnShards(ClusterMap map, SchemaChange change) {
+    IndexId destinationId =
+        JobPlanner.findSwappingJob(map, change).map(JobPlanner::getDestinationId).orElse(null);
+    if (destinationId == null) {
+      return applyOnIndices(map, change, _ -> true);
+    }
+    // The source stays usable until the destination has the swap, which may yet be reverted.
+    return List.of(
+        Futures.collectAll(applyOnIndices(map, change, destinationId::equals))
+            .thenComposeAsync(
+                _ ->
+                    Futures.collectAll(
+                        isPending(context.getMap(), change)
+                            ? applyOnIndices(map, change, indexId -> !indexId.equals(destinationId))
+                            : List.of()),
+                context.getExecutor())
+            .thenAccept(_ -> {}));
+  }
+
+  private List<CompletableFuture<Void>> applyOnIndices(
+      ClusterMap map, SchemaChange change, Predicate<IndexId> isIncluded) {
     List<CompletableFuture<Void>> confirmations = new ArrayList<>();
     for (IndexMetadata index : change.updatedIndices()) {
+      if (!isIncluded.test(index.id())) {
+        continue;
+      }
       if (map.getIndex(index.id()).open()) {
         getInitializedShards(map, index.id())
             .forEach(
@@ -159,29 +204,19 @@ final class SchemaCoordinator {
         confirmations.add(storeMapOnHosts(map, index.id()));
       }
     }
-    if (JobPlanner.findSwappingJob(map, change).isEmpty()) {
-      confirmations.addAll(markDeletedIndices(map, change));
-      return confirmations;
+    boolean isSwap = JobPlanner.findSwappingJob(map, change).isPresent();
+    for (IndexId indexId : change.deletedIndices()) {
+      IndexMetadata index = map.getIndex(indexId);
+      if (index.open() && isIncluded.test(indexId)) {
+        ShardCommand.DeleteIndex deletion =
+            isSwap ? ShardCommand.DeleteIndex.forSchema(index.schema()) : new ShardCommand.DeleteIndex();
+        getInitializedShards(map, indexId)
+            .forEach(
+                shard ->
+                    confirmations.add(context.shardClient().markIndexDeleted(shard, deletion)));
+      }
     }
-    // The source stays usable until the destination has the swap, which may yet be reverted.
-    return List.of(
-        Futures.collectAll(confirmations)
-            .thenComposeAsync(
-                _ ->
-                    Futures.collectAll(
-                        isPending(context.getMap(), change)
-                            ? markDeletedIndices(map, change)
-                            : List.of()),
-                context.getExecutor())
-            .thenAccept(_ -> {}));
-  }
-
-  private List<CompletableFuture<Void>> markDeletedIndices(ClusterMap map, SchemaChange change) {
-    return change.deletedIndices().stream()
-        .filter(indexId -> map.getIndex(indexId).open())
-        .flatMap(indexId -> getInitializedShards(map, indexId))
-        .map(context.shardClient()::markIndexDeleted)
-        .toList();
+    return confirmations;
   }
 
   /**

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -22,7 +23,9 @@ import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
+import com.kavra.search.model.job.JobIndex;
 import com.kavra.search.model.job.JobPlan;
+import com.kavra.search.model.job.JobState;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -159,15 +162,34 @@ final class RecoveryRun {
             needsAnotherPlan ->
                 sendExpulsion()
                     .thenCompose(_ -> cancelDrainsIfNoNodeIsActive())
-                    .thenApply(_ -> needsAnotherPlan || hasRevertedDeletion()));
+                    .thenCompose(_ -> awaitRevertedDeletions())
+                    .thenApply(hasRevertedDeletion -> needsAnotherPlan || hasRevertedDeletion));
   }
 
-  /** The source of a reverted swap may have suspended shards, which the next plan resumes. */
-  private boolean hasRevertedDeletion() {
+  /**
+   * Returns whether a swap has kept the source that it was to delete. That may have suspended
+   * shards, which the next plan resumes. A deletion can arrive until they have their next epoch.
+   */
+  private CompletableFuture<Boolean> awaitRevertedDeletions() {
     ClusterMap map = mapSource.getMap();
-    return plan.map().getSchemaChanges().stream()
-        .flatMap(change -> change.deletedIndices().stream())
-        .anyMatch(indexId -> map.findIndex(indexId) != null && !map.isBeingDeleted(indexId));
+    List<IndexId> indexIds =
+        plan.map().getSchemaChanges().stream()
+            .flatMap(change -> change.deletedIndices().stream())
+            .filter(indexId -> map.findIndex(indexId) != null && !map.isBeingDeleted(indexId))
+            .toList();
+    return awaitMap(
+            current -> indexIds.stream().allMatch(id -> current.findSchemaChange(id).isEmpty()),
+            "the source of a reverted swap waits for unavailable shards")
+        .thenApply(_ -> !indexIds.isEmpty());
+  }
+
+  private CompletableFuture<Boolean> awaitMap(Predicate<ClusterMap> condition, String cause) {
+    return groups.retryWhileUnavailable(
+        () ->
+            condition.test(mapSource.getMap())
+                ? completedFuture(true)
+                : failedFuture(
+                    ErrorType.UNAVAILABLE.createException("%s; run the recovery again", cause)));
   }
 
   /**
@@ -180,19 +202,43 @@ final class RecoveryRun {
             .flatMap(group -> Stream.ofNullable(group.shard()))
             .map(ShardInfo::indexId)
             .collect(Collectors.toSet());
-    Predicate<JobPlan> isAffected =
-        jobPlan ->
-            map.mayLackChangesOfShards()
-                || Stream.concat(
-                        jobPlan.sources().stream(), Stream.ofNullable(jobPlan.destination()))
-                    .anyMatch(index -> lostIndexIds.contains(index.id()));
-    return groups.awaitAll(
-        map.getJobs().stream()
-            .filter(job -> job.isActive() && isAffected.test(requireNonNull(job.plan())))
-            .map(job -> groups.retryWhileUnavailable(() -> cancelJob(job))));
+    Predicate<Job> isAffected =
+        job -> {
+          JobPlan jobPlan = requireNonNull(job.plan());
+          JobIndex destination = jobPlan.destination();
+          // An intact destination has every document once the swap is recorded.
+          return (destination != null && lostIndexIds.contains(destination.id()))
+              || (!isSwapping(job)
+                  && (map.mayLackChangesOfShards()
+                      || jobPlan.sources().stream()
+                          .anyMatch(index -> lostIndexIds.contains(index.id()))));
+        };
+    return groups
+        .awaitAll(
+            map.getJobs().stream()
+                .filter(job -> job.isActive() && isAffected.test(job))
+                .map(job -> groups.retryWhileUnavailable(() -> cancelJob(job))))
+        .thenCompose(
+            _ ->
+                awaitMap(
+                    current ->
+                        current.getJobs().stream()
+                            .noneMatch(job -> hasCancelledPendingSwap(current, job)),
+                    "the controller has not decided on a cancelled swap"))
+        .thenAccept(_ -> {});
   }
 
-  /** The controller refuses to cancel a job that has ended or has recorded its swap. */
+  private static boolean isSwapping(Job job) {
+    return job.isActive() && job.state().cutover() == JobState.Cutover.SWAPPING;
+  }
+
+  private static boolean hasCancelledPendingSwap(ClusterMap map, Job job) {
+    return isSwapping(job)
+        && job.state().isCancelled()
+        && job.findFencedIndex().flatMap(map::findSchemaChange).isPresent();
+  }
+
+  /** The controller refuses to cancel a job that has ended or has published its swap. */
   private CompletableFuture<Void> cancelJob(Job job) {
     return admin
         .changeJob(new JobChange.Cancel(job.id()))

@@ -82,7 +82,13 @@ public final class ShardClient {
 
   /** Makes the shard refuse all later reads and writes. */
   public CompletableFuture<Void> markIndexDeleted(ShardInfo shard) {
-    return executeWithoutResult(shard, new ShardCommand.DeleteIndex());
+    return markIndexDeleted(shard, new ShardCommand.DeleteIndex());
+  }
+
+  /** Like {@link #markIndexDeleted(ShardInfo)}, unless the shard ignores {@code deletion}. */
+  public CompletableFuture<Void> markIndexDeleted(
+      ShardInfo shard, ShardCommand.DeleteIndex deletion) {
+    return executeWithoutResult(shard, deletion);
   }
 
   /** Creates empty partitions, ignoring any that the shard has ever known. */

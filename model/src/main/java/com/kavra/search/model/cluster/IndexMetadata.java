@@ -100,6 +100,11 @@ public record IndexMetadata(
     return Stream.concat(Stream.of(name), aliases.stream()).toList();
   }
 
+  public IndexMetadata withName(String newName) {
+    return new IndexMetadata(
+        id, newName, creationEpochMillis, open, slotCount, settings, schema, aliases, aliasOptions, predecessorCount);
+  }
+
   public IndexMetadata withPredecessorCount(long newPredecessorCount) {
     return new IndexMetadata(
         id,

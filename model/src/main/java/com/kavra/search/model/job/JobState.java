@@ -25,7 +25,7 @@ public record JobState(
     NOT_STARTED,
     /** A checkpoint or a new attempt returns to {@link #NOT_STARTED}. */
     FENCED,
-    /** The change of the aliases is recorded, and takes effect whatever happens to the job. */
+    /** The change of the aliases is recorded, and only a recovery can revert it. */
     SWAPPING
   }
 
@@ -60,9 +60,9 @@ public record JobState(
         owner, attempt, requestsPerSecond, isCancelled, newCutover, progress, result);
   }
 
-  public JobState asCancelled() {
+  public JobState withCancelled(boolean newIsCancelled) {
     return new JobState(
-        owner, attempt, requestsPerSecond, /* isCancelled= */ true, cutover, progress, result);
+        owner, attempt, requestsPerSecond, newIsCancelled, cutover, progress, result);
   }
 
   private Cutover getUnfencedCutover() {

@@ -678,6 +678,20 @@ final class RecoveryFixture {
     return hold;
   }
 
+  /** {@link #holdCommands} cannot hold a command that a node sends to itself. */
+  void connectToNodeThatLeadsNoShard() {
+    client =
+        new NodeClient(
+            cluster,
+            cluster.getNodes().stream()
+                .filter(
+                    node ->
+                        node.getReplicas().stream()
+                            .noneMatch(replica -> replica.getGroup().getStatus().isLeader()))
+                .findFirst()
+                .orElseThrow());
+  }
+
   Hold holdCommands(Class<? extends ShardCommand> commandType) {
     return cluster
         .getNetwork()

@@ -4,6 +4,7 @@ import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
@@ -21,20 +22,28 @@ import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.fault.DiskImage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Tasks, snapshots and mapping changes that overlap a recovery from a lost majority. */
 final class RecoveryOverlapScenarioTest {
   private static final String INDEX = SimulatedCluster.INDEX_NAME;
+
+  /** How the destination of a swap loses its majority. */
+  private enum Loss {
+    NODES,
+    LOGS,
+    NODES_AND_METADATA
+  }
 
   private final RecoveryFixture recovery = new RecoveryFixture(/* seed= */ 1);
 
@@ -87,11 +96,19 @@ final class RecoveryOverlapScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, false"})
+  @CsvSource({
+    "true, false, NODES",
+    "true, true, NODES",
+    "false, false, NODES",
+    "true, false, LOGS",
+    "true, true, LOGS",
+    "false, false, LOGS",
+    "false, false, NODES_AND_METADATA"
+  })
   void recordedSwapKeepsItsSourceIfTheDestinationIsLost(
-      boolean deletesSource, boolean isSourceMarked) {
+      boolean deletesSource, boolean isSourceMarked, Loss loss) {
     ShopFixture shop =
-        recoverDuringSwap(deletesSource, isSourceMarked, /* losesMetadataGroup= */ false);
+        recoverDuringSwap(deletesSource, isSourceMarked, loss);
 
     assertThat(shop.readValues(ALIAS).values())
         .hasSize(ShopFixture.DOCUMENT_COUNT)
@@ -106,13 +123,68 @@ final class RecoveryOverlapScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a recovered map may lack the swap's publication, so the swap is not reverted")
   void recordedSwapKeepsItsSourceIfTheMetadataGroupIsLostToo() {
     ShopFixture shop =
         recoverDuringSwap(
-            /* deletesSource= */ true, /* isSourceMarked= */ false, /* losesMetadataGroup= */ true);
+            /* deletesSource= */ true, /* isSourceMarked= */ false, Loss.NODES_AND_METADATA);
 
     assertThat(shop.readValues(ALIAS).values()).containsOnly(2L);
+  }
+
+  @Test
+  void swapThatMayHaveBeenPublishedKeepsItsSourceUnderAnotherName() {
+    ShopFixture shop =
+        recoverDuringSwap(
+            /* deletesSource= */ true, /* isSourceMarked= */ true, Loss.NODES_AND_METADATA);
+
+    Job job = Iterables.getOnlyElement(shop.cluster.getNewestMap().getJobs());
+    String retainedName = "replaced-by-task-" + job.id();
+    assertThat(shop.readValues(retainedName).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(2L);
+    assertThat(shop.client.executeBulk(ShopFixture.createWrite(retainedName, 0, 3)))
+        .containsExactly(403);
+    assertThat(job.state().isCancelled()).isFalse();
+    assertThat(shop.client.planRecovery().isEmpty()).isTrue();
+    ShopFixture.writeAll(shop.client, "source", 3);
+    assertThat(shop.readValues("destination").values()).containsOnly(3L);
+  }
+
+  @Test
+  void lateDeletionOfARevertedSwapLeavesTheSourceServing() {
+    List<ShardCommand> deletions = new ArrayList<>();
+    ShopFixture shop =
+        recoverDuringSwap(
+            /* deletesSource= */ true,
+            Loss.NODES,
+            fixture ->
+                deletions.add(
+                    ShardCommand.DeleteIndex.forSchema(
+                        fixture.client.getIndex("source").schema())));
+
+    appendToSource(shop, deletions.getFirst());
+
+    ShopFixture.writeAll(shop.client, ALIAS, 3);
+    assertThat(shop.readValues("source").values()).containsOnly(3L);
+  }
+
+  private static ShopFixture recoverDuringSwap(
+      boolean deletesSource, boolean isSourceMarked, Loss loss) {
+    return recoverDuringSwap(
+        deletesSource,
+        loss,
+        shop -> {
+          if (isSourceMarked) {
+            appendToSource(shop, new ShardCommand.DeleteIndex());
+          }
+        });
+  }
+
+  private static void appendToSource(ShopFixture shop, ShardCommand command) {
+    ShardId source =
+        shop.cluster.getNewestMap().getShards(shop.client.getIndex("source").id()).getFirst().id();
+    shop.simulator.waitFor(
+        shop.cluster.findLeader(source).orElseThrow().findReplica(source).appendCommand(command));
   }
 
   /**
@@ -120,7 +192,7 @@ final class RecoveryOverlapScenarioTest {
    * and every node has a voter of the source, which has the value 2.
    */
   private static ShopFixture recoverDuringSwap(
-      boolean deletesSource, boolean isSourceMarked, boolean losesMetadataGroup) {
+      boolean deletesSource, Loss loss, Consumer<ShopFixture> actionAfterLoss) {
     ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 5);
     shop.client.createIndex(
         "source",
@@ -156,19 +228,16 @@ final class RecoveryOverlapScenarioTest {
             shop.cluster.getNewestMap().getJobs().stream()
                 .anyMatch(job -> job.state().cutover() == JobState.Cutover.SWAPPING));
     nodesByIsHost.get(true).forEach(SimulatedNode::crash);
+    if (loss == Loss.LOGS) {
+      List<SimulatedNode> damagedNodes = nodesByIsHost.get(true).subList(1, 3);
+      RecoveryFixture.damageLogs(damagedNodes, ShardService.toGroupId(shard.id()));
+      damagedNodes.forEach(SimulatedNode::ensureRunning);
+    }
     survivor.ensureRunning();
     shop.simulator.runFor(Duration.ofSeconds(15));
-    ClusterMap map = shop.cluster.getNewestMap();
-    assertThat(map.getSchemaChanges()).hasSize(1);
-    if (isSourceMarked) {
-      ShardId source = map.getShards(shop.client.getIndex("source").id()).getFirst().id();
-      shop.simulator.waitFor(
-          shop.cluster
-              .findLeader(source)
-              .orElseThrow()
-              .findReplica(source)
-              .appendCommand(new ShardCommand.DeleteIndex()));
-    }
+    assertThat(shop.cluster.getNewestMap().getSchemaChanges()).hasSize(1);
+    actionAfterLoss.accept(shop);
+    boolean losesMetadataGroup = loss == Loss.NODES_AND_METADATA;
     if (losesMetadataGroup) {
       // Long enough for the stored maps to have the swap.
       shop.simulator.runFor(Duration.ofSeconds(35));
@@ -213,6 +282,8 @@ final class RecoveryOverlapScenarioTest {
     outdated.crash();
     shop.simulator.runFor(Duration.ofSeconds(3));
     ShopFixture.writeAll(new NodeClient(shop.cluster, unreadable), INDEX, 2);
+    // The acknowledging majority need not include that node.
+    shop.simulator.runFor(Duration.ofSeconds(1));
     shop.cluster.getNodes().forEach(SimulatedNode::crash);
     List<DiskImage> intactVotes =
         RecoveryFixture.damageLogs(List.of(unreadable), ShardService.toGroupId(shard.id()));
@@ -243,6 +314,7 @@ final class RecoveryOverlapScenarioTest {
   @Test
   void snapshotHasTheGenerationThatTheMapHasLost() {
     recovery.loseRolloverFromMap();
+ recovery.connectToNodeThatLeadsNoShard();
 
     assertSnapshotDuringRecoveryEqualsIndex();
   }
@@ -250,6 +322,7 @@ final class RecoveryOverlapScenarioTest {
   @Test
   void mappingChangeDoesNotReuseAnEpochThatTheMapHasLost() {
     recovery.loseChangeFromMap(client -> addField(client, "stock"));
+ recovery.connectToNodeThatLeadsNoShard();
     NodeClient client = recovery.getClient();
     Simulator simulator = client.cluster().getSimulator();
     SchemaEpochChecker.attach(client.cluster());

@@ -1,6 +1,9 @@
 package com.kavra.search.cluster.shard.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
@@ -30,9 +33,12 @@ public sealed interface CommandResult extends EntryResult {
    * Every partition that a shard's log has named, and the shard's schema.
    *
    * @param hasWriteSession if true, the index has been open
+   * @param isServing whether the shard is neither deleted nor suspended; false before feature
+   *     version 5
    */
   record ShardContent(
-      IndexSchema schema, List<PartitionContent> partitions, boolean hasWriteSession)
+      IndexSchema schema, List<PartitionContent> partitions, boolean hasWriteSession,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isServing)
       implements CommandResult {}
 
   /**

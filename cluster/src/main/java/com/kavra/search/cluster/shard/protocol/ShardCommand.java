@@ -10,6 +10,7 @@ import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.engine.LateFields;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.Codec;
@@ -28,8 +29,26 @@ public sealed interface ShardCommand {
   /** Adopts {@code schema}, unless the shard has its epoch or a later one. */
   record ChangeSchema(IndexSchema schema) implements ShardCommand {}
 
-  /** Makes the shard refuse all later reads and writes. */
-  record DeleteIndex() implements ShardCommand {}
+  /**
+   * Makes the shard refuse all later reads and writes.
+   *
+   * @param maxEpoch since feature version 5; unless it is 0, a shard with a later schema epoch
+   *     ignores the command, because the deletion was reverted
+   */
+  record DeleteIndex(
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long maxEpoch)
+      implements ShardCommand {
+    public DeleteIndex() {
+      this(0);
+    }
+
+    /** Returns the deletion of an index whose published schema is {@code schema}. */
+    public static DeleteIndex forSchema(IndexSchema schema) {
+      return new DeleteIndex(
+          schema.featureVersion().isAtLeast(FeatureVersion.V5) ? schema.epoch() : 0);
+    }
+  }
 
   /**
    * Creates those of {@code partitions} that the log has never named, empty and unsealed.

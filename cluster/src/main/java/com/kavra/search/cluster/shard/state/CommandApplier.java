@@ -49,7 +49,10 @@ final class CommandApplier {
     return switch (command) {
       case ShardCommand.ChangeSchema change ->
           runAction(() -> metadata.upgradeSchema(change.schema(), engine));
-      case ShardCommand.DeleteIndex _ -> runAction(metadata::markIndexDeleted);
+      case ShardCommand.DeleteIndex(long maxEpoch) ->
+          maxEpoch > 0 && metadata.getSchema().epoch() > maxEpoch
+              ? new CommandResult.Done()
+              : runAction(metadata::markIndexDeleted);
       case ShardCommand.CreatePartitions create -> runAction(() -> createPartitions(create));
       case ShardCommand.Seal seal -> sealPartitions(seal.groups());
       case ShardCommand.Retire retire -> retirePartitions(retire.partitions());

@@ -9,6 +9,7 @@ import com.kavra.search.cluster.shard.protocol.ChangeBatch;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.util.ArrayList;
@@ -140,7 +141,8 @@ final class RecoveryApplier {
                         metadata.getMovesWithoutFiles().stream()
                             .noneMatch(move -> move.partition().equals(partition)))));
     return new CommandResult.ShardContent(
-        metadata.getSchema(), partitions, metadata.hasSessionIdleSince(Long.MAX_VALUE));
+        metadata.getSchema(), partitions, metadata.hasSessionIdleSince(Long.MAX_VALUE),
+        metadata.getFeatureVersion().isAtLeast(FeatureVersion.V5) && !metadata.isIndexDeleted());
   }
 
   private CommandResult findIds(PartitionId partition, List<String> ids) {
