@@ -10,6 +10,6 @@
 
 **Cost.** Removing an alias or deleting an index changes the index that is left with the alias's writes. The request gets 503 while a shard of that index has no majority, and earlier conditions on that index get 409.
 
-**Open.** A map of feature version 4 cannot record released names without a format that 0.4.0 refuses. An alias that leaves its last index before the finalization can therefore repeat a term, as can one that is followed by 1,000 other released names.
+Names that the list lacks are [another bug](bug-forgotten-name-repeats-term.md).
 
-**Tests.** `PrimaryTermScenarioTest.remainingIndexOfAnAliasGetsANewTerm` and `indexThatIsCreatedUnderAReleasedAliasHasAnotherTerm`. `aliasThatIsReleasedAtFeatureVersion4GetsAnotherTerm` and `aliasThatPrecedesAThousandReleasedNamesGetsAnotherTerm` are expected to fail.
+**Tests.** `PrimaryTermScenarioTest.remainingIndexOfAnAliasGetsANewTerm` and `indexThatIsCreatedUnderAReleasedAliasHasAnotherTerm`.

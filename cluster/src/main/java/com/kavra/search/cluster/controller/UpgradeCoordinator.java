@@ -104,7 +104,14 @@ record UpgradeCoordinator(ControllerContext context, SchemaCoordinator schemas) 
       throw ErrorType.UNAVAILABLE.createException(
           "nodes %s have not stored feature version %d", pendingNames, version.getNumber());
     }
-    return List.of(new MapChange.SetFeatureVersion(version, map.getRequiredFeatureVersion()));
+    MapChange activation = new MapChange.SetFeatureVersion(version, map.getRequiredFeatureVersion());
+    boolean hasUnrecordedNames =
+        version.isAtLeast(FeatureVersion.V5)
+            && !map.getFeatureVersion().isAtLeast(FeatureVersion.V5)
+            && map.getNextShardId().value() > 0;
+    return hasUnrecordedNames
+        ? List.of(activation, MapChange.PutReleasedNames.UNKNOWN)
+        : List.of(activation);
   }
 
   private static List<String> listOtherMembers(ClusterMap map, Collection<NodeId> nodeIds) {

@@ -7,6 +7,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.MapChange.PutReleasedNames;
 import com.kavra.search.model.job.Job;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -235,17 +236,21 @@ public final class ClusterMap {
   }
 
   /**
-   * Returns whether {@code name} is among the last {@value
-   * ClusterMapBuilder#MAX_RELEASED_NAME_COUNT} index names and aliases that have left an index
-   * since feature version 5.
+   * Returns whether {@code name} may have left an index, as its name or as an alias. The answer is
+   * exact while the map knows every such name: it has the last {@value
+   * ClusterMapBuilder#MAX_RELEASED_NAME_COUNT}, since its finalization at feature version 5 and its last recovery. An unfinalized map has none.
    */
   public boolean wasNameReleased(String name) {
-    return releasedNames.contains(name) || wasAliasReleased(name);
+    return releasedNames.contains(name)
+        || releasedNames.contains(PutReleasedNames.ANY_NAME)
+        || wasAliasReleased(name);
   }
 
   /** Like {@link #wasNameReleased}, but only if {@code name} was an alias when it last left. */
   public boolean wasAliasReleased(String name) {
-    return releasedNames.contains(MapChange.PutReleasedNames.ALIAS_PREFIX + name);
+    return releasedNames.contains(PutReleasedNames.ALIAS_PREFIX + name)
+        || (releasedNames.contains(PutReleasedNames.ALIAS_PREFIX + PutReleasedNames.ANY_NAME)
+            && !releasedNames.contains(name));
   }
 
   /** Returns the partition map of an index, which is empty if the index is unknown. */
@@ -532,7 +537,7 @@ public final class ClusterMap {
     changes.add(new MapChange.ExpelNodes(expelledNodes));
     changes.add(new MapChange.PutDepartedDrainedNodes(departedDrainedNodes));
     if (!releasedNames.isEmpty()) {
-      changes.add(new MapChange.PutReleasedNames(releasedNames));
+      changes.add(new PutReleasedNames(releasedNames));
     }
     getNodes().forEach(node -> changes.add(new MapChange.PutNode(node)));
     for (IndexMetadata index : getIndices()) {

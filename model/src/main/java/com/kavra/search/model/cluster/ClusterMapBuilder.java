@@ -78,6 +78,10 @@ final class ClusterMapBuilder {
         clusterId = initialize.clusterId();
         nextShardId = initialize.nextShardId();
         nextOperationId = initialize.nextOperationId();
+        if (featureVersion.isAtLeast(FeatureVersion.V5)) {
+          // A new lineage may have lost indices and aliases.
+          releasedNames = MapChange.PutReleasedNames.UNKNOWN.names();
+        }
       }
       case MapChange.SetFeatureVersion set -> {
         featureVersion = set.version();
@@ -176,9 +180,25 @@ final class ClusterMapBuilder {
         names.remove(aliasEntry);
         names.add(name.equals(previous.name()) ? name : aliasEntry);
       }
-      releasedNames =
-          names.stream().skip(Math.max(0, names.size() - MAX_RELEASED_NAME_COUNT)).toList();
+      releasedNames = replaceOldestNames(names);
     }
+  }
+
+  /** Replaces the names past the limit by the wildcard of their kind. */
+  private static List<String> replaceOldestNames(Set<String> names) {
+    String anyName = MapChange.PutReleasedNames.ANY_NAME;
+    String aliasPrefix = MapChange.PutReleasedNames.ALIAS_PREFIX;
+    long excessCount =
+        names.stream().filter(name -> !name.endsWith(anyName)).count() - MAX_RELEASED_NAME_COUNT;
+    Set<String> retained = new LinkedHashSet<>();
+    for (String name : names) {
+      if (!name.endsWith(anyName) && excessCount-- > 0) {
+        retained.add(name.startsWith(aliasPrefix) ? aliasPrefix + anyName : anyName);
+      } else {
+        retained.add(name);
+      }
+    }
+    return List.copyOf(retained);
   }
 
   private void removeIndex(IndexId indexId) {

@@ -50,6 +50,13 @@ public sealed interface MapChange {
   record PutReleasedNames(List<String> names) implements MapChange {
     /** Precedes each of {@code names} that was an alias. No valid name contains it. */
     static final String ALIAS_PREFIX = "#";
+
+    /** Stands for the names that the list may lack. No valid name contains it. */
+    static final String ANY_NAME = "*";
+
+    /** The list of a map that knows none of the released names. */
+    public static final PutReleasedNames UNKNOWN =
+        new PutReleasedNames(List.of(ANY_NAME, ALIAS_PREFIX + ANY_NAME));
   }
 
   record PutPlacement(IndexId indexId, IndexPlacement placement) implements MapChange {}

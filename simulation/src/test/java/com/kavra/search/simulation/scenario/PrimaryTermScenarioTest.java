@@ -150,6 +150,15 @@ final class PrimaryTermScenarioTest {
       value = "a map of feature version 4 does not record released names",
       withExceptions = AssertionError.class)
   void aliasThatIsReleasedAtFeatureVersion4GetsAnotherTerm() {
+    assertAliasOfFeatureVersion4GetsAnotherTerm(/* finalizesUpgrade= */ false);
+  }
+
+  @Test
+  void aliasThatIsReleasedBeforeTheFinalizationGetsAnotherTermAfterIt() {
+    assertAliasOfFeatureVersion4GetsAnotherTerm(/* finalizesUpgrade= */ true);
+  }
+
+  private void assertAliasOfFeatureVersion4GetsAnotherTerm(boolean finalizesUpgrade) {
     SimulationSettings settings = SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V4);
     shop =
         new ShopFixture(
@@ -159,15 +168,34 @@ final class PrimaryTermScenarioTest {
     long firstTerm = writeDocument(ALIAS);
 
     shop.updateAliases(new AliasAction(AliasAction.Type.REMOVE, "first", ALIAS));
+    if (finalizesUpgrade) {
+      shop.simulator.waitFor(shop.client.getAdmin().finalizeUpgrade());
+    }
     shop.createIndex(ALIAS, /* shardCount= */ 1, /* replicaCount= */ 0);
 
     assertThat(writeDocument(ALIAS)).isNotEqualTo(firstTerm);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the map records only the last 1,000 released names",
-      withExceptions = AssertionError.class)
+  void aliasOfAnIndexThatARecoveryHasLostGetsAnotherTerm() {
+    RecoveryFixture recovery = new RecoveryFixture(/* seed= */ 1);
+    recovery.loseChangeFromMap(
+        client ->
+            client
+                .getAdmin()
+                .updateAliases(
+                    List.of(
+                        new AliasAction(
+                            AliasAction.Type.ADD, SimulatedCluster.INDEX_NAME, ALIAS))));
+    recovery.getClient().runRecovery();
+    shop = new ShopFixture(recovery.getClient());
+
+    shop.createIndex("second", /* shardCount= */ 1, /* replicaCount= */ 0, ALIAS);
+
+    assertThat(writeDocument(ALIAS)).isNotEqualTo(writeDocument(SimulatedCluster.INDEX_NAME));
+  }
+
+  @Test
   void aliasThatPrecedesAThousandReleasedNamesGetsAnotherTerm() {
     startCluster(/* seed= */ 1);
     shop.updateAliases(new AliasAction(AliasAction.Type.REMOVE, "first", ALIAS));
