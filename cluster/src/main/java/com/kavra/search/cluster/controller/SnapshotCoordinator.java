@@ -36,10 +36,20 @@ final class SnapshotCoordinator {
 
   private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(60);
 
+  /** How long a snapshot that an earlier controller may have committed waits for its repository. */
+  private static final Duration INHERITED_COMMIT_TIMEOUT = Duration.ofHours(1);
+
+  private static final Duration INHERITED_COMMIT_RETRY_DELAY = Duration.ofSeconds(1);
+
   private final ControllerContext context;
   private final JobRunner runner;
   private final SchemaCoordinator schemas;
   private final BooleanSupplier isStopped;
+  private final long startNanos;
+
+  /** The jobs that an earlier controller may have run. */
+  private final List<String> inheritedJobIds;
+
   private final Set<String> cleanedJobIds = new HashSet<>();
   private final Map<String, Long> openingDeadlinesByJobId = new HashMap<>();
 
@@ -52,6 +62,8 @@ final class SnapshotCoordinator {
     this.runner = runner;
     this.schemas = schemas;
     this.isStopped = isStopped;
+    startNanos = context.getNanos();
+    inheritedJobIds = context.getMap().getSnapshotJobs().stream().map(SnapshotJob::id).toList();
   }
 
   void reconcile(ClusterMap map) {
@@ -130,6 +142,8 @@ final class SnapshotCoordinator {
     return runner
         .runJob(
             job, () -> !isStopped.getAsBoolean() && context.getMap().isSnapshotJobActive(job.id()))
+        .exceptionallyComposeAsync(
+            failure -> settleInheritedCommit(job, KavraException.from(failure)), context.getExecutor())
         .thenComposeAsync(_ -> openRestoredIndices(job), context.getExecutor())
         .handleAsync(
             (_, failure) ->
@@ -138,6 +152,40 @@ final class SnapshotCoordinator {
                     : recordOutcome(job, failure == null ? null : KavraException.from(failure)),
             context.getExecutor())
         .thenCompose(commit -> commit);
+  }
+
+  /**
+   * The repository may still apply the commit of an earlier controller, so the job fails with
+   * {@code error} only once that is excluded.
+   */
+  private CompletableFuture<Void> settleInheritedCommit(SnapshotJob job, KavraException error) {
+    if (!(job.task() instanceof SnapshotJob.Create)
+        || !inheritedJobIds.contains(job.id())
+        || error.getType() == ErrorType.UNAVAILABLE
+        || isStopped.getAsBoolean()
+        || !context.getMap().isSnapshotJobActive(job.id())) {
+      return failedFuture(error);
+    }
+    return runner
+        .abortUnlessFinished(job)
+        .exceptionallyCompose(_ -> failWithUnknownOutcome(error))
+        .thenCompose(isFinished -> isFinished ? completedFuture(null) : failedFuture(error));
+  }
+
+  /** Fails with a 503, after which the job runs again, until the timeout. */
+  private CompletableFuture<Boolean> failWithUnknownOutcome(KavraException error) {
+    ErrorType type =
+        context.getNanos() - startNanos < INHERITED_COMMIT_TIMEOUT.toNanos()
+            ? ErrorType.UNAVAILABLE
+            : ErrorType.SNAPSHOT_FAILED;
+    return context
+        .awaitDelay(INHERITED_COMMIT_RETRY_DELAY)
+        .thenCompose(
+            _ ->
+                failedFuture(
+                    type.createException(
+                        "the outcome is unknown, because an earlier controller may have committed the snapshot: %s",
+                        error.getMessage())));
   }
 
   private boolean isAwaitingRecovery(SnapshotJob job) {

@@ -68,6 +68,12 @@ public record JobRunner(
                     info, repository -> repository.deleteSnapshots(snapshotIds, abandonedIds)));
   }
 
+  /** See {@code Repository#abortUnlessFinished}. */
+  public CompletableFuture<Boolean> abortUnlessFinished(SnapshotJob creation) {
+    return context.callRepository(
+        creation.repository(), repository -> repository.abortUnlessFinished(creation.id()));
+  }
+
   /** A failed job may have left the map before its files could be deleted. */
   private CompletableFuture<Void> deleteAbandonedFiles(RepositoryInfo info) {
     return fetchAbandonedIds(info)

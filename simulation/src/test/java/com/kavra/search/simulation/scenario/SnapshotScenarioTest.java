@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot or deletion ends whatever fails, and a finished snapshot restores. */
 @ParameterizedClass(name = "seed {0}")
@@ -86,7 +85,6 @@ final class SnapshotScenarioTest {
 
   /** The test's own commit stands for a write that the storage applies after an outage. */
   @Test
-  @ExpectedToFail("a new controller does not know that its predecessor has begun the commit")
   void snapshotThatANewControllerHasFailedDoesNotSucceedLater() throws IOException {
     scenario.createWideIndex(/* replicaCount= */ 2);
     var uploads = scenario.holdMessages("snapshot.upload");

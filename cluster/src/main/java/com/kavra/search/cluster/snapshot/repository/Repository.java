@@ -190,4 +190,12 @@ public final class Repository {
     return ErrorType.INVALID_SNAPSHOT_NAME.createException(
         "Invalid snapshot name [%s], snapshot with the same name already exists", name);
   }
+
+  /** Returns whether the snapshot has finished, and otherwise ensures that it never will. */
+  public boolean abortUnlessFinished(String snapshotId) throws IOException {
+    if (catalog.listPendingIds().contains(snapshotId)) {
+      catalog.abortSnapshot(snapshotId);
+    }
+    return isDurablyFinished(snapshotId);
+  }
 }
