@@ -33,7 +33,7 @@ Applying the rule to every restart was tried in a review. It left 21 of 100 simu
 - A node's directory in `/dev/shm`, with a page for each log, stays until the next reboot.
 - Two messages and a field of the recovery's survey need feature version 5, so the rule starts with the first restart after finalization.
 
-Still undetected: a rollback that includes the memory, and a rebooted disk from before the log's first entry, which looks like a new group.
+Two [further cases](bug-empty-log-votes-after-reboot.md) are fixed. A rollback that [includes the memory](bug-rolled-back-machine-votes.md) stays undetected.
 
 ## Test
 

@@ -4,14 +4,10 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Lost data and wrong answers
 
-- A swap that is pending when the map is recovered still deletes its source. Reverting is unsafe, because it may have been published. Untried: publishing it, but keeping the source. The same probably holds if the destination's majority is unreadable but not expelled.
-- Rolled-back disks: a rebooted disk from before a log's first entry is untried. `LogPositionExchange.getLastPosition` reports a repeatedly refused log as empty.
 - Before the finalization, these remain and have no test: rolled-back disks, statistics, alias swaps in two requests, a snapshot that is queued across a swap, and lost updates in a recovery beside a node of 0.3.0.
 - Read, and not run:
   - `DocumentStore.omitUnsafeIntegers` rewrites by literal format, which may differ between replicas.
   - Retirement trusts one replica's `retirableSlots` during `no_majority`. No test has `no_majority` with search replicas or running moves.
-  - An index that `kavra recover` drops may leave its alias's writes to another index without a [new primary term](bug-alias-takeover-without-new-term.md).
-  - A late `DeleteIndex` of a reverted swap can suspend a source shard.
   - `JobTable.exportJobs` may make an `Activate` entry too large, and 255 unclosed entries would evict a running task's receipts.
   - `MembershipStore.computeMaxStoredAge`: a recovery may lose 30 s of template and repository changes.
   - `ShardReplica.submitCommand`: `Restore` lacks the guard against voter changes. `HitScoringTask` resolves `ids` in hidden copies.

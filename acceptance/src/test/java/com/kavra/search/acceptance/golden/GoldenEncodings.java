@@ -49,6 +49,7 @@ final class GoldenEncodings {
         LogStore.open(
             directory,
             /* recordFile= */ null,
+            /* isNewGroup= */ true,
             List.of(NODE),
             LogCheckpoint.EMPTY,
             0,

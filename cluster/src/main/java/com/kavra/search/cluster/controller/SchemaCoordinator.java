@@ -95,7 +95,7 @@ final class SchemaCoordinator {
       if (change.canBeAbandoned(map)) {
         context.commitIfNeeded(
             "abandon creation " + change.id(), current -> planAbandonment(current, change));
-      
+
       } else if (!listMissingAliasHolders(map, change).isEmpty()) {
         context.commitIfNeeded(
             "extend creation " + change.id(), current -> planExtension(current, change));
@@ -117,7 +117,10 @@ final class SchemaCoordinator {
     return new SwapReversal(context)
         .protectSource(map, swap)
         .thenComposeAsync(
-            next -> isPending(next, swap) ? publishChange(next, swap, _ -> true) : completedFuture(null),
+            next ->
+                isPending(next, swap)
+                    ? publishChange(next, swap, _ -> true)
+                    : completedFuture(null),
             context.getExecutor());
   }
 
@@ -209,7 +212,9 @@ final class SchemaCoordinator {
       IndexMetadata index = map.getIndex(indexId);
       if (index.open() && isIncluded.test(indexId)) {
         ShardCommand.DeleteIndex deletion =
-            isSwap ? ShardCommand.DeleteIndex.forSchema(index.schema()) : new ShardCommand.DeleteIndex();
+            isSwap
+                ? ShardCommand.DeleteIndex.forSchema(index.schema())
+                : new ShardCommand.DeleteIndex();
         getInitializedShards(map, indexId)
             .forEach(
                 shard ->

@@ -143,7 +143,8 @@ final class SnapshotCoordinator {
         .runJob(
             job, () -> !isStopped.getAsBoolean() && context.getMap().isSnapshotJobActive(job.id()))
         .exceptionallyComposeAsync(
-            failure -> settleInheritedCommit(job, KavraException.from(failure)), context.getExecutor())
+            failure -> settleInheritedCommit(job, KavraException.from(failure)),
+            context.getExecutor())
         .thenComposeAsync(_ -> openRestoredIndices(job), context.getExecutor())
         .handleAsync(
             (_, failure) ->

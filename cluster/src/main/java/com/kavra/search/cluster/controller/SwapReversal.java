@@ -112,8 +112,7 @@ record SwapReversal(ControllerContext context) {
         new MapChange.PutSchemaChange(
             new SchemaChange(map.getNextOperationId(), indices, List.of())),
         new MapChange.PutJobState(
-            job.id(),
-            job.state().withCancelled(true).withCutover(JobState.Cutover.NOT_STARTED)));
+            job.id(), job.state().withCancelled(true).withCutover(JobState.Cutover.NOT_STARTED)));
   }
 
   private static List<MapChange> planRetention(ClusterMap map, SchemaChange change, Job job) {

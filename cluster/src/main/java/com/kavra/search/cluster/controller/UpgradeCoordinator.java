@@ -104,7 +104,8 @@ record UpgradeCoordinator(ControllerContext context, SchemaCoordinator schemas) 
       throw ErrorType.UNAVAILABLE.createException(
           "nodes %s have not stored feature version %d", pendingNames, version.getNumber());
     }
-    MapChange activation = new MapChange.SetFeatureVersion(version, map.getRequiredFeatureVersion());
+    MapChange activation =
+        new MapChange.SetFeatureVersion(version, map.getRequiredFeatureVersion());
     boolean hasUnrecordedNames =
         version.isAtLeast(FeatureVersion.V5)
             && !map.getFeatureVersion().isAtLeast(FeatureVersion.V5)

@@ -55,4 +55,7 @@ public interface ReplicaHost {
 
   /** Deletes what is stored outside the directory of a deleted replica. Blocks, on any thread. */
   void forgetLog(GroupId groupId) throws IOException;
+
+  /** Records the groups of a map that was confirmed after the start. Blocks, on any thread. */
+  void recordExistingGroups(ClusterMap map);
 }

@@ -71,6 +71,7 @@ final class ReplicaReconciler {
   private final MembershipStore store;
   private final SortedMap<GroupId, Replica> replicas = new TreeMap<>();
 
+  private @Nullable CompletableFuture<Void> groupRecording;
   private boolean stopped;
 
   /** A replica that has a directory or should have one. */
@@ -113,18 +114,27 @@ final class ReplicaReconciler {
 
   void start() {
     store.start();
-    localMap.addListener(_ -> storeMapIfNeeded());
+    localMap.addListener(
+        _ -> {
+          recordExistingGroups();
+          storeMapIfNeeded();
+        });
   }
 
   /** Notices failed replicas and retries what has failed. Call about once a second. */
   void checkReplicas() {
+    recordExistingGroups();
     storeMapIfNeeded();
     reconcileReplicas();
   }
 
-  /** Returns whether this node has or will create a replica of the group that can open. */
+  /**
+   * Returns whether this node has or will create a usable log of the group. That includes a log for
+   * which the peers refuse a checkpoint: it is the evidence that they lack committed entries.
+   */
   boolean mayOpenReplica(GroupId groupId) {
-    return replicas.containsKey(groupId) && !getIrreparableReplicas().contains(groupId);
+    Replica replica = replicas.get(groupId);
+    return replica != null && !replica.needsReplacement;
   }
 
   List<GroupId> getUnusableReplicas() {
@@ -360,6 +370,17 @@ final class ReplicaReconciler {
     Duration delay = lacksSpace ? REMOVAL_TIMEOUT : RETRY_DELAY;
     replica.notBeforeNanos = getNanos() + delay.toNanos();
     LOGGER.error("The replica of {} failed; retrying in {} s", groupId, delay.toSeconds(), failure);
+  }
+
+  /** Until this succeeds, an empty log waits for the positions of the other voters (I11). */
+  private void recordExistingGroups() {
+    if (localMap.getMap().getVersion() > 0
+        && (groupRecording == null || groupRecording.isCompletedExceptionally())) {
+      groupRecording =
+          mapSource
+              .confirmLatestMap()
+              .thenAcceptAsync(host::recordExistingGroups, environment.fileExecutor());
+    }
   }
 
   private void storeMapIfNeeded() {

@@ -43,6 +43,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,6 +200,15 @@ final class LocalReplicas implements ReplicaHost {
   public void setPositionSource(
       BiFunction<NodeId, GroupId, CompletableFuture<LogPosition>> source) {
     replication.setPositionSource(source);
+  }
+
+  @Override
+  public void recordExistingGroups(ClusterMap map) {
+    replication.recordExistingGroups(
+        Stream.concat(
+                Stream.of(MetadataReplica.GROUP_ID),
+                map.getShards().stream().map(shard -> ShardService.toGroupId(shard.id())))
+            .toList());
   }
 
   @Override

@@ -238,7 +238,8 @@ public final class ClusterMap {
   /**
    * Returns whether {@code name} may have left an index, as its name or as an alias. The answer is
    * exact while the map knows every such name: it has the last {@value
-   * ClusterMapBuilder#MAX_RELEASED_NAME_COUNT}, since its finalization at feature version 5 and its last recovery. An unfinalized map has none.
+   * ClusterMapBuilder#MAX_RELEASED_NAME_COUNT}, since its finalization at feature version 5 and its
+   * last recovery. An unfinalized map has none.
    */
   public boolean wasNameReleased(String name) {
     return releasedNames.contains(name)

@@ -102,7 +102,16 @@ public record IndexMetadata(
 
   public IndexMetadata withName(String newName) {
     return new IndexMetadata(
-        id, newName, creationEpochMillis, open, slotCount, settings, schema, aliases, aliasOptions, predecessorCount);
+        id,
+        newName,
+        creationEpochMillis,
+        open,
+        slotCount,
+        settings,
+        schema,
+        aliases,
+        aliasOptions,
+        predecessorCount);
   }
 
   public IndexMetadata withPredecessorCount(long newPredecessorCount) {

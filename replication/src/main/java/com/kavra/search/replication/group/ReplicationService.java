@@ -135,6 +135,11 @@ public final class ReplicationService {
     positionSource = source;
   }
 
+  /** See {@link LogFactory#recordExistingGroups}. */
+  public void recordExistingGroups(List<GroupId> groupIds) {
+    logFactory.recordExistingGroups(groupIds);
+  }
+
   /** See {@link LogFactory#forgetLog}. */
   public void forgetLog(GroupId groupId) throws IOException {
     logFactory.forgetLog(groupId);

@@ -59,6 +59,12 @@ public interface LogFactory {
   /** Deletes what is stored outside the directory of a closed log that is deleted. Blocks. */
   default void forgetLog(GroupId groupId) throws IOException {}
 
+  /**
+   * Names every group of the cluster, as of a moment after this process started. Only the other
+   * groups can be new, so that an empty log of theirs has lost nothing (I11). Blocks.
+   */
+  default void recordExistingGroups(List<GroupId> groupIds) {}
+
   /** Selects the messages of the logs that are opened later. */
   default void setFeatureVersion(FeatureVersion version) {}
 

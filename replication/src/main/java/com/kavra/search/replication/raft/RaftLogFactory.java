@@ -69,6 +69,7 @@ public final class RaftLogFactory implements LogFactory {
   private final SerialExecutor timerExecutor;
   private final Executor diskExecutor;
   private final @Nullable Path recordDirectory;
+  private final ExistingGroups existingGroups;
   private final RaftSettings settings;
   private final SplittableRandom random;
   private final LogMemory memory;
@@ -98,6 +99,7 @@ public final class RaftLogFactory implements LogFactory {
     this.timerExecutor = timerExecutor;
     this.diskExecutor = diskExecutor;
     this.recordDirectory = recordDirectory;
+    existingGroups = new ExistingGroups(recordDirectory);
     this.settings = settings;
     this.random = new SplittableRandom(randomSeed);
     transport.registerOneWay(MESSAGE, this::deliverMessage);
@@ -148,6 +150,11 @@ public final class RaftLogFactory implements LogFactory {
   }
 
   @Override
+  public void recordExistingGroups(List<GroupId> groupIds) {
+    existingGroups.recordGroups(groupIds);
+  }
+
+  @Override
   public void forgetLog(GroupId groupId) throws IOException {
     Path recordFile = getRecordFile(groupId);
     if (recordFile != null) {
@@ -179,6 +186,7 @@ public final class RaftLogFactory implements LogFactory {
       return LogStore.open(
           directory,
           getRecordFile(groupId),
+          existingGroups.isNewGroup(groupId),
           foundingVoters,
           checkpoint,
           minimumIndex,

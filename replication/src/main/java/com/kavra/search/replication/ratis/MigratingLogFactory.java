@@ -70,6 +70,11 @@ public record MigratingLogFactory(
   }
 
   @Override
+  public void recordExistingGroups(List<GroupId> groupIds) {
+    delegate.recordExistingGroups(groupIds);
+  }
+
+  @Override
   public void forgetLog(GroupId groupId) throws IOException {
     delegate.forgetLog(groupId);
   }

@@ -179,6 +179,7 @@ final class RatisDirectoryTest {
         LogStore.open(
             directory,
             /* recordFile= */ null,
+            /* isNewGroup= */ true,
             List.of(),
             checkpoint,
             0,

@@ -41,6 +41,11 @@ record ObservedLogFactory(LogFactory factory, SimulatedNode node, SimulatedClust
   }
 
   @Override
+  public void recordExistingGroups(List<GroupId> groupIds) {
+    factory.recordExistingGroups(groupIds);
+  }
+
+  @Override
   public void forgetLog(GroupId groupId) throws IOException {
     factory.forgetLog(groupId);
   }

@@ -9,7 +9,6 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.ShardId;
-import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobState;
@@ -107,8 +106,7 @@ final class RecoveryOverlapScenarioTest {
   })
   void recordedSwapKeepsItsSourceIfTheDestinationIsLost(
       boolean deletesSource, boolean isSourceMarked, Loss loss) {
-    ShopFixture shop =
-        recoverDuringSwap(deletesSource, isSourceMarked, loss);
+    ShopFixture shop = recoverDuringSwap(deletesSource, isSourceMarked, loss);
 
     assertThat(shop.readValues(ALIAS).values())
         .hasSize(ShopFixture.DOCUMENT_COUNT)
@@ -314,7 +312,7 @@ final class RecoveryOverlapScenarioTest {
   @Test
   void snapshotHasTheGenerationThatTheMapHasLost() {
     recovery.loseRolloverFromMap();
- recovery.connectToNodeThatLeadsNoShard();
+    recovery.connectToNodeThatLeadsNoShard();
 
     assertSnapshotDuringRecoveryEqualsIndex();
   }
@@ -322,7 +320,7 @@ final class RecoveryOverlapScenarioTest {
   @Test
   void mappingChangeDoesNotReuseAnEpochThatTheMapHasLost() {
     recovery.loseChangeFromMap(client -> addField(client, "stock"));
- recovery.connectToNodeThatLeadsNoShard();
+    recovery.connectToNodeThatLeadsNoShard();
     NodeClient client = recovery.getClient();
     Simulator simulator = client.cluster().getSimulator();
     SchemaEpochChecker.attach(client.cluster());

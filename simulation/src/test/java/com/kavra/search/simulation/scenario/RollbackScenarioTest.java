@@ -6,6 +6,7 @@ import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
@@ -105,7 +106,6 @@ final class RollbackScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("after a reboot, an empty log cannot be told from that of a new group")
   void rebootedDiskFromBeforeTheFirstEntryDoesNotVote() {
     var entries =
         cluster
@@ -130,6 +130,64 @@ final class RollbackScenarioTest {
     simulator.runFor(Duration.ofSeconds(20));
 
     assertThat(canServeReads(outdated)).as("a shard serves without its write").isFalse();
+  }
+
+  /** A rebooted voter cannot tell whether its disk is from before the creation of its log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voterThatMissedACreationWaitsForTheThirdVoterOnlyAfterAReboot(boolean isRebooted) {
+    NodeClient client = new NodeClient(cluster, intact);
+    restored.crash();
+    client.createIndex("new", "{'number_of_shards':1,'number_of_replicas':2}", "{}");
+    ShardInfo shard = cluster.getNewestMap().getShards(client.getIndex("new").id()).getFirst();
+    assertThat(shard.getVoters()).hasSize(3);
+    var entries =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().startsWith("raft.")
+                        && message.body().toString().contains("shard-1"));
+    if (isRebooted) {
+      restored.getMachine().clearSharedMemory();
+    }
+    restored.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+    intact.crash();
+    restored.restart();
+    entries.stopHolding();
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(restored.findReplica(shard.id()).getGroup().getStatus().leader() == null)
+        .isEqualTo(isRebooted);
+    intact.ensureRunning();
+    cluster.waitUntilSettled();
+  }
+
+  @Test
+  void replicaWhosePeersLackItsCheckpointDoesNotCountAsEmpty() {
+    outdated.crash();
+    simulator.runFor(Duration.ofSeconds(5));
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    var epochs =
+        cluster
+            .getNetwork()
+            .holdMessages(message -> message.typeName().equals("membership.announce_epoch"));
+    writeDocuments(intact, 200);
+    simulator.runFor(Duration.ofSeconds(5));
+    List.of(intact, restored).forEach(SimulatedNode::crash);
+    epochs.stopHolding();
+    backup.restore();
+    DiskImage.capture(intact.getDataDirectory().resolve("member/groups/shard-0/checkpoints"))
+        .damageFiles("")
+        .restore();
+
+    cluster.getNodes().forEach(this::reboot);
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(canServeReads(outdated)).as("a shard serves without its writes").isFalse();
+    new NodeClient(cluster, outdated).runRecovery();
+    writeDocuments(outdated, 1);
   }
 
   @Test

@@ -37,8 +37,11 @@ public sealed interface CommandResult extends EntryResult {
    *     version 5
    */
   record ShardContent(
-      IndexSchema schema, List<PartitionContent> partitions, boolean hasWriteSession,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isServing)
+      IndexSchema schema,
+      List<PartitionContent> partitions,
+      boolean hasWriteSession,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean isServing)
       implements CommandResult {}
 
   /**

@@ -141,7 +141,9 @@ final class RecoveryApplier {
                         metadata.getMovesWithoutFiles().stream()
                             .noneMatch(move -> move.partition().equals(partition)))));
     return new CommandResult.ShardContent(
-        metadata.getSchema(), partitions, metadata.hasSessionIdleSince(Long.MAX_VALUE),
+        metadata.getSchema(),
+        partitions,
+        metadata.hasSessionIdleSince(Long.MAX_VALUE),
         metadata.getFeatureVersion().isAtLeast(FeatureVersion.V5) && !metadata.isIndexDeleted());
   }
 

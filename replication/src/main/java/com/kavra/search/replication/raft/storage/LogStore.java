@@ -109,10 +109,12 @@ public final class LogStore {
    * Recovers or creates a log that continues from {@code checkpoint}. Blocks.
    *
    * @param recordFile the log's {@link SyncRecord}, or null to keep none
+   * @param isNewGroup see {@link SyncRecord#open}
    */
   public static LogStore open(
       Path directory,
       @Nullable Path recordFile,
+      boolean isNewGroup,
       List<NodeId> foundingVoters,
       LogCheckpoint checkpoint,
       long minimumIndex,
@@ -140,7 +142,7 @@ public final class LogStore {
         vote = vote.withTerm(metadata.getLastTerm(), null);
         files.writeVote(vote);
       }
-      SyncRecord syncRecord = SyncRecord.open(recordFile, vote, metadata, storedIndex);
+      SyncRecord syncRecord = SyncRecord.open(recordFile, vote, metadata, storedIndex, isNewGroup);
       return new LogStore(files, syncRecord, metadata, vote, settings, memory, diskExecutor);
     } catch (IOException | RuntimeException e) {
       files.close();

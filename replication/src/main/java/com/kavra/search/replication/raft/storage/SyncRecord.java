@@ -43,8 +43,11 @@ final class SyncRecord {
    *
    * @param file null if the host has no such memory
    * @param storedIndex the last entry of the log's own files, which a checkpoint may have passed
+   * @param isNewGroup whether the group was created since the last reboot, so that a missing record
+   *     shows that this member has never opened its log
    */
-  static SyncRecord open(@Nullable Path file, Vote vote, LogMetadata log, long storedIndex) {
+  static SyncRecord open(
+      @Nullable Path file, Vote vote, LogMetadata log, long storedIndex, boolean isNewGroup) {
     SyncRecord record = new SyncRecord();
     try {
       if (file != null) {
@@ -55,11 +58,11 @@ final class SyncRecord {
       record.logFailure(e);
     }
     Content content = record.content;
-    // A leader updates a member that is not admitted before it votes. A new group has no record.
+    // A leader updates a member that is not admitted before it votes.
     record.isLogCurrent =
         !vote.isAdmitted()
             || (content == null
-                ? log.getLastIndex() == 0
+                ? isNewGroup && log.getLastIndex() == 0
                 : rankVote(vote) >= content.voteRank
                     && storedIndex <= content.writtenIndex
                     && (content.durableIndex < log.getBaseIndex()

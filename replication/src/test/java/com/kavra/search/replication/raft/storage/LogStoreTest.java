@@ -212,6 +212,7 @@ final class LogStoreTest implements LogStore.Listener {
         LogStore.open(
             directory,
             /* recordFile= */ null,
+            /* isNewGroup= */ true,
             VOTERS,
             checkpoint,
             /* minimumIndex= */ 0,

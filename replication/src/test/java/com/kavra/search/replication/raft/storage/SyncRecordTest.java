@@ -62,7 +62,8 @@ final class SyncRecordTest {
   }
 
   private SyncRecord openRecord(String terms, Vote vote) {
-    return SyncRecord.open(directory.resolve("group"), vote, createLog(terms), terms.length());
+    return SyncRecord.open(
+        directory.resolve("group"), vote, createLog(terms), terms.length(), /* isNewGroup= */ true);
   }
 
   private static LogMetadata createLog(String terms) {
