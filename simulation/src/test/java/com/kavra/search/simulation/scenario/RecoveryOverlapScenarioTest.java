@@ -38,7 +38,7 @@ final class RecoveryOverlapScenarioTest {
   private static final String INDEX = SimulatedCluster.INDEX_NAME;
 
   /** How the destination of a swap loses its majority. */
-  private enum Loss {
+  enum Loss {
     NODES,
     LOGS,
     NODES_AND_METADATA
