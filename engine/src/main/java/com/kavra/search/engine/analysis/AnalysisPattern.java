@@ -67,7 +67,11 @@ final class AnalysisPattern {
       return new Matches(matcher::find, matcher::start, matcher::end);
     }
     Matcher matcher = linear.matcher(metered);
-    return new Matches(matcher::find, matcher::start, matcher::end);
+    // The first request for a group runs the match again.
+    return new Matches(
+        () -> RegularExpressions.runMatching(linear, matcher::find),
+        group -> RegularExpressions.runMatching(linear, () -> matcher.start(group)),
+        group -> RegularExpressions.runMatching(linear, () -> matcher.end(group)));
   }
 
   private static java.util.regex.Pattern compileBacktracking(String expression, String operators) {

@@ -20,6 +20,7 @@ public final class ComponentVersions {
 
   /** Throws a 400 if {@code schema} uses one that {@code version} lacks. */
   public static void checkSupported(IndexSchema schema, FeatureVersion version) {
+    schema.analysis().checkSupportedBy(version);
     if (version.isAtLeast(FeatureVersion.V4)) {
       return;
     }

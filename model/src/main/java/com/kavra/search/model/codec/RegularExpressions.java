@@ -5,6 +5,8 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
+import java.util.function.Supplier;
 
 /**
  * Compiles the regular expressions of index definitions with RE2. Replicas apply them to committed
@@ -28,7 +30,37 @@ public final class RegularExpressions {
   private static final Pattern UNICODE_FLAG = Pattern.compile("\\(\\?[ims]*U");
   private static final Pattern LONG_OCTAL_ESCAPE = Pattern.compile("\\\\0[0-3][0-7]{2}");
 
+  /** A matcher has up to one array of all groups for each instruction. */
+  private static final int MAX_CACHED_CAPTURE_COUNT = 1024;
+
+  static {
+    CaseFolding.completeTable();
+  }
+
   private RegularExpressions() {}
+
+  /** Throws a 400 if a node of {@code version} would never finish compiling {@code expression}. */
+  public static void checkSupportedBy(String expression, FeatureVersion version) {
+    if (!version.isAtLeast(FeatureVersion.V5)
+        && CaseFolding.needsCompleteTable(Ascii.truncate(expression, MAX_LENGTH, ""))) {
+      version.checkSupports(
+          FeatureVersion.V5,
+          "a case-insensitive regular expression that includes U+1C80 to U+1C88");
+    }
+  }
+
+  /**
+   * Runs {@code matching}, and drops the matcher that {@code pattern} has cached if it is large.
+   */
+  public static <T> T runMatching(Pattern pattern, Supplier<T> matching) {
+    try {
+      return matching.get();
+    } finally {
+      if (pattern.groupCount() * pattern.programSize() > MAX_CACHED_CAPTURE_COUNT) {
+        pattern.reset();
+      }
+    }
+  }
 
   /** Throws a 400 for syntax of Java that RE2 accepts with an unrelated meaning. */
   public static void checkJavaSyntax(String expression) {

@@ -5,6 +5,7 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.RegularExpressions;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import java.util.HashMap;
@@ -133,8 +134,27 @@ final class AnalysisRequests {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "filter [%s]: the rules expand to more than %d pairs", name, MAX_SYNONYM_PAIR_COUNT);
     }
-    Stream.of("pattern", "patterns", "keywords_pattern")
-        .flatMap(parameter -> definition.getValues(parameter).stream())
-        .forEach(RegularExpressions::checkJavaSyntax);
+    listExpressions(definition).forEach(RegularExpressions::checkJavaSyntax);
+  }
+
+  static void checkExpressionsSupported(AnalysisSettings settings, FeatureVersion version) {
+    if (version.isAtLeast(FeatureVersion.V5)) {
+      return;
+    }
+    for (Map.Entry<String, Definition> entry : listDefinitions(settings)) {
+      Definition definition = entry.getValue();
+      String flags =
+          definition.getValues("flags").stream()
+                  .anyMatch(value -> value.contains("CASE_INSENSITIVE"))
+              ? "(?i)"
+              : "";
+      listExpressions(definition)
+          .forEach(expression -> RegularExpressions.checkSupportedBy(flags + expression, version));
+    }
+  }
+
+  private static Stream<String> listExpressions(Definition definition) {
+    return Stream.of("pattern", "patterns", "keywords_pattern")
+        .flatMap(parameter -> definition.getValues(parameter).stream());
   }
 }

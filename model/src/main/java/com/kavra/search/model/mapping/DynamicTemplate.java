@@ -154,6 +154,11 @@ public final class DynamicTemplate {
     regularExpressions.forEach(RegularExpressions::checkJavaSyntax);
   }
 
+  void checkSupportedBy(FeatureVersion version) {
+    regularExpressions.forEach(
+        expression -> RegularExpressions.checkSupportedBy(expression, version));
+  }
+
   boolean matches(String path, @Nullable FieldType type) {
     String typeName =
         switch (type) {
@@ -178,6 +183,11 @@ public final class DynamicTemplate {
     return mapping.has("type") && !mapping.get("type").asString("").equals(TYPE_VARIABLE);
   }
 
+  private static Predicate<String> compileCondition(String expression) {
+    var pattern = RegularExpressions.compile(expression);
+    return name -> RegularExpressions.runMatching(pattern, () -> pattern.matches(name));
+  }
+
   private void parseParameter(String key, JsonNode value, boolean isRegex) {
     String text = value.asString("");
     boolean isValid =
@@ -192,7 +202,7 @@ public final class DynamicTemplate {
             }
             Predicate<String> pattern =
                 isRegex
-                    ? RegularExpressions.compile(text)::matches
+                    ? compileCondition(text)
                     : candidate -> NamePatterns.matches(text, candidate);
             pathConditions.add(
                 path ->

@@ -105,6 +105,7 @@ public final class Mapping {
 
   /** Throws a 400 if a node that is limited to {@code version} cannot read this mapping. */
   public void checkSupported(FeatureVersion version) {
+    options.checkSupportedBy(version);
     for (FieldMapping field : Iterables.concat(fields, options.listSampleFields())) {
       if (field.type() == FieldType.GEO_POINT) {
         version.checkSupports(FeatureVersion.V4, "field type [geo_point]");

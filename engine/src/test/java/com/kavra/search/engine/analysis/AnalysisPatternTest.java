@@ -1,0 +1,122 @@
+package com.kavra.search.engine.analysis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.RegularExpressions;
+import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.testing.SmallHeapProcess;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class AnalysisPatternTest {
+  @Test
+  void everyLetterWithAnotherCaseCompilesWithoutCase() {
+    IntStream.rangeClosed(0, Character.MAX_CODE_POINT)
+        .filter(letter -> Character.toUpperCase(letter) != Character.toLowerCase(letter))
+        .forEach(
+            letter -> {
+              for (String format : List.of("(?i)\\x{%x}", "(?i)[\\x{%x}#]")) {
+                var pattern = RegularExpressions.compile(format.formatted(letter));
+                assertThat(pattern.matches(Character.toString(letter))).as(format, letter).isTrue();
+                assertThat(pattern.matches("€")).as(format, letter).isFalse();
+              }
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(?i)[^a-z0-9\\x{00C0}-\\x{FFFF}]+",
+        "(?si:[À-ん])",
+        "(?i)\\x{1c88}",
+        "(?i)ᲀ",
+        "(?i)[\\t-\\x{ffff}]"
+      })
+  void expressionOnWhichOlderNodesHangNeedsVersion5(String expression) {
+    for (IndexSchema schema : createSchemas(expression)) {
+      assertThatThrownBy(() -> checkSchema(schema, FeatureVersion.V4))
+          .hasMessageContaining("needs feature version 5");
+      assertThatCode(() -> checkSchema(schema, FeatureVersion.V5)).doesNotThrowAnyException();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"(?i)[а-яぁ-ん]", "(?i)[\\x00-\\x{10FFFF}]", "(?i)[a\\-ん]", "[À-ん]", "(?i)\\p{L}"})
+  void version4AcceptsOtherExpressions(String expression) {
+    for (IndexSchema schema : createSchemas(expression)) {
+      assertThatCode(() -> checkSchema(schema, FeatureVersion.V4)).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void patternsWithManyGroupsKeepNoMatcher() throws Exception {
+    SmallHeapProcess.runMain(ManyGroups.class, /* heapMebibytes= */ 64);
+  }
+
+  static final class ManyGroups {
+    static void main() {
+      List<AnalysisPattern> patterns =
+          Stream.generate(() -> new AnalysisPattern("(a?)".repeat(240))).limit(300).toList();
+      for (AnalysisPattern pattern : patterns) {
+        AnalysisPattern.Matches matches = pattern.findMatches("");
+        assertThat(matches.findNext()).isTrue();
+        assertThat(matches.getEnd(2)).isZero();
+      }
+    }
+  }
+
+  private static void checkSchema(IndexSchema schema, FeatureVersion version) {
+    schema.mapping().checkSupported(version);
+    ComponentVersions.checkSupported(schema, version);
+  }
+
+  /**
+   * Puts {@code expression} into a tokenizer, with and without its flag, and into a dynamic
+   * template.
+   */
+  private static List<IndexSchema> createSchemas(String expression) {
+    ObjectNode empty = Json.MAPPER.createObjectNode();
+    ObjectNode mapping = Json.MAPPER.createObjectNode();
+    mapping
+        .putArray("dynamic_templates")
+        .addObject()
+        .putObject("names")
+        .put("match_pattern", "regex")
+        .put("match", expression)
+        .putObject("mapping")
+        .put("type", "keyword");
+    ObjectNode inline =
+        Json.MAPPER.createObjectNode().put("index.analysis.tokenizer.t.pattern", expression);
+    ObjectNode flagged =
+        expression.startsWith("(?i)")
+            ? Json.MAPPER
+                .createObjectNode()
+                .put("index.analysis.tokenizer.t.pattern", expression.substring("(?i)".length()))
+                .put("index.analysis.tokenizer.t.flags", "CASE_INSENSITIVE")
+            : inline;
+    return List.of(
+        createSchema(mapping, empty), createSchema(empty, inline), createSchema(empty, flagged));
+  }
+
+  private static IndexSchema createSchema(ObjectNode mapping, ObjectNode settings) {
+    return new IndexSchema(
+        1,
+        MappingParser.parse(mapping),
+        AnalysisSettings.EMPTY.merge(IndexSettings.parse(settings)));
+  }
+}
