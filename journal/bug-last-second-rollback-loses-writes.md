@@ -18,7 +18,7 @@ restarted voters must serve without the third, and that they have no state but t
 |---|---|
 | `SyncRecord` | Each log writes its durable position and vote to a file in `/dev/shm` before it acknowledges them. A log that matches the record at its next start is current. The record also bounds the log from above, so one that a volume has outgrown on another host proves nothing. |
 | `VoterSurvey` | Any other member votes only after it has heard a voter of every majority that it can have belonged to, and only for a log as new as each answer, as in Viewstamped Replication. There is no timeout. The rule ends when the member has durably caught up with a leader, or leads. |
-| `LogPositionExchange` | A damaged or deleted log, an expelled or superseded node, and an address with a new node id all answer with an empty log. Otherwise a power loss that damages one disk would need an operator. |
+| `LogPositionExchange` | A damaged or deleted log, a superseded node that no recovery has expelled, and an address with a new node id all answer with an empty log. Otherwise a power loss that damages one disk would need an operator. |
 | `RaftMember.checkEntryReplaceable` | A replica whose leader has committed another entry in place of one that it knew to be committed stops, and is moved to `quarantine/`. It knows its commit index as of the last disk epoch, and the installation of a checkpoint is not checked. |
 | Health and recovery | The waiting node names the silent voters, and `kavra recover` lists its groups. |
 

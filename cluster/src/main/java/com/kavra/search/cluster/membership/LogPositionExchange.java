@@ -88,9 +88,11 @@ final class LogPositionExchange {
 
   private CompletableFuture<LogPosition> handleFailure(NodeId voter, Throwable failure) {
     NodeInfo node = localMap.getMap().findNode(voter);
-    if (replacedNodes.contains(voter)
-        || environment.transport().isExpelled(voter)
-        || (node != null && node.state() == NodeState.SUPERSEDED)) {
+    if (environment.transport().isExpelled(voter)) {
+      // The group must stay lost until a recovery has skipped the numbers of that voter's entries.
+      return failedFuture(failure);
+    }
+    if (replacedNodes.contains(voter) || (node != null && node.state() == NodeState.SUPERSEDED)) {
       return completedFuture(LogPosition.START);
     }
     if (node != null
