@@ -113,6 +113,11 @@ final class ElectionGuard {
                 .allMatch(answer -> position.compareTo(answer.candidatePosition()) >= 0));
   }
 
+  /** See {@link VoterSurvey#acceptLeader}. */
+  boolean acceptLeader(NodeId leader, long term) {
+    return survey.acceptLeader(leader, term);
+  }
+
   List<NodeId> listAwaitedVoters() {
     return survey.listAwaitedVoters();
   }

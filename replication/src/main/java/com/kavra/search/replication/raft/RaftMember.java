@@ -409,6 +409,10 @@ final class RaftMember implements LogStore.Listener {
           new AppendResponse(getTerm(), 0, 0, 0, none, none, false, false, store.getDiskSpace()));
       return;
     }
+    if (header.receiverKind() != MemberKind.LEARNER
+        && !electionGuard.acceptLeader(sender, header.term())) {
+      return;
+    }
     if (header.term() == getTerm() && role instanceof Leader) {
       throw new IllegalStateException("node " + sender + " also leads term " + getTerm());
     }

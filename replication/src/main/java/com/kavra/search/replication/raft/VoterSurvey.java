@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * The election rule of a member that cannot prove its disk current (I11). It may have forgotten
  * entries that it acknowledged, so it asks the other voters for their last positions. It votes only
  * after it has heard a member of every majority that it can have belonged to, and only for a log as
- * new as each answer. The rule ends when the member has caught up with a leader.
+ * new as each answer. It may have forgotten terms too, so it follows only a leader that those
+ * answers, or a majority without it, show to be current. The rules end when the member has caught
+ * up with a leader.
  *
  * <p>Guarded by the member's lock.
  */
@@ -28,6 +30,12 @@ final class VoterSurvey {
 
   /** The voters whose last request has failed. */
   private final Set<NodeId> silentVoters = new HashSet<>();
+
+  /** The leader that a majority without this member has confirmed. */
+  private @Nullable NodeId confirmedLeader;
+
+  private boolean isConfirmationInFlight;
+  private boolean hasAcceptedLeader;
 
   VoterSurvey(RaftMember member, LogListener listener) {
     this.member = member;
@@ -53,6 +61,21 @@ final class VoterSurvey {
     return !isRequired()
         || (hasEnoughAnswers()
             && listOtherVoters().stream().noneMatch(voter -> hasNewerLog(voter, position)));
+  }
+
+  /**
+   * Returns whether this member may answer {@code leader}, and otherwise asks that for a
+   * confirmation. After the first, the member's own term excludes deposed leaders.
+   */
+  boolean acceptLeader(NodeId leader, long term) {
+    hasAcceptedLeader =
+        hasAcceptedLeader
+            || leader.equals(confirmedLeader)
+            || allowsCandidate(new LogPosition(term, Long.MAX_VALUE));
+    if (!hasAcceptedLeader && !isConfirmationInFlight) {
+      requestConfirmation(leader);
+    }
+    return hasAcceptedLeader;
   }
 
   /** Returns the silent voters without which this member cannot vote for its own log. */
@@ -88,6 +111,27 @@ final class VoterSurvey {
     return member.getVoters().stream()
         .filter(voter -> !voter.equals(context.getLocalNode()))
         .toList();
+  }
+
+  /** Covers a member that reaches the leader but too few other voters. */
+  private void requestConfirmation(NodeId leader) {
+    isConfirmationInFlight = true;
+    var _ =
+        context
+            .transport()
+            .send(
+                leader,
+                RaftLogFactory.READ_INDEX,
+                context.groupId(),
+                context.settings().electionTimeout())
+            .whenCompleteAsync(
+                (_, failure) ->
+                    member.runIfActive(
+                        () -> {
+                          isConfirmationInFlight = false;
+                          confirmedLeader = failure == null ? leader : null;
+                        }),
+                context.timerExecutor());
   }
 
   private void requestLastPosition(NodeId voter) {

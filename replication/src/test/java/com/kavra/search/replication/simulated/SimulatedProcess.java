@@ -19,7 +19,7 @@ public final class SimulatedProcess {
   private final String name;
 
   /** Monotonic clocks have an arbitrary origin, which may be negative. */
-  private final long monotonicOffsetNanos;
+  private long monotonicOffsetNanos;
 
   private final List<Event> heldEvents = new ArrayList<>();
   private final List<Runnable> crashListeners = new ArrayList<>();
@@ -89,6 +89,18 @@ public final class SimulatedProcess {
 
   public void pause() {
     isPaused = true;
+  }
+
+  /**
+   * Pauses the process, and returns the action that resumes it with its monotonic clock as it was.
+   */
+  public Runnable suspendMachine() {
+    long startNanos = simulator.getNowNanos();
+    pause();
+    return () -> {
+      monotonicOffsetNanos -= simulator.getNowNanos() - startNanos;
+      resume();
+    };
   }
 
   public void resume() {

@@ -279,6 +279,94 @@ final class RollbackScenarioTest {
         .containsOnly(3L);
   }
 
+  /** The expulsion of the intact voter must not let the others elect a leader by themselves. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryFromTwoOlderDisksRepeatsNoSequenceNumber(boolean isInterrupted) {
+    simulator.runFor(Duration.ofSeconds(2));
+    List<SimulatedNode> survivors = List.of(restored, outdated);
+    List<DiskImage> backups =
+        survivors.stream().map(node -> DiskImage.capture(node.getDataDirectory())).toList();
+    long lostSequenceNumber = writeDocument(intact).seqNo();
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    backups.forEach(DiskImage::restore);
+    survivors.forEach(this::reboot);
+    simulator.runFor(Duration.ofSeconds(15));
+    if (isInterrupted) {
+      var positions =
+          cluster
+              .getNetwork()
+              .holdMessages(message -> message.typeName().equals("recovery.get_position"));
+      var _ = new NodeClient(cluster, outdated).startRecovery();
+      simulator.waitUntil(() -> positions.getHeldCount() > 0);
+      survivors.forEach(SimulatedNode::restart);
+      positions.stopHolding();
+      simulator.runFor(Duration.ofSeconds(15));
+    } else {
+      // The shards would elect their leaders before the plan that follows the metadata group.
+      outdated.getProcess().setMinDiskDelay(Duration.ofMillis(500));
+    }
+
+    new NodeClient(cluster, outdated).runRecovery();
+
+    assertThat(writeDocument(outdated).seqNo()).isGreaterThan(lostSequenceNumber + (1 << 29));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rolledBackVoterDoesNotFollowADeposedLeader(boolean isRebooted) {
+    simulator.runFor(Duration.ofSeconds(2));
+    SimulatedNode deposed = assignRolesAroundLeader();
+    Runnable resumption = deposed.getProcess().suspendMachine();
+    cluster.isolateNode(deposed);
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    simulator.runFor(Duration.ofSeconds(5));
+    writeDocuments(intact, 3);
+    List.of(intact, restored).forEach(SimulatedNode::crash);
+    backup.restore();
+    if (isRebooted) {
+      restored.getMachine().clearSharedMemory();
+    }
+    cluster.getNetwork().heal();
+
+    resumption.run();
+    restored.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(List.of(deposed, restored)).noneMatch(this::canServeReads);
+    intact.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(20));
+    assertEveryReplicaHasThreeDocuments();
+  }
+
+  @Test
+  void rebootedVoterThatReachesOnlyTheLeaderCatchesUp() {
+    SimulatedNode leader = assignRolesAroundLeader();
+    cluster.getNetwork().cutBothWays(restored.getName(), intact.getName());
+    restored.crash();
+    writeDocuments(leader, 3);
+
+    reboot(restored);
+
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(restored.getReplicas().getFirst().getReport().documentCount()).isEqualTo(3);
+  }
+
+  /** Returns the shard's leader, and makes its followers the intact and the restored voter. */
+  private SimulatedNode assignRolesAroundLeader() {
+    List<SimulatedNode> followers = new ArrayList<>(cluster.getNodes());
+    SimulatedNode leader =
+        cluster.findLeader(intact.getReplicas().getFirst().getShardId()).orElseThrow();
+    followers.remove(leader);
+    intact = followers.getFirst();
+    restored = followers.getLast();
+    return leader;
+  }
+
+  private WriteOutcome.Success writeDocument(SimulatedNode node) {
+    return (WriteOutcome.Success) simulator.waitFor(workload.indexDocument(node, "id-0"));
+  }
+
   @Test
   void searchReplicaExposesARolledBackVoter() {
     cluster.addNode();
