@@ -8,7 +8,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Read, and not run:
   - `DocumentStore.omitUnsafeIntegers` rewrites by literal format, which may differ between replicas.
   - Retirement trusts one replica's `retirableSlots` during `no_majority`. No test has `no_majority` with search replicas or running moves.
-  - `JobTable.exportJobs` may make an `Activate` entry too large, and 255 unclosed entries would evict a running task's receipts.
+  - `JobTable.exportJobs` may make an `Activate` entry too large.
   - `MembershipStore.computeMaxStoredAge`: a recovery may lose 30 s of template and repository changes.
   - `ShardReplica.submitCommand`: `Restore` lacks the guard against voter changes. `HitScoringTask` resolves `ids` in hidden copies.
   - `SchemaResolver.rejectExtension` can fail another group's write. An explicit `PUT _mapping` of `long` leaves a field inferred.

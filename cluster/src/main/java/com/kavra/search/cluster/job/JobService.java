@@ -46,8 +46,8 @@ public final class JobService {
   private static final int MAX_LOCAL_JOB_COUNT = 1024;
 
   /**
-   * For all nodes together. Beside the tasks, it fits a shard's table of jobs, which would
-   * otherwise evict the receipts of a running one.
+   * For all nodes together. Beside the tasks, it fits a shard's table of jobs, which before feature
+   * version 5 would otherwise evict the receipts of a running one.
    */
   private static final int MAX_UNREGISTERED_TAGGED_COUNT = 160;
 

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.health.SlowNodeDetector;
 import com.kavra.search.cluster.job.JobContext;
 import com.kavra.search.cluster.job.JobService;
+import com.kavra.search.cluster.job.LostJobCloser;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.MembershipService;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
@@ -134,6 +135,7 @@ public final class ClusterNode {
     LearnerUpdater.start(shardService, mapSource, environment.executor());
     ComparisonService.start(
         environment, mapSource, shardService, settings.shard().comparisonInterval());
+    LostJobCloser.start(shardService, mapSource, environment.executor());
     comparisonAdmin = new ComparisonAdmin(mapSource, shardClient);
     searchService =
         new SearchService(

@@ -35,7 +35,7 @@ final class JobLifetimeScenarioTest {
   /** More than the map keeps results, and a shard keeps jobs. */
   private static final int EVICTING_JOB_COUNT = 260;
 
-  private static final JobAction INCREMENT = createUpdate("ctx._source.value++");
+  static final JobAction INCREMENT = createUpdate("ctx._source.value++");
 
   private final JobFixture fixture = new JobFixture(1, SimulationSettings.DEFAULT);
   private final SimulatedCluster cluster = fixture.cluster;

@@ -59,7 +59,8 @@ final class CommandApplier {
       case ShardCommand.OpenSession _ ->
           new CommandResult.SessionOpened(metadata.openSession(logIndex));
       case ShardCommand.OpenJob open ->
-          new CommandResult.JobOpened(metadata.getJobs().openJob(open.jobId(), open.attempt()));
+          new CommandResult.JobOpened(
+              metadata.getJobs().openJob(open.jobId(), open.attempt(), version));
       case ShardCommand.ExpireSessions expire ->
           runAction(() -> metadata.getSessions().expireSessionsIdleSince(expire.logIndex()));
       case ShardCommand.ExpireTombstones expire ->

@@ -2,9 +2,11 @@ package com.kavra.search.cluster.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.shard.protocol.JobReceipts;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.document.JobTag;
@@ -24,10 +26,15 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class JobTable {
-  /** Several times the jobs that can be active. A job that is not listed cannot write. */
+  /**
+   * Several times the jobs that can be active. A job that is not listed cannot write. From feature
+   * version 5 on only ended jobs are evicted, and {@code LostJobCloser} bounds the others.
+   */
   private static final int MAX_JOB_COUNT = 256;
 
   private final SequencedMap<Long, Entry> entries = new LinkedHashMap<>();
+
+  private volatile List<Long> openJobIds = List.of();
 
   private static final class Entry {
     final Map<String, JobReceipts.Receipt> receiptsById = new LinkedHashMap<>();
@@ -59,9 +66,17 @@ public final class JobTable {
     }
   }
 
+  /** Returns the jobs that have not ended, oldest first. Callable on any thread. */
+  public List<Long> getOpenJobIds() {
+    return openJobIds;
+  }
+
   /** Applies {@code ShardCommand.OpenJob}. */
-  JobReceipts openJob(long jobId, long attempt) {
-    return advanceAttempt(jobId, attempt).toReceipts(jobId, _ -> true);
+  JobReceipts openJob(long jobId, long attempt, FeatureVersion version) {
+    evictJobs(jobId, attempt, version);
+    Entry entry = advanceAttempt(jobId, attempt);
+    publishOpenJobIds();
+    return entry.toReceipts(jobId, _ -> true);
   }
 
   /** Returns the outcome of a write that must not be applied, or null if it must. */
@@ -106,30 +121,58 @@ public final class JobTable {
   }
 
   /** Merges a result of {@link #exportJobs} into this table. */
-  void importJobs(List<JobReceipts> jobs) {
+  void importJobs(List<JobReceipts> jobs, FeatureVersion version) {
     for (JobReceipts job : jobs) {
-      Entry entry = advanceAttempt(job.jobId(), job.attempt());
-      entry.advanceWatermark(job.stage(), job.minOrderValue());
-      if (entry.attempt != JobReceipts.ENDED && entry.stage == job.stage()) {
-        job.receipts().forEach(receipt -> entry.receiptsById.put(receipt.id(), receipt));
+      evictJobs(job.jobId(), job.attempt(), version);
+      mergeJob(job);
+    }
+    publishOpenJobIds();
+  }
+
+  /** Fills an empty table from a checkpoint. */
+  void loadJobs(List<JobReceipts> jobs) {
+    jobs.forEach(this::mergeJob);
+    publishOpenJobIds();
+  }
+
+  private void mergeJob(JobReceipts job) {
+    Entry entry = advanceAttempt(job.jobId(), job.attempt());
+    entry.advanceWatermark(job.stage(), job.minOrderValue());
+    if (entry.attempt != JobReceipts.ENDED && entry.stage == job.stage()) {
+      job.receipts().forEach(receipt -> entry.receiptsById.put(receipt.id(), receipt));
+    }
+  }
+
+  /** Makes room for {@code jobId}. From version 5 on, a job that ends now is evicted last. */
+  private void evictJobs(long jobId, long attempt, FeatureVersion version) {
+    boolean keepsOpenJobs = version.isAtLeast(FeatureVersion.V5);
+    if (keepsOpenJobs && attempt == JobReceipts.ENDED) {
+      entries.remove(jobId);
+    }
+    while (entries.size() >= MAX_JOB_COUNT && !entries.containsKey(jobId)) {
+      var ended =
+          entries.entrySet().stream()
+              .filter(entry -> entry.getValue().attempt == JobReceipts.ENDED)
+              .findFirst();
+      if (ended.isEmpty() && keepsOpenJobs) {
+        return;
       }
+      entries.remove(ended.orElseGet(entries::firstEntry).getKey());
     }
   }
 
   private Entry advanceAttempt(long jobId, long attempt) {
-    if (entries.size() >= MAX_JOB_COUNT && !entries.containsKey(jobId)) {
-      entries.remove(
-          entries.entrySet().stream()
-              .filter(entry -> entry.getValue().attempt == JobReceipts.ENDED)
-              .findFirst()
-              .orElseGet(entries::firstEntry)
-              .getKey());
-    }
     if (attempt == JobReceipts.ENDED) {
       entries.put(jobId, new Entry());
     }
     Entry entry = entries.computeIfAbsent(jobId, _ -> new Entry());
     entry.attempt = Math.max(entry.attempt, attempt);
     return entry;
+  }
+
+  private void publishOpenJobIds() {
+    openJobIds =
+        List.copyOf(
+            Maps.filterValues(entries, entry -> entry.attempt != JobReceipts.ENDED).keySet());
   }
 }

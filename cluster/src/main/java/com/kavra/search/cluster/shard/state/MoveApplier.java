@@ -221,7 +221,7 @@ final class MoveApplier {
               .withPhase(PartitionPhase.ACTIVE, null)
               .withNextGeneration(request.nextGeneration())
               .withMoveCompleted());
-      metadata.getJobs().importJobs(request.jobs());
+      metadata.getJobs().importJobs(request.jobs(), version);
     }
   }
 

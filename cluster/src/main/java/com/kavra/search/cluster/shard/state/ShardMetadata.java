@@ -304,7 +304,7 @@ public final class ShardMetadata {
     metadata.isIndexDeleted = fields.isIndexDeleted();
     metadata.recoveryNumber = fields.recoveryNumber();
     metadata.emptiedShards = fields.emptiedShards();
-    metadata.jobs.importJobs(fields.jobs());
+    metadata.jobs.loadJobs(fields.jobs());
     metadata.movesWithoutFiles.addAll(fields.movesWithoutFiles());
     fields.changeParts().forEach(part -> metadata.changeParts.put(part.partition(), part.bytes()));
     SortedMap<PartitionId, PartitionState> states = new TreeMap<>();
