@@ -1,11 +1,11 @@
 package com.kavra.search.engine.analysis;
 
 import com.google.common.collect.Iterables;
+import com.kavra.search.model.codec.RegularExpressions;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,16 +24,11 @@ final class TableSizes {
 
   private static final long UNICODE_SET_BYTES = 16 << 10;
   private static final long BYTES_PER_INSTRUCTION = 64;
-  private static final int MAX_INSTRUCTION_COUNT = 1000;
 
   /** The ranges of the largest Unicode class, which the copies of a repetition share. */
   private static final long UNICODE_CLASS_BYTES = 6 << 10;
 
   private static final Pattern UNICODE_CLASS = Pattern.compile("\\\\[pP]");
-
-  /** Group 1 is present if the operand may be compound, and group 2 is the highest count. */
-  private static final Pattern REPETITION =
-      Pattern.compile("(\\)|\\\\E)?\\{(?:\\d{1,9},)?(\\d{1,9}),?}");
 
   private TableSizes() {}
 
@@ -92,22 +87,7 @@ final class TableSizes {
   }
 
   private static long estimatePatternBytes(String expression) {
-    return BYTES_PER_INSTRUCTION * estimateInstructionCount(expression)
+    return BYTES_PER_INSTRUCTION * RegularExpressions.estimateProgramSize(expression)
         + UNICODE_CLASS_BYTES * UNICODE_CLASS.matcher(expression).results().count();
-  }
-
-  /** A counted repetition is compiled to copies of its operand, each with at most one branch. */
-  private static long estimateInstructionCount(String expression) {
-    double instructionCount = expression.length();
-    double groupCopyCount = 1;
-    for (Matcher matcher = REPETITION.matcher(expression); matcher.find(); ) {
-      int repetitionCount = Integer.parseInt(matcher.group(2));
-      if (matcher.group(1) == null) {
-        instructionCount += 2.0 * repetitionCount;
-      } else {
-        groupCopyCount *= Math.max(1, repetitionCount);
-      }
-    }
-    return (long) Math.min(MAX_INSTRUCTION_COUNT, instructionCount * groupCopyCount);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.RegularExpressions;
 import com.kavra.search.model.mapping.AnalysisSettings;
@@ -13,6 +14,7 @@ import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.testing.SmallHeapProcess;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,55 @@ final class AnalysisPatternTest {
         assertThat(matches.findNext()).isTrue();
         assertThat(matches.getEnd(2)).isZero();
       }
+    }
+  }
+
+  @Test
+  void nestedRepetitionsAreRefusedBeforeTheyExpand() throws Exception {
+    SmallHeapProcess.runMain(NestedRepetitions.class, /* heapMebibytes= */ 64);
+  }
+
+  static final class NestedRepetitions {
+    private static final List<String> OPERANDS =
+        List.of(
+            "a",
+            "\\\\x",
+            "\\x{41}",
+            "[+-[:alpha:]",
+            "\\Qa\\\\E",
+            "(a)",
+            "a{1000}".repeat(130),
+            "a{0,1000}".repeat(100));
+    private static final List<String> NESTINGS =
+        List.of(
+            "%s{%d}",
+            "(%s){%d}",
+            "%s\\Q\\E{%d}",
+            "%s(?i){0,%d}",
+            "(?:%s)*\\Q\\E{%d,}",
+            "%s\\Q\\E\\Q\\E{1,%d}");
+
+    static void main() {
+      SplittableRandom random = new SplittableRandom(1);
+      int compiledCount = 0;
+      for (int i = 0; i < 2000; i++) {
+        String expression = OPERANDS.get(random.nextInt(OPERANDS.size()));
+        for (int depth = random.nextInt(1, 5); depth > 0; depth--) {
+          expression =
+              NESTINGS
+                  .get(random.nextInt(NESTINGS.size()))
+                  .formatted(expression, List.of(2, 20, 1000).get(random.nextInt(3)));
+        }
+        try {
+          assertThat(RegularExpressions.compile(expression).programSize())
+              .isLessThanOrEqualTo(1000);
+          compiledCount++;
+        } catch (KavraException e) {
+          assertThat(e.getType().getHttpStatus()).isEqualTo(400);
+        }
+      }
+      assertThat(compiledCount).isGreaterThan(200);
+      RegularExpressions.compile("([%s]){20}a{900}".formatted("\\x{300}".repeat(100)));
     }
   }
 

@@ -23,6 +23,13 @@ public final class RegularExpressions {
 
   private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d+,)?(\\d{1,9}),?}");
 
+  /** No expression within the limits has a higher estimate. */
+  private static final int MAX_ESTIMATED_INSTRUCTION_COUNT = 100_000;
+
+  /** Group 1 precedes the braces if they are no repetition, or if their operand may be compound. */
+  private static final Pattern REPETITION =
+      Pattern.compile("(\\\\x|\\)|\\\\Q\\\\E)?\\{(?:\\d{1,4},)?([1-9]\\d{0,2}|1000),?}");
+
   private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\Q.*?(?:\\\\E|$)|\\\\.");
   private static final Pattern POSIX_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
   private static final Pattern CHARACTER_CLASS = Pattern.compile("\\[(\\^?]?[^]]*)");
@@ -86,6 +93,29 @@ public final class RegularExpressions {
     }
   }
 
+  /** Returns about the most instructions that a valid {@code expression} compiles to. */
+  public static long estimateProgramSize(String expression) {
+    return (long)
+        Math.min(
+            MAX_INSTRUCTION_COUNT,
+            estimateInstructionCount(Ascii.truncate(expression, MAX_LENGTH, "")));
+  }
+
+  /** A counted repetition is compiled to copies of its operand, each with at most one branch. */
+  private static double estimateInstructionCount(String expression) {
+    double instructionCount = expression.length();
+    double copyCount = 1;
+    for (Matcher matcher = REPETITION.matcher(expression.replace("\\\\", "/")); matcher.find(); ) {
+      int repetitionCount = Integer.parseInt(matcher.group(2));
+      if (matcher.group(1) == null) {
+        instructionCount += 2.0 * repetitionCount;
+      } else if (!matcher.group(1).equals("\\x")) {
+        copyCount *= repetitionCount;
+      }
+    }
+    return instructionCount * copyCount;
+  }
+
   /** Returns the compiled form of {@code expression}, or throws a 400. */
   public static Pattern compile(String expression) {
     double repetitionCount = 1;
@@ -96,6 +126,11 @@ public final class RegularExpressions {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "a regular expression may have at most %d characters, and the repetition counts of its groups may multiply to at most %d",
           MAX_LENGTH, MAX_GROUP_REPETITIONS);
+    }
+    if (estimateInstructionCount(expression) > MAX_ESTIMATED_INSTRUCTION_COUNT) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "a regular expression may expand to at most %d instructions, and the repetitions of [%.100s] exceed that",
+          MAX_INSTRUCTION_COUNT, expression);
     }
     try {
       Pattern pattern = Pattern.compile(expression);
