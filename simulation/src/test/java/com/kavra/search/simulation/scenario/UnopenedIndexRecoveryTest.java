@@ -6,6 +6,7 @@ import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.fault.DiskImage;
@@ -45,6 +46,45 @@ final class UnopenedIndexRecoveryTest {
   @ValueSource(booleans = {false, true})
   void restoreThatTheSurvivorLacksFails(boolean isRestoreLogged) throws IOException {
     SnapshotScenario scenario = new SnapshotScenario(/* seed= */ 1);
+    InterruptedRestore restore = interruptRestore(scenario, isRestoreLogged);
+    SimulatedNode survivor = scenario.client;
+    // The survivor becomes the controller, and the network cannot hold its requests to itself.
+    Path blobs = scenario.getRepositoryDirectory().resolve("kavra-blobs");
+    Path hiddenBlobs = Files.move(blobs, scenario.cluster.getSharedDirectory().resolve("hidden"));
+
+    new NodeClient(scenario.cluster, survivor).runRecovery();
+
+    assertThat(scenario.awaitFailure(restore.job())).contains("before the restore was complete");
+    assertThat(survivor.getMap().getIndices()).map(IndexMetadata::name).containsExactly(INDEX);
+    Files.move(hiddenBlobs, blobs);
+    restore.downloads().stopHolding();
+    scenario.assertRestorable("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreFromAReadableRepositoryIsWholeOrAbsent(boolean isRestoreLogged) {
+    SnapshotScenario scenario = new SnapshotScenario(/* seed= */ 1);
+    InterruptedRestore restore = interruptRestore(scenario, isRestoreLogged);
+
+    new NodeClient(scenario.cluster, scenario.client).runRecovery();
+
+    String failure = scenario.awaitFailure(restore.job());
+    if (failure.isEmpty()) {
+      scenario.assertRestored(restore.job());
+    } else {
+      assertThat(failure).contains("before the restore was complete");
+      assertThat(scenario.client.getMap().getIndices())
+          .map(IndexMetadata::name)
+          .containsExactly(INDEX);
+    }
+  }
+
+  private record InterruptedRestore(SnapshotJob job, SimulatedNetwork.Hold downloads) {}
+
+  /** Starts a restore, and crashes all nodes but the new client, which has downloaded nothing. */
+  private static InterruptedRestore interruptRestore(
+      SnapshotScenario scenario, boolean isRestoreLogged) {
     SimulatedNode survivor = scenario.getOtherNodes().getFirst();
     scenario.createSnapshot("first");
     var downloads =
@@ -66,16 +106,6 @@ final class UnopenedIndexRecoveryTest {
     }
     scenario.client = survivor;
     scenario.getOtherNodes().forEach(SimulatedNode::crash);
-    // The survivor becomes the controller, and the network cannot hold its requests to itself.
-    Path blobs = scenario.getRepositoryDirectory().resolve("kavra-blobs");
-    Path hiddenBlobs = Files.move(blobs, scenario.cluster.getSharedDirectory().resolve("hidden"));
-
-    new NodeClient(scenario.cluster, survivor).runRecovery();
-
-    assertThat(scenario.awaitFailure(job)).contains("before the restore was complete");
-    assertThat(survivor.getMap().getIndices()).map(IndexMetadata::name).containsExactly(INDEX);
-    Files.move(hiddenBlobs, blobs);
-    downloads.stopHolding();
-    scenario.assertRestorable("first");
+    return new InterruptedRestore(job, downloads);
   }
 }
