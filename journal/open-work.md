@@ -29,11 +29,11 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 ## Before the release
 
 - **Scored searches cost [20 to 26% more CPU](cost-of-fixes.md#release-050),** and the main job misses 50 ms at 18,000 a second. [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
-- Never shown: a snapshot on NFS with default caching, and replicas with different time zone data.
+- Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) has only a unit test, and no fix was built.
 - Add the fixtures of format 5, once no format changes any more.
 - Not run on this code: the long fault tests, the power losses, `ToolsIT`, `AlertsIT`, the roll from 0.3.0 or from an unfinalized 0.4.0, and `RollingUpgradeIT` 20 times in a row.
 - The simulation's jobs, live reindexes and recoveries are separate runs, and none has a differing copy. No generated comparison with OpenSearch covers index expressions, date math or script members.
-- Weaker tests: CI does not roll from 0.3.0; `StoredFormatGeneratorIT` omits the `_primary_term` of a restored index; `FullHeapIT` accepts yellow health at the column limit; `HttpServerTest` lacks the 408 of an incomplete head; `SearchCoordinationIT` lacks an overflowing statistics version, and compares only `max_score` after writes; `UnopenedIndexRecoveryTest` lacks a readable repository. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
+- Weaker tests: `StoredFormatGeneratorIT` omits the `_primary_term` of a restored index, and only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0
 
@@ -89,18 +89,11 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 - Two [histories](fault-testing.md) on an overloaded machine missed the two-minute limit of progress. [Seven tests are weaker](test-review.md) than in 0.3.0.
 - Not run since the last changes to their code: `AllAccountsIT`, the last four mutations of `DeliberateBugTest`, and the [power losses](power-loss.md).
-- No test notices the removal of the barrier in `LiveReindex.copyChanges`. `RandomRequestsIT -Drule=ranking_search` fails on two documented differences.
+- `RandomRequestsIT -Drule=ranking_search` fails on two documented differences.
 - Untried: S3 over HTTPS or across a partition, two clusters on one bucket, remote reindexing with TLS or faults, and `kavra recover` during a job.
 - ICU and Kuromoji were not compared with OpenSearch, nor the hits of `search_as_you_type`. No split with search replicas ran under faults on real processes.
-- No test forces the race in `SharedBuilds`, starts a small heap with another collector, or fills the disk of a copy that the planner added.
-- `CooccurrenceSearchTest` misses `>=` for `>` in `PrefixTierSource.isRankingComplete`.
-- `ResidentTerm`, used from 8M documents, is checked only by the benchmark's hash of answers.
-- No `DeliberateBug` proves that `ReplicaComparisonChecker` catches a false difference.
-- `DamagedPostingsTest` does not assert that its co-occurrence case reads the damage.
-- `NettyTransportTest` no longer covers the shared event loops of nodes under 8 cores.
-- `RandomRun` with short tombstone retention, and `SnapshotRun`, always compare copies every second, so their logs are never idle. Draw that interval separately.
+- No test fills the disk of a copy that the planner added.
 - No test follows a divergent copy from finalization to its repair.
-- Fuzzy scoring before finalization has no property test.
 - Searchkick and Shopware have not run since geo fields and `composite` were added.
 
 ## Not started
