@@ -84,14 +84,29 @@ final class GenerationCoordinator {
               context
                   .tasks()
                   .startTask(step.toString(), () -> sealPartitions(map, step, generation));
-          case SEALED -> startRetiringIfEmpty(index, step, load);
-          case RETIRING ->
+          case SEALED -> {
+            if (!isDisputed(map, generation)) {
+              startRetiringIfEmpty(index, step, load);
+            }
+          }
+          case RETIRING -> {
+            if (!isDisputed(map, generation)) {
               context
                   .tasks()
                   .startTask(step.toString(), () -> retirePartitions(map, step, generation));
+            }
+          }
         }
       }
     }
+  }
+
+  /** One copy decides whether a partition is empty, so it must agree with the others. */
+  private boolean isDisputed(ClusterMap map, Generation generation) {
+    return generation.shardsBySlot().stream()
+        .distinct()
+        .map(map::getShard)
+        .anyMatch(context.reports()::isDivergent);
   }
 
   private void openIfShardsAreReady(ClusterMap map, Step step, Generation generation) {

@@ -55,6 +55,7 @@ final class JobPlanner {
         resolveIndex(map, requireNonNull(requireNonNull(job.plan()).destination()));
     if (map.findJob(job.id()) == null) {
       JobAction.Replace.checkDestination(destination.name(), destination.aliases());
+      planner.requireAgreeingCopies(listLiveIndices(job));
     }
     planner.advanceEpoch(destination);
   }
@@ -140,6 +141,7 @@ final class JobPlanner {
     IndexMetadata source = resolveIndex(map, plan.sources().getFirst());
     JobAction.Replace action = (JobAction.Replace) plan.request().action();
     action.checkSource(source.name(), source.aliases());
+    planner.requireAgreeingCopies(listLiveIndices(job));
     planner.replaceIndex(
         source, resolveIndex(map, requireNonNull(plan.destination())), action.deletesSource());
   }
@@ -171,7 +173,7 @@ final class JobPlanner {
         .add(new MapChange.PutJobState(job.id(), job.state().withCutover(next)));
   }
 
-  private static List<IndexId> listLiveIndices(Job job) {
+  static List<IndexId> listLiveIndices(Job job) {
     JobPlan plan = job.plan();
     return plan != null && plan.request().action() instanceof JobAction.Replace
         ? List.of(plan.sources().getFirst().id(), requireNonNull(plan.destination()).id())

@@ -47,11 +47,7 @@ final class MoveCoordinator {
   List<MapChange> planManualMove(
       ClusterMap map, IndexId indexId, PartitionId partition, ShardId target) {
     ShardId source = validateMove(map, indexId, partition, target);
-    if (context.reports().isDivergent(map.getShard(source))) {
-      throw ErrorType.VERSION_CONFLICT.createException(
-          "the copies of shard [%s] differ, and no majority agrees; see GET /_kavra/comparisons",
-          source);
-    }
+    new DivergenceGuard(context).checkCopiesAgree(map.getShard(source));
     return List.of(
         new MapChange.PutMove(
             new MoveInfo(

@@ -66,6 +66,7 @@ final class SchemaChangePlanner {
    */
   private final Set<String> sharedAliases = new HashSet<>();
 
+  private List<IndexId> copiedIndices = List.of();
   private boolean refusesPreviousEpoch;
   private boolean opensRestore;
 
@@ -102,6 +103,16 @@ final class SchemaChangePlanner {
     applyAliasEdits(edits);
     checkWriteIndices();
     refusesPreviousEpoch = true;
+  }
+
+  /** Makes the request fail if the copies of a shard of {@code indexIds} differ. */
+  void requireAgreeingCopies(List<IndexId> indexIds) {
+    copiedIndices = indexIds;
+  }
+
+  /** Returns the argument of {@link #requireAgreeingCopies}. */
+  List<IndexId> getCopiedIndices() {
+    return copiedIndices;
   }
 
   /** Makes the sender define {@code index} again if it has applied outdated templates. */

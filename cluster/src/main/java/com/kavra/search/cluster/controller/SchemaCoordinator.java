@@ -82,6 +82,7 @@ final class SchemaCoordinator {
 
   /** Starts whatever steps the pending changes and new shards of {@code map} need. */
   void reconcile(ClusterMap map) {
+    new DivergenceGuard(context).cancelLiveReindexes(map);
     for (ShardInfo shard : map.getShards()) {
       if (shard.state() == ShardState.CREATING && !CreationPacing.isDeferred(map, shard)) {
         context
@@ -438,6 +439,7 @@ final class SchemaCoordinator {
       if (rejection != null) {
         throw rejection;
       }
+      planner.getCopiedIndices().forEach(id -> new DivergenceGuard(context).checkCopiesAgree(map, id));
       // A recovery itself decides whether the restores of its map open.
       if (!planner.opensRestore() || !map.hasUnfinishedRecovery()) {
         planner.listChangedIndices().forEach(index -> checkNoRecovery(map, index));

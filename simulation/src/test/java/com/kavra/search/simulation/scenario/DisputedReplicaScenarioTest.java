@@ -2,16 +2,26 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.Generation;
+import com.kavra.search.model.cluster.GenerationState;
+import com.kavra.search.model.job.JobState;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of three voters has another version of one document. */
 final class DisputedReplicaScenarioTest {
@@ -25,18 +35,7 @@ final class DisputedReplicaScenarioTest {
     SimulatedNode laggingNode = cluster.getNodes().getLast();
     simulator.waitFor(workload.indexDocument(client, "id-0"));
     cluster.waitUntilSettled();
-    for (int i = 0; i < 2; i++) {
-      ShardEngine engine =
-          cluster.getNodes().get(i).getReplicas().getFirst().getStateMachine().getEngine();
-      DocumentState state = engine.getDocumentState(Scenario.PARTITION, "id-0");
-      engine.putDocumentState(
-          Scenario.PARTITION,
-          new DocumentState(
-              "id-0", state.version() + i + 1, state.sequenceNumber(), state.source(), 0),
-          FeatureVersion.LATEST);
-    }
-    simulator.waitFor(client.getClusterNode().getComparisonAdmin().requestComparisons());
-    simulator.runFor(Duration.ofSeconds(5));
+    disputeDocument(cluster, cluster.getNewestMap().getShards().iterator().next().id());
     laggingNode.crash();
     for (int i = 0; i < 300; i++) {
       simulator.waitFor(workload.indexDocument(client, "id-1"));
@@ -46,5 +45,90 @@ final class DisputedReplicaScenarioTest {
     simulator.runFor(Duration.ofSeconds(15));
 
     assertThat(laggingNode.getDataDirectory().resolve("quarantined-replicas/shard-0/log")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void liveReindexDoesNotReplaceADisputedSource(boolean isRunning) {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
+    ShardId source = createIndexOfOnePartition(shop);
+    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
+    if (isRunning) {
+      shop.simulator.waitFor(
+          shop.startLiveReindex("destination", /* deletesSource= */ true, 0.5));
+    }
+
+    disputeDocument(shop.cluster, source);
+
+    if (isRunning) {
+      assertThat(shop.cluster.getNewestMap().getJobs())
+          .singleElement()
+          .matches(job -> job.state().isCancelled());
+    } else {
+      assertThat(
+              shop.client.awaitStatus(
+                  shop.startLiveReindex(
+                      "destination", /* deletesSource= */ true, JobState.UNTHROTTLED)))
+          .isEqualTo(409);
+    }
+    shop.waitUntilTasksEnd();
+    assertThat(shop.client.getIndex(ShopFixture.ALIAS).name()).isEqualTo("source");
+  }
+
+  /** One copy of the sealed generation is empty, and the others differ from each other. */
+  @Test
+  void generationThatOnlyOneCopyLacksIsNotRetired() {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
+    ShardId shard = createIndexOfOnePartition(shop);
+    shop.simulator.waitFor(shop.client.getAdmin().rollOverIndex("source"));
+    shop.cluster.waitUntilSettled();
+    disputeDocument(shop.cluster, shard);
+    // Of equally advanced reports, the controller takes that of the first voter.
+    NodeId firstVoter = shop.cluster.getNewestMap().getShard(shard).getVoters().getFirst();
+
+    getEngine(shop.cluster.getNodes().get(shop.cluster.getNodeIds().indexOf(firstVoter)), shard)
+        .removeIds(
+            Scenario.PARTITION,
+            IntStream.range(0, ShopFixture.DOCUMENT_COUNT).mapToObj(i -> "id-" + i).toList());
+    shop.simulator.waitFor(
+        shop.cluster.findLeader(shard).orElseThrow().findReplica(shard).appendCommand(new ShardCommand.OpenSession()));
+    shop.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(shop.cluster.getNewestMap().getRouting(shop.client.getIndex("source").id()).getGenerations())
+        .map(Generation::state)
+        .containsExactly(GenerationState.SEALED, GenerationState.OPEN);
+  }
+
+  private static ShardId createIndexOfOnePartition(ShopFixture shop) {
+    shop.client.createIndex(
+        "source",
+        "{'number_of_shards':1,'number_of_replicas':2,'partitions_per_generation':1}",
+        Listing.MAPPING,
+        ShopFixture.ALIAS);
+    ShopFixture.writeAll(shop.client, ShopFixture.ALIAS, 1);
+    shop.cluster.waitUntilSettled();
+    return shop.cluster.getNewestMap().getShards().iterator().next().id();
+  }
+
+  /** Gives {@code id-0} three versions, and runs until a comparison has found that. */
+  private static void disputeDocument(SimulatedCluster cluster, ShardId shard) {
+    for (int i = 0; i < 2; i++) {
+      ShardEngine engine = getEngine(cluster.getNodes().get(i), shard);
+      DocumentState state = engine.getDocumentState(Scenario.PARTITION, "id-0");
+      engine.putDocumentState(
+          Scenario.PARTITION,
+          new DocumentState(
+              "id-0", state.version() + i + 1, state.sequenceNumber(), state.source(), 0),
+          FeatureVersion.LATEST);
+    }
+    cluster
+        .getSimulator()
+        .waitFor(
+            cluster.getNodes().getFirst().getClusterNode().getComparisonAdmin().requestComparisons());
+    cluster.getSimulator().runFor(Duration.ofSeconds(5));
+  }
+
+  private static ShardEngine getEngine(SimulatedNode node, ShardId shard) {
+    return node.findReplica(shard).getStateMachine().getEngine();
   }
 }
