@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.DocumentAddress;
+import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -148,6 +150,43 @@ final class WidenedColumnTest {
     snapshot.release();
     harness.update("e", "{\"price\":0}");
     assertPrices();
+  }
+
+  /** Only a replica whose column has the later value rewrites the document for it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wideningOfASecondFieldKeepsTheFirstUnsearched(boolean isUpdatedInPlace) {
+    String source = "{\"price\":1152921504606846979,\"stock\":%d}";
+    long stock = 1152921504606846981L;
+    harness.index("f", source.formatted(isUpdatedInPlace ? 1 : stock));
+    if (isUpdatedInPlace) {
+      harness.update("f", "{\"stock\":%d}".formatted(stock));
+    }
+    widenField();
+    Mapping mapping = extendMapping(doubleMapping, "{\"stock\":1.5}");
+
+    harness.setSchema(new IndexSchema(4, mapping, AnalysisSettings.EMPTY));
+
+    assertThat(harness.getSource("f")).isEqualTo(source.formatted(stock));
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    assertThatThrownBy(() -> readPrices(snapshot, mapping)).hasMessageContaining("document [f]");
+    snapshot.release();
+  }
+
+  @Test
+  void movedUnsafeIntegerIsNotSearched() {
+    widenField();
+    byte[] source = "{\"price\":1152921504606846979}".getBytes(UTF_8);
+
+    harness
+        .getEngine()
+        .putDocumentState(
+            EngineHarness.PARTITION, new DocumentState("f", 1, 100, source, 0), FeatureVersion.LATEST);
+
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    assertThatThrownBy(() -> readPrices(snapshot, doubleMapping))
+        .hasMessageContaining("document [f]");
+    snapshot.release();
   }
 
   @Test

@@ -60,6 +60,9 @@ final class ValueCollector {
   /** The number of values of each field after {@link #MAX_VALUE_COUNT} was reached. */
   private @Nullable Multiset<Integer> excessFieldOrdinals;
 
+  /** The widened fields with an integer that was accepted, and searchable, before the widening. */
+  private Set<Integer> unsafeIntegerOrdinals = Set.of();
+
   ValueCollector(Mapping mapping, boolean isLenient, FeatureVersion version) {
     this.levels = mapping.getLevels();
     this.isLenient = isLenient;
@@ -144,11 +147,11 @@ final class ValueCollector {
     Multiset<Integer> excess = excessFieldOrdinals;
     Set<Integer> omittedOrdinals =
         excess == null
-            ? Set.of()
-            : Set.copyOf(
+            ? unsafeIntegerOrdinals
+            : Set.copyOf(Sets.union(unsafeIntegerOrdinals,
                 Sets.filter(
                     excess.elementSet(),
-                    ordinal -> excess.count(ordinal) > MAX_EXCESS_VALUES_PER_FIELD));
+                    ordinal -> excess.count(ordinal) > MAX_EXCESS_VALUES_PER_FIELD)));
     return new ParsedDocument(
         source,
         values,
@@ -170,6 +173,9 @@ final class ValueCollector {
         throw e;
       }
       hasOnlyMappedScalars = false;
+      if (LongWidening.isWidened(field) && LongWidening.isUnsafeInteger(literal.text)) {
+        unsafeIntegerOrdinals = Sets.union(unsafeIntegerOrdinals, Set.of(field.ordinal())).immutableCopy();
+      }
     }
   }
 
