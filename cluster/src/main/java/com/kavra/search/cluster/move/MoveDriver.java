@@ -28,6 +28,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.files.AsyncSemaphore;
 import java.time.Duration;
 import java.util.Arrays;
@@ -71,6 +72,9 @@ final class MoveDriver {
    * leaves 2 MiB of a log entry.
    */
   private static final int MAX_PART_BYTES = 1536 << 10;
+
+  /** Leaves room for the header of the log entry. */
+  private static final int MAX_ACTIVATION_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES - 1024;
 
   /** So many documents may be sent after the fence, if they never fit one batch. */
   private static final int SMALL_BACKLOG_DOCUMENT_COUNT = 8;
@@ -351,7 +355,7 @@ final class MoveDriver {
         || (isFenceQuorumApplied && !isCaughtUp && catchUpFailure != null)) {
       sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
     } else if (isCaughtUp && isFenceQuorumApplied) {
-      sendToTarget(
+      activateTarget(
           new ShardCommand.Activate(
               move,
               changes,
@@ -361,6 +365,17 @@ final class MoveDriver {
     } else {
       sendToTarget(new ShardCommand.ApplyChanges(move, changes));
     }
+  }
+
+  /** Tasks release their receipts only by writing, which the fence prevents. */
+  private void activateTarget(ShardCommand.Activate command) {
+    if (command.jobs().stream().allMatch(job -> job.receipts().isEmpty())
+        || ShardCommand.CODEC.encode(command).length <= MAX_ACTIVATION_BYTES) {
+      sendToTarget(command);
+      return;
+    }
+    LOG.warn("Aborting move {}, because the receipts of running tasks exceed one log entry", move);
+    continueAfter(source.appendCommand(new ShardCommand.RequestAbort(move)), _ -> start());
   }
 
   /** Sends the parts of {@code changes} from {@code partIndex} on, one at a time. */

@@ -1,0 +1,88 @@
+package com.kavra.search.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.job.JobService;
+import com.kavra.search.cluster.shard.state.JobTable;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.job.JobAction;
+import com.kavra.search.model.job.JobRequest;
+import com.kavra.search.model.script.ScriptRequest;
+import com.kavra.search.replication.ReplicationSettings;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The receipts of the tasks in one partition exceed a log entry. */
+final class LargeReceiptsScenarioTest {
+  private static final String INDEX = SimulatedCluster.INDEX_NAME;
+  private static final int BATCH_SIZE = 7000;
+  private static final int TASK_COUNT = 5;
+  private static final String ID_PREFIX = "x".repeat(500);
+
+  @Test
+  void moveDoesNotLeaveThePartitionFenced() {
+    SimulatedCluster cluster =
+        SimulatedCluster.start(
+            /* seed= */ 1,
+            /* nodeCount= */ 3,
+            SimulationSettings.DEFAULT
+                .withDiskBytes(256 << 20)
+                .withReplication(ReplicationSettings.DEFAULT));
+    Simulator simulator = cluster.getSimulator();
+    NodeClient client = NodeClient.connectToController(cluster);
+    client.createIndex(
+        INDEX,
+        "{'number_of_shards':2,'number_of_replicas':0,'partitions_per_generation':2}",
+        Listing.MAPPING);
+    IndexMetadata index = client.getIndex(INDEX);
+    WriteRequest[] writes =
+        IntStream.iterate(0, number -> number + 1)
+            .mapToObj(number -> ID_PREFIX + number)
+            .filter(id -> index.computeSlot(id) == Scenario.PARTITION.slot())
+            .limit(BATCH_SIZE + 1)
+            .map(id -> NodeClient.createIndexRequest(INDEX, id, "{'value':0}"))
+            .toArray(WriteRequest[]::new);
+    assertThat(client.executeBulk(writes)).containsOnly(200);
+    ShardId source = cluster.getNewestMap().getRouting(index.id()).findShard(Scenario.PARTITION);
+    ShardId target =
+        cluster.getNewestMap().getShards().stream()
+            .map(ShardInfo::id)
+            .filter(id -> !id.equals(source))
+            .findFirst()
+            .orElseThrow();
+    JobRequest request =
+        new JobRequest(
+            new JobAction.Update(ScriptRequest.create("ctx._source.value += 1", Map.of())),
+            "{}",
+            BATCH_SIZE,
+            Long.MAX_VALUE,
+            /* proceedsAfterConflicts= */ false,
+            /* timeoutMillis= */ 30_000);
+    JobService service = client.node().getClusterNode().getJobService();
+    JobService.Options options =
+        new JobService.Options(/* requestsPerSecond= */ 1, /* waitsForCompletion= */ false);
+    JobTable jobs = cluster.findLeader(source).orElseThrow().findReplica(source).getStateMachine().getMetadata().getJobs();
+    for (int i = 0; i < TASK_COUNT; i++) {
+      long jobId = simulator.waitFor(service.startJob(request, () -> INDEX, options)).id();
+      while (jobs.exportJobs(_ -> true).stream()
+          .noneMatch(job -> job.jobId() == jobId && job.receipts().size() == BATCH_SIZE)) {
+        assertThat(cluster.getNewestMap().findJob(jobId).isActive()).isTrue();
+        simulator.runFor(Duration.ofSeconds(1));
+      }
+    }
+
+    simulator.waitFor(client.getAdmin().startMove(INDEX, Scenario.PARTITION, target));
+    simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(client.executeBulk(writes[0])).containsExactly(200);
+  }
+}
