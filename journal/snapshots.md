@@ -65,3 +65,8 @@ The machine's load average was 80 to 125 on 24 cores.
 The first two runs with a snapshot missed the write limit, at 64 and 52 ms, after a run without one at 24 ms; the load rose
 from about 70 to 117 between them. Six alternating runs then showed no difference in latency, and about 0.2 more cores.
 Not measured: a quiet machine, a network file system, and a shard that does not fit in the page cache.
+
+## A restore beside a voter change
+
+`Restore` lacks the check of `Import` that a majority of the current voters has the files. By reading, it needs none. The controller sends it within 5 s of finding that majority, and voters change one at
+a time, so a voter with the files remains, and the others copy its checkpoint. If none remained, the restore would fail at its timeout. An unopened index has no acknowledged write to lose, unlike the target of a move.

@@ -74,7 +74,9 @@ final class SnapshotCoordinator {
     for (SnapshotJob job : map.getSnapshotJobs()) {
       String location = runner.context().repositories().normalizeLocation(job.repository());
       if (job.isActive()) {
-        if (busyLocations.add(location)) {
+        // Opening a restore changes other indices, whose epochs the recovery must adopt first.
+        if (busyLocations.add(location)
+            && !(job.task() instanceof SnapshotJob.Restore && map.mayLackChangesOfShards())) {
           context.tasks().startTask("repository " + location, () -> runJob(job));
         }
       } else if (job.task() instanceof SnapshotJob.Create

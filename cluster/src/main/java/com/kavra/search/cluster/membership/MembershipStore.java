@@ -2,6 +2,7 @@ package com.kavra.search.cluster.membership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.membership.StoredMembership.ClosedGroup;
@@ -138,6 +139,10 @@ final class MembershipStore {
 
   /** The stored map may be all that a recovery has, so it must not trail the shards by much. */
   private Duration computeMaxStoredAge(ClusterMap map) {
+    if (!Iterables.elementsEqual(map.getRepositories(), storedMap.getRepositories())
+        || !Iterables.elementsEqual(map.getTemplates().listAll(), storedMap.getTemplates().listAll())) {
+      return Duration.ZERO;
+    }
     Duration maxAge = MAX_STORED_MAP_AGE;
     for (IndexMetadata index : map.getIndices()) {
       IndexMetadata stored = storedMap.findIndex(index.id());

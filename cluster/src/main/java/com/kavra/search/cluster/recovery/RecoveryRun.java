@@ -291,7 +291,12 @@ final class RecoveryRun {
                         job.getRestoredIndexIds().stream().map(createRecovery).toList()))
             .filter(restore -> restore.indices().stream().anyMatch(isAffected))
             .map(RestoreRecovery::recoverIndices);
-    return Futures.collectAll(Stream.concat(indices, restores).toList())
-        .thenApply(results -> results.contains(true));
+    // Opening a restore advances the epochs of other indices, so the map must have their schemas.
+    return Futures.collectAll(indices.toList())
+        .thenComposeAsync(
+            indexResults ->
+                Futures.collectAll(restores.toList())
+                    .thenApply(results -> results.contains(true) || indexResults.contains(true)),
+            groups.environment().executor());
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.job.Job;
@@ -18,12 +19,14 @@ import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.check.SchemaEpochChecker;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.fault.DiskImage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -248,6 +251,77 @@ final class RecoveryOverlapScenarioTest {
     shop.client.runRecovery();
     shop.waitUntilTasksEnd();
     return shop;
+  }
+
+  /** The opening of a restore advances the epoch of each index that has one of its aliases. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreDoesNotReuseAnEpochThatTheMapHasLost(boolean isResumedByController) {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 5);
+    shop.createIndex(INDEX, /* shardCount= */ 2, /* replicaCount= */ 2, ALIAS);
+    ShopFixture.writeAll(shop.client, ALIAS, 1);
+    shop.simulator.waitFor(shop.startSnapshot("first", ALIAS));
+    Hold downloads = holdDownloads(shop);
+    CompletableFuture<Void> restore = shop.startRestore(shop.awaitSnapshots().getFirst(), "restored");
+    shop.simulator.runFor(Duration.ofSeconds(2));
+    List<SimulatedNode> nodes = shop.cluster.getNodes();
+    List<DiskImage> storedMaps =
+        nodes.stream()
+            .map(node -> DiskImage.capture(node.getDataDirectory().resolve("member/membership")))
+            .toList();
+    shop.simulator.waitFor(addField(shop.client, "stock"));
+    downloads.release();
+    shop.simulator.waitFor(restore);
+    nodes.forEach(SimulatedNode::crash);
+    storedMaps.forEach(DiskImage::restore);
+    loseMetadataLogs(shop, nodes);
+    Set<ShardId> delayedShards =
+        shop.cluster.getNewestMap().getShards().stream()
+            .filter(
+                shard ->
+                    isResumedByController || shard.indexId().equals(shop.client.getIndex(INDEX).id()))
+            .map(ShardInfo::id)
+            .collect(Collectors.toSet());
+    Hold surveys =
+        shop.cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.CommandRequest request
+                        && request.command() instanceof ShardCommand.DescribeShard
+                        && delayedShards.contains(request.shardId()));
+    if (!isResumedByController) {
+      holdDownloads(shop);
+    }
+
+    CompletableFuture<?> completion = shop.client.startRecovery();
+    shop.simulator.runFor(Duration.ofSeconds(70));
+    surveys.stopHolding();
+    shop.simulator.waitFor(completion);
+    shop.awaitSnapshots();
+
+    assertThat(shop.client.getIndex(INDEX).schema().mapping().findField("stock")).isNotNull();
+    assertThat(shop.readValues("restored")).hasSize(ShopFixture.DOCUMENT_COUNT);
+  }
+
+  private static Hold holdDownloads(ShopFixture shop) {
+    return shop.cluster
+        .getNetwork()
+        .holdMessages(message -> message.typeName().equals("snapshot.download"));
+  }
+
+  @Test
+  void recoveredMapHasTheRepositoryOfTheLastSecond() {
+    SimulatedCluster cluster = SimulatedCluster.start(/* seed= */ 1, 3, SimulationSettings.DEFAULT);
+    cluster.createIndex(1, 1);
+    ShopFixture shop = new ShopFixture(NodeClient.connectToController(cluster));
+    shop.simulator.runFor(Duration.ofSeconds(1));
+    loseMetadataLogs(shop, cluster.getNodes());
+
+    shop.client.runRecovery();
+
+    assertThat(cluster.getNewestMap().getRepositories())
+        .containsExactly(SnapshotScenario.REPOSITORY);
   }
 
   /** Restarts {@code nodes} with unreadable logs of the metadata group. */
