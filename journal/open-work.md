@@ -4,13 +4,9 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Lost data and wrong answers
 
-- Before the finalization, these remain and have no test: rolled-back disks, statistics, alias swaps in two requests, a snapshot that is queued across a swap, and lost updates in a recovery beside a node of 0.3.0.
 - Read, and not run:
-  - `DocumentStore.omitUnsafeIntegers` rewrites by literal format, which may differ between replicas.
-  - Retirement trusts one replica's `retirableSlots` during `no_majority`. No test has `no_majority` with search replicas or running moves.
-  - `JobTable.exportJobs` may make an `Activate` entry too large.
-  - `MembershipStore.computeMaxStoredAge`: a recovery may lose 30 s of template and repository changes.
-  - `ShardReplica.submitCommand`: `Restore` lacks the guard against voter changes. `HitScoringTask` resolves `ids` in hidden copies.
+  - A live reindex that has read a copy which a comparison later removes as `minority_differs` keeps that copy's values. No test has `no_majority` with search replicas or running moves.
+  - `HitScoringTask` resolves `ids` in hidden copies.
   - `SchemaResolver.rejectExtension` can fail another group's write. An explicit `PUT _mapping` of `long` leaves a field inferred.
 - Seen in comparisons, without a script: `score_mode: avg` with one function whose filter is empty; the order of missing values across an integer and a `double` index; date sort values as strings under `epoch_second`; a final 400 for scripts while a change to `strict` is stalled.
 - Unexplained, each seen once: a recovery that counted no document; the 503 after a repeated recovery; a run of `bench node` whose updates all failed; one 503 among 640 timed-out searches.

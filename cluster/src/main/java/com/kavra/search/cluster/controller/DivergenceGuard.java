@@ -1,7 +1,5 @@
 package com.kavra.search.cluster.controller;
 
-
-
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
@@ -22,7 +20,9 @@ import org.slf4j.LoggerFactory;
 record DivergenceGuard(ControllerContext context) {
   private static final Logger LOGGER = LoggerFactory.getLogger(DivergenceGuard.class);
 
-  /** Throws a 409 if the copies of a shard of {@code indexId} differ, or a 503 if that is unknown. */
+  /**
+   * Throws a 409 if the copies of a shard of {@code indexId} differ, or a 503 if that is unknown.
+   */
   void checkCopiesAgree(ClusterMap map, IndexId indexId) {
     for (ShardInfo shard : map.getShards(indexId)) {
       checkCopiesAgree(shard);
@@ -30,7 +30,8 @@ record DivergenceGuard(ControllerContext context) {
           && shard.getVoters().stream()
               .allMatch(
                   voter ->
-                      context.reports().findReport(voter, ShardService.toGroupId(shard.id())) == null)) {
+                      context.reports().findReport(voter, ShardService.toGroupId(shard.id()))
+                          == null)) {
         throw ErrorType.UNAVAILABLE.createException(
             "the controller has no report of shard [%s] yet", shard.id());
       }
@@ -55,8 +56,13 @@ record DivergenceGuard(ControllerContext context) {
             .startTask(
                 "cancel task " + job.id(),
                 () -> {
-                  LOGGER.warn("Cancelling task [{}], because the copies of a shard differ: {}", job.getTaskId(), job.description());
-                  return context.committer().commitChanges(current -> planCancellation(current, job.id()));
+                  LOGGER.warn(
+                      "Cancelling task [{}], because the copies of a shard differ: {}",
+                      job.getTaskId(),
+                      job.description());
+                  return context
+                      .committer()
+                      .commitChanges(current -> planCancellation(current, job.id()));
                 });
       }
     }

@@ -439,7 +439,9 @@ final class SchemaCoordinator {
       if (rejection != null) {
         throw rejection;
       }
-      planner.getCopiedIndices().forEach(id -> new DivergenceGuard(context).checkCopiesAgree(map, id));
+      planner
+          .getCopiedIndices()
+          .forEach(id -> new DivergenceGuard(context).checkCopiesAgree(map, id));
       // A recovery itself decides whether the restores of its map open.
       if (!planner.opensRestore() || !map.hasUnfinishedRecovery()) {
         planner.listChangedIndices().forEach(index -> checkNoRecovery(map, index));

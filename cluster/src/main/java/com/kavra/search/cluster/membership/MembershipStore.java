@@ -140,7 +140,8 @@ final class MembershipStore {
   /** The stored map may be all that a recovery has, so it must not trail the shards by much. */
   private Duration computeMaxStoredAge(ClusterMap map) {
     if (!Iterables.elementsEqual(map.getRepositories(), storedMap.getRepositories())
-        || !Iterables.elementsEqual(map.getTemplates().listAll(), storedMap.getTemplates().listAll())) {
+        || !Iterables.elementsEqual(
+            map.getTemplates().listAll(), storedMap.getTemplates().listAll())) {
       return Duration.ZERO;
     }
     Duration maxAge = MAX_STORED_MAP_AGE;

@@ -181,7 +181,9 @@ final class WidenedColumnTest {
     harness
         .getEngine()
         .putDocumentState(
-            EngineHarness.PARTITION, new DocumentState("f", 1, 100, source, 0), FeatureVersion.LATEST);
+            EngineHarness.PARTITION,
+            new DocumentState("f", 1, 100, source, 0),
+            FeatureVersion.LATEST);
 
     EngineSnapshot snapshot = harness.getEngine().createSnapshot();
     assertThatThrownBy(() -> readPrices(snapshot, doubleMapping))

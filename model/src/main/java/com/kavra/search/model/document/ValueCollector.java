@@ -148,10 +148,12 @@ final class ValueCollector {
     Set<Integer> omittedOrdinals =
         excess == null
             ? unsafeIntegerOrdinals
-            : Set.copyOf(Sets.union(unsafeIntegerOrdinals,
-                Sets.filter(
-                    excess.elementSet(),
-                    ordinal -> excess.count(ordinal) > MAX_EXCESS_VALUES_PER_FIELD)));
+            : Set.copyOf(
+                Sets.union(
+                    unsafeIntegerOrdinals,
+                    Sets.filter(
+                        excess.elementSet(),
+                        ordinal -> excess.count(ordinal) > MAX_EXCESS_VALUES_PER_FIELD)));
     return new ParsedDocument(
         source,
         values,
@@ -174,7 +176,8 @@ final class ValueCollector {
       }
       hasOnlyMappedScalars = false;
       if (LongWidening.isWidened(field) && LongWidening.isUnsafeInteger(literal.text)) {
-        unsafeIntegerOrdinals = Sets.union(unsafeIntegerOrdinals, Set.of(field.ordinal())).immutableCopy();
+        unsafeIntegerOrdinals =
+            Sets.union(unsafeIntegerOrdinals, Set.of(field.ordinal())).immutableCopy();
       }
     }
   }

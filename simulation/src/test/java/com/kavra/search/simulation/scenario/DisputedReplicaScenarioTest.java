@@ -54,8 +54,7 @@ final class DisputedReplicaScenarioTest {
     ShardId source = createIndexOfOnePartition(shop);
     shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
     if (isRunning) {
-      shop.simulator.waitFor(
-          shop.startLiveReindex("destination", /* deletesSource= */ true, 0.5));
+      shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 0.5));
     }
 
     disputeDocument(shop.cluster, source);
@@ -91,10 +90,18 @@ final class DisputedReplicaScenarioTest {
             Scenario.PARTITION,
             IntStream.range(0, ShopFixture.DOCUMENT_COUNT).mapToObj(i -> "id-" + i).toList());
     shop.simulator.waitFor(
-        shop.cluster.findLeader(shard).orElseThrow().findReplica(shard).appendCommand(new ShardCommand.OpenSession()));
+        shop.cluster
+            .findLeader(shard)
+            .orElseThrow()
+            .findReplica(shard)
+            .appendCommand(new ShardCommand.OpenSession()));
     shop.simulator.runFor(Duration.ofSeconds(20));
 
-    assertThat(shop.cluster.getNewestMap().getRouting(shop.client.getIndex("source").id()).getGenerations())
+    assertThat(
+            shop.cluster
+                .getNewestMap()
+                .getRouting(shop.client.getIndex("source").id())
+                .getGenerations())
         .map(Generation::state)
         .containsExactly(GenerationState.SEALED, GenerationState.OPEN);
   }
@@ -124,7 +131,12 @@ final class DisputedReplicaScenarioTest {
     cluster
         .getSimulator()
         .waitFor(
-            cluster.getNodes().getFirst().getClusterNode().getComparisonAdmin().requestComparisons());
+            cluster
+                .getNodes()
+                .getFirst()
+                .getClusterNode()
+                .getComparisonAdmin()
+                .requestComparisons());
     cluster.getSimulator().runFor(Duration.ofSeconds(5));
   }
 

@@ -70,7 +70,14 @@ final class LargeReceiptsScenarioTest {
     JobService service = client.node().getClusterNode().getJobService();
     JobService.Options options =
         new JobService.Options(/* requestsPerSecond= */ 1, /* waitsForCompletion= */ false);
-    JobTable jobs = cluster.findLeader(source).orElseThrow().findReplica(source).getStateMachine().getMetadata().getJobs();
+    JobTable jobs =
+        cluster
+            .findLeader(source)
+            .orElseThrow()
+            .findReplica(source)
+            .getStateMachine()
+            .getMetadata()
+            .getJobs();
     for (int i = 0; i < TASK_COUNT; i++) {
       long jobId = simulator.waitFor(service.startJob(request, () -> INDEX, options)).id();
       while (jobs.exportJobs(_ -> true).stream()

@@ -262,7 +262,8 @@ final class RecoveryOverlapScenarioTest {
     ShopFixture.writeAll(shop.client, ALIAS, 1);
     shop.simulator.waitFor(shop.startSnapshot("first", ALIAS));
     Hold downloads = holdDownloads(shop);
-    CompletableFuture<Void> restore = shop.startRestore(shop.awaitSnapshots().getFirst(), "restored");
+    CompletableFuture<Void> restore =
+        shop.startRestore(shop.awaitSnapshots().getFirst(), "restored");
     shop.simulator.runFor(Duration.ofSeconds(2));
     List<SimulatedNode> nodes = shop.cluster.getNodes();
     List<DiskImage> storedMaps =
@@ -279,7 +280,8 @@ final class RecoveryOverlapScenarioTest {
         shop.cluster.getNewestMap().getShards().stream()
             .filter(
                 shard ->
-                    isResumedByController || shard.indexId().equals(shop.client.getIndex(INDEX).id()))
+                    isResumedByController
+                        || shard.indexId().equals(shop.client.getIndex(INDEX).id()))
             .map(ShardInfo::id)
             .collect(Collectors.toSet());
     Hold surveys =

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The writes of a move's target keep their outcomes if its survivor lacks the moved files. */
 final class TargetWithoutFilesRecoveryTest {
@@ -119,6 +120,17 @@ final class TargetWithoutFilesRecoveryTest {
   void unfinalizedClusterOfUpgradedNodesRepeatsTheExport(int sourceHostCount) {
     fixture = new RecoveryFixture(/* seed= */ 1, FeatureVersion.V3);
     readableSourceSuppliesTheFiles(sourceHostCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.3.0 cannot repeat an export",
+      withExceptions = AssertionError.class)
+  void recoveryBesideANodeOfVersion3KeepsTheUpdates() {
+    fixture = new RecoveryFixture(/* seed= */ 1, FeatureVersion.V3);
+    fixture.simulateReleaseOfVersion3();
+
+    readableSourceSuppliesTheFiles(/* sourceHostCount= */ 3);
   }
 
   @ParameterizedTest

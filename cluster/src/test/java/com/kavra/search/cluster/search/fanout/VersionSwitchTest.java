@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The replacement of the statistics of an index that is large enough for the old ones to serve,
@@ -98,6 +99,16 @@ final class VersionSwitchTest {
 
     assertThat(searchOnAllNodesFor10Seconds()).containsOnly(600L);
     assertThat(searcher.statisticsScanCount).isEqualTo(scanCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "before feature version 5, statistics lag behind the documents",
+      withExceptions = AssertionError.class)
+  void statisticsAreThoseOfTheDocuments() {
+    editDocuments(90_000);
+
+    assertThat(searchOnAllNodesFor10Seconds()).containsOnly(600L);
   }
 
   @Test
