@@ -43,7 +43,8 @@ write may expand to on a replica.
 | Full | 429 for all but health and metrics |
 | The other accounts leave no more | 429 for requests over 64 KB, once all requests hold 1/16 of the heap |
 | A full collection leaves the old generation 92% full | For 1 s, 429 for requests over 1 MB and searches over 10 ms |
-| A search allocates far more than it reserves, while uncounted objects take half of the free heap ([rule](../allocation-guard.md)) | 429 |
+| A request needs an array that the heap has no room for | 429 |
+| A request allocates far more than it reserves, while uncounted objects take half of the free heap ([rule](../allocation-guard.md)) | 429 |
 | A write needs over 4 MB for its copies or its parsed form, and that would pass that total, or fill over 90% of a heap of up to 768 MB even after a collection, or other such requests hold a sixth of the heap | 429 |
 | The snapshots of reads keep an eighth of the heap in overwritten values | The oldest reads end, and their coordinators repeat them |
 | The budget is 25% full, and a client reads a response at under 256 KB a second | Its connection is closed, unless it awaits the outcome of a write. Otherwise it has 60 s. |

@@ -1,5 +1,6 @@
 package com.kavra.search.cli;
 
+import com.kavra.search.scheduler.OutOfMemoryHandler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
@@ -38,6 +39,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    OutOfMemoryHandler.install();
     shortenAddressCaching();
     KavraNode node =
         KavraNode.start(

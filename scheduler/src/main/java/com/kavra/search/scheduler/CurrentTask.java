@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Charges memory and CPU time to the {@link SearchTask} whose slice the calling thread runs (I12).
  * Outside a slice of a {@link CoreScheduler}, every method does nothing, except that a poll ends an
- * expired {@link InlineStep}.
+ * expired {@link InlineStep}, or a {@link GuardedStep} that fills the heap.
  */
 public final class CurrentTask {
   private CurrentTask() {}
@@ -53,6 +53,11 @@ public final class CurrentTask {
     if (!(Thread.currentThread() instanceof WorkerThread thread)) {
       if (InlineStep.isExpired()) {
         throwUnlessInitializingClass(new InlineStep.WorkerRequiredException());
+      }
+      try {
+        GuardedStep.checkAllocationIfDue();
+      } catch (KavraException e) {
+        throwUnlessInitializingClass(e);
       }
     } else if (thread.countPoll() || thread.isDetached()) {
       try {
@@ -96,6 +101,8 @@ public final class CurrentTask {
       T result = step.get();
       outerAccount.retainSharedResult(sizeFunction.applyAsLong(result));
       return result;
+    } catch (OutOfMemoryError e) {
+      throw GuardedStep.createRefusal(e);
     } finally {
       thread.setSharedWorkAccount(null);
     }
@@ -115,15 +122,27 @@ public final class CurrentTask {
     }
   }
 
+  /** Returns whether an {@link OutOfMemoryError} on the calling thread would fail only a request. */
+  static boolean mayFailAllocation() {
+    boolean isRequest =
+        GuardedStep.isRunning()
+            || (Thread.currentThread() instanceof WorkerThread thread && thread.isRunningTask());
+    return isRequest && !isInitializingClass();
+  }
+
   /**
    * An exception that leaves a static initializer makes its class unusable until the process ends.
    * A task that was to stop does so at its next check.
    */
   private static void throwUnlessInitializingClass(RuntimeException failure) {
-    if (StackWalker.getInstance()
-        .walk(frames -> frames.noneMatch(frame -> frame.getMethodName().equals("<clinit>")))) {
+    if (!isInitializingClass()) {
       throw failure;
     }
+  }
+
+  private static boolean isInitializingClass() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
   }
 
   private static @Nullable MemoryAccount findMemoryAccount() {

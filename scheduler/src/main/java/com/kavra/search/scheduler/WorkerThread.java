@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerThread extends Thread {
   private static final long DETACHED = -2;
   private static final long UNMEASURED = -1;
-  private static final int POLLS_PER_MEASUREMENT = 256;
-  private static final long BYTES_PER_HEAP_CHECK = 1 << 20;
+  static final int POLLS_PER_MEASUREMENT = 256;
+  static final long BYTES_PER_HEAP_CHECK = 1 << 20;
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
@@ -145,6 +145,10 @@ public final class WorkerThread extends Thread {
   public @Nullable Object findSearchKey() {
     SearchTask task = runningTask;
     return task == null ? null : task.getSearchKey();
+  }
+
+  boolean isRunningTask() {
+    return runningTask != null;
   }
 
   public boolean isEvicted() {

@@ -29,19 +29,26 @@ public final class SmallHeapProcess {
   public static void runMainWithCollector(
       Class<?> mainClass, int heapMebibytes, String collector, String... arguments)
       throws IOException, InterruptedException {
+    runMainWithOptions(
+        mainClass, heapMebibytes, List.of("-XX:+Use" + collector, "-XX:+ExitOnOutOfMemoryError"), arguments);
+  }
+
+  /** Like {@link #runMain}, with {@code jvmOptions} for the collector and for a full heap. */
+  public static void runMainWithOptions(
+      Class<?> mainClass, int heapMebibytes, List<String> jvmOptions, String... arguments)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + heapMebibytes + "m",
-                "-XX:+Use" + collector,
                 "-XX:ActiveProcessorCount=2",
-                "-XX:+ExitOnOutOfMemoryError",
                 "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
-                System.getProperty("java.class.path"),
-                mainClass.getName()));
+                System.getProperty("java.class.path")));
+    command.addAll(jvmOptions);
+    command.add(mainClass.getName());
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try {

@@ -73,6 +73,7 @@ final class NodeCommandLine {
         installation,
         List.of(
             installation.getOptionFileArgument(SHARED_OPTIONS_FILE_NAME),
+            "-XX:+ExitOnOutOfMemoryError",
             "-XX:AOTCacheOutput=" + cacheFile,
             "-Xmx" + MIN_HEAP_MEGABYTES + "m"),
         "train");

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.scheduler.GuardedStep;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -44,7 +45,7 @@ final class AnalyzerPreloader {
     }
     return settings.isEmpty()
         ? completedFuture(settings)
-        : CompletableFuture.runAsync(() -> buildWithinLimit(request, settings), buildExecutor)
+        : CompletableFuture.runAsync(() -> GuardedStep.runStep(() -> buildWithinLimit(request, settings)), buildExecutor)
             .handleAsync((_, _) -> settings, context.getExecutor());
   }
 

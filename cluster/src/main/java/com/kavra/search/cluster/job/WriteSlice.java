@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.job;
 
+import com.kavra.search.scheduler.GuardedStep;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -41,7 +42,7 @@ record WriteSlice(
     do {
       FetchedDocument document = documents.get(documentCount++);
       try {
-        JobWriter.Write write = factory.createWrite(document, account);
+        JobWriter.Write write = GuardedStep.callStep(() -> factory.createWrite(document, account));
         if (write != null) {
           writes.add(write);
           byteCount += write.getSizeBytes();

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.snapshot;
 
+import com.kavra.search.scheduler.GuardedStep;
 import com.google.common.base.Throwables;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
@@ -57,14 +58,14 @@ public record SnapshotContext(
   <T, R> CompletableFuture<R> callBlocking(
       Executor executor, T input, FileFunction<T, R> function) {
     return CompletableFuture.supplyAsync(
-            () -> {
+            () -> GuardedStep.callStep(() -> {
               try {
                 return function.apply(input);
               } catch (IOException | UncheckedIOException | CorruptStateException e) {
                 throw new KavraException(
                     ErrorType.SNAPSHOT_FAILED, Throwables.getRootCause(e).toString(), e);
               }
-            },
+            }),
             executor)
         .whenCompleteAsync((_, _) -> {}, getExecutor());
   }

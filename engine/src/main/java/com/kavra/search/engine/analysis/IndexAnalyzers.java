@@ -1,5 +1,6 @@
 package com.kavra.search.engine.analysis;
 
+import com.kavra.search.scheduler.OutOfMemoryHandler;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -40,7 +41,7 @@ public final class IndexAnalyzers {
   /**
    * A build takes several times the heap of its result, and a restart opens all indices at once.
    */
-  @VisibleForTesting static final Object LARGE_BUILD_LOCK = new Object();
+  @VisibleForTesting static final Object LARGE_BUILD_LOCK = new OutOfMemoryHandler.StatelessLock();
 
   private final Map<String, TextAnalyzer> analyzers = new HashMap<>();
   private final Map<String, TextAnalyzer> normalizers = new HashMap<>();

@@ -9,7 +9,7 @@ import com.kavra.search.model.ErrorType;
  * if it has allocated much more than it has reserved, and the uncounted part of the old generation
  * has meanwhile taken half of the heap that was free. See journal/allocation-guard.md. Thread-safe.
  */
-final class AllocationGuard {
+public final class AllocationGuard {
   /** A request that has allocated less of the heap, beyond its reservation, is never ended. */
   private static final double MIN_ALLOCATED_FRACTION = 1.0 / 128;
 
@@ -17,24 +17,23 @@ final class AllocationGuard {
   private static final double MIN_GROWTH_FRACTION = 0.125;
 
   private final HeapAccounts heap;
-  private final HeapPressure pressure;
+  private final HeapPressure pressure = HeapPressure.PROCESS;
   private long allocatedBytes;
 
   // The lowest values since the first check.
   private long minUsedBytes = Long.MAX_VALUE;
   private long minUncountedBytes = Long.MAX_VALUE;
 
-  AllocationGuard(HeapAccounts heap, HeapPressure pressure) {
+  public AllocationGuard(HeapAccounts heap) {
     this.heap = heap;
-    this.pressure = pressure;
   }
 
-  synchronized void recordAllocation(long byteCount) {
+  public synchronized void recordAllocation(long byteCount) {
     allocatedBytes += byteCount;
   }
 
   /** Throws a 429 if the request, which holds {@code reservedBytes}, may exhaust the heap. */
-  void checkGrowth(long reservedBytes) {
+  public void checkGrowth(long reservedBytes) {
     if (!isFillingHeap(reservedBytes)) {
       return;
     }

@@ -183,7 +183,7 @@ public final class MemoryBudget {
 
   /** Returns null if this budget is not that of a node's heap. */
   @Nullable AllocationGuard createAllocationGuard() {
-    return heap == null ? null : new AllocationGuard(heap, HeapPressure.PROCESS);
+    return heap == null ? null : new AllocationGuard(heap);
   }
 
   /** Adds {@code byteCount}, which may be negative, whatever the limit. */

@@ -1,5 +1,6 @@
 package com.kavra.search.scheduler.workers;
 
+import com.kavra.search.scheduler.GuardedStep;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.ErrorType;
@@ -119,6 +120,8 @@ final class TaskEntry implements TimeSlice {
         CurrentTask.checkHeap();
       }
       ended = task.runSlice(this);
+    } catch (OutOfMemoryError e) {
+      endWithFailure(GuardedStep.createRefusal(e));
     } catch (RuntimeException | Error e) {
       endWithFailure(e);
     } finally {

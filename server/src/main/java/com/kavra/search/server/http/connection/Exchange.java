@@ -1,5 +1,6 @@
 package com.kavra.search.server.http.connection;
 
+import com.kavra.search.scheduler.GuardedStep;
 import com.google.common.base.Throwables;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -132,6 +133,13 @@ final class Exchange {
 
   private CompletableFuture<RestResponse> invokeHandler(boolean isOffloaded) {
     try {
+      return GuardedStep.callStep(() -> readBodyAndHandle(isOffloaded));
+    } catch (RuntimeException | StackOverflowError e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private CompletableFuture<RestResponse> readBodyAndHandle(boolean isOffloaded) {
       RequestHead currentHead = head.checkKeyAgain(server.config().access());
       byte[] bytes = body.finish(head.isGzip());
       if (isReadOnly()) {
@@ -156,9 +164,6 @@ final class Exchange {
                   server.scheduler(),
                   isOffloaded && isReadOnly() ? createOffloader() : null,
                   isOffloaded ? Runnable::run : server.writeExecutors().getSlowExecutor()));
-    } catch (RuntimeException | StackOverflowError e) {
-      return CompletableFuture.failedFuture(e);
-    }
   }
 
   /**
@@ -202,8 +207,10 @@ final class Exchange {
 
   private FullHttpResponse renderResponse(RestResponse response) {
     try {
-      return ResponseRenderer.render(
+      Supplier<FullHttpResponse> rendering = () -> ResponseRenderer.render(
           response, head.target().parameters(), channel.alloc(), this::reserveResponse);
+      // A 429 would tell the client that its write was not applied.
+      return isReadOnly() ? GuardedStep.callStep(rendering) : rendering.get();
     } catch (RuntimeException | OutOfMemoryError e) {
       // Jackson wraps an exception that passes through the serializer of a record.
       Throwables.throwIfInstanceOf(
