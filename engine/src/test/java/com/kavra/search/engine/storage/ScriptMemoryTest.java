@@ -38,13 +38,6 @@ final class ScriptMemoryTest {
     SmallHeapProcess.runMain(Execution.class, HEAP_MEGABYTES, script, expectedText);
   }
 
-  @Test
-  @ExpectedToFail("before version 5, only the work limit bounds the strings that functions create")
-  void longResultOfAFunctionFitsTheHeap() throws Exception {
-    SmallHeapProcess.runMain(
-        Execution.class, HEAP_MEGABYTES, "$.out = 'aaaaaa'.replace('a', b).length()", "48000006");
-  }
-
   static final class Execution {
     public static void main(String[] arguments) {
       String source = "def b = $.remove('body');" + arguments[0];

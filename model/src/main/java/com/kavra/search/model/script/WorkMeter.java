@@ -28,7 +28,13 @@ public final class WorkMeter {
   private final long maxMemoryBytes;
   private final long inputLimitUnits;
   private final long limitUnits;
+  private long localLimitUnits = Long.MAX_VALUE;
   private long usedUnits;
+
+  /** Ends an execution without an outcome, because this process lacks the heap for it. */
+  public static final class LocalLimitException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   /** Creates a meter with the latest rules and this node's heap, for an execution outside a log. */
   public WorkMeter(long inputBytes) {
@@ -61,6 +67,11 @@ public final class WorkMeter {
     return version.isAtLeast(FeatureVersion.V5);
   }
 
+  /** Makes work past {@code unitCount}, and within the limit, throw a {@link LocalLimitException}. */
+  public void setLocalLimit(long unitCount) {
+    localLimitUnits = unitCount;
+  }
+
   public long getUsedUnits() {
     return Math.min(usedUnits, limitUnits);
   }
@@ -70,6 +81,9 @@ public final class WorkMeter {
     usedUnits += unitCount;
     if (usedUnits > limitUnits) {
       throw createLimitError();
+    }
+    if (usedUnits > localLimitUnits) {
+      throw new LocalLimitException();
     }
   }
 

@@ -98,7 +98,7 @@ final class ScriptResolver {
     if (literals != null) {
       meter.addUsedBytes(computeSourceBytes(store, operation, current));
       WriteAction action =
-          executeScript(script.createPartialSource(literals), current.getVersion(), 0);
+          executeScript(null, literals, current.getVersion());
       if (!(action instanceof WriteAction.Index(byte[] patch))) {
         return createOperation(action);
       }
@@ -159,7 +159,7 @@ final class ScriptResolver {
             () -> {
               byte[] source = sourceReader.get();
               WriteAction action =
-                  executeScript(ScriptJson.parseObject(source), version, source.length);
+                  executeScript(source, List.of(), version);
               byte[] patch =
                   version != null && action instanceof WriteAction.Index(byte[] result)
                       ? SourceDifference.findValuePatch(source, result)
@@ -170,42 +170,28 @@ final class ScriptResolver {
   }
 
   private @Nullable WriteAction executeScript(
-      Map<String, @Nullable Object> source, @Nullable Long version, long sourceBytes) {
+      byte @Nullable [] source, List<String> literals, @Nullable Long version) {
     WriteBudget budget = meter.getBudget();
-    WorkMeter work =
-        new WorkMeter(
-            sourceBytes + update.params().length,
-            budget.entryVersion(),
-            budget.documentMemoryBytes());
-    try {
-      UpdateScript.Result result =
-          script.execute(source, operation.id(), version, update.params(), work);
-      return switch (result.effect()) {
-        case WRITE -> new WriteAction.Index(encodeResult(result.source(), work, sourceBytes));
-        case DELETE -> new WriteAction.Delete();
-        case NOOP -> null;
-      };
-    } finally {
-      meter.addUsedBytes(work.getUsedUnits());
-    }
-  }
-
-  /**
-   * Keeps no result that can be neither indexed nor applied in place. It still counts all of it,
-   * because the work decides which later writes of the entry are deferred.
-   */
-  private static byte[] encodeResult(
-      Map<String, @Nullable Object> source, WorkMeter work, long sourceBytes) {
-    int maxBytes =
-        Math.toIntExact(
-            Math.max(
-                WriteBudget.MAX_DOCUMENT_BYTES, sourceBytes + BudgetMeter.MAX_SMALL_SOURCE_BYTES));
-    ScriptJsonWriter writer = new ScriptJsonWriter(work, maxBytes);
-    writer.writeObject(source);
-    if (writer.getByteCount() > maxBytes) {
-      throw new OversizedResultException(writer.getByteCount());
-    }
-    return writer.toByteArray();
+    ScriptExecution.Outcome outcome =
+        new ScriptExecution(
+                update.program(),
+                update.params(),
+                operation.id(),
+                version,
+                source,
+                literals,
+                budget.entryVersion(),
+                budget.documentMemoryBytes())
+            .computeOutcome(script);
+    meter.addUsedBytes(outcome.usedUnits());
+    return switch (outcome) {
+      case ScriptExecution.Written written -> new WriteAction.Index(written.json());
+      case ScriptExecution.Deleted _ -> new WriteAction.Delete();
+      case ScriptExecution.Unchanged _ -> null;
+      case ScriptExecution.Oversized oversized ->
+          throw new OversizedResultException(oversized.resultBytes());
+      case ScriptExecution.Failed failed -> throw new KavraException(failed.type(), failed.reason());
+    };
   }
 
   private @Nullable WriteOperation findColumnUpdate(byte[] patch) {
