@@ -8,7 +8,7 @@
 
 **Fix.** `WriteSlice` creates at most 2 MB and one document at a time, reserves the heap of each execution, and accounts for the results. A resumed attempt first stores that its predecessor was lost, and the next checkpoint clears that count. At five the task fails. An attempt that its own node has ended, as at the timeout of a fence, does not count.
 
-**Failed attempts.** The count first applied to a live reindex too. Ordinary faults then failed it in `LiveReindexScenarioTest.historyIsRightUnderRandomFaults`, for three or four of four seeds, also when every round cleared the count. It runs no script, so it is exempt, and is resumed without a limit.
+**Failed attempts.** The count first applied to a live reindex too. Ordinary faults then failed it in `LiveReindexScenarioTest.historyIsRightUnderRandomFaults`, for three or four of four seeds, also when every round cleared the count. A [delay before the count](bug-crash-spreads.md) solved that.
 
 **Cost.** The count needs feature version 5. A sound task fails too if it loses five nodes, each before its first batch ends.
 

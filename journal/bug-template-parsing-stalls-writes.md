@@ -16,7 +16,7 @@ The write coordinator's thread merged and parsed the templates for each name, be
 
 ## Cost
 
-The request that creates an index waits behind writes with costly mappings. The control thread still parses the templates once for each index that a valid document asks for.
+The request that creates an index waits behind writes with costly mappings.
 
 ## Test
 

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.controller;
 
+import java.util.HashSet;
+import com.kavra.search.scheduler.GuardedStep;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -71,6 +73,7 @@ final class Controller {
   private final CoalescedOperation<ClusterStatus> statusCollection;
   private final Set<ReceivedRequest> timedRequests = Sets.newIdentityHashSet();
   private @Nullable HealthSummary healthSummary;
+  private CompletableFuture<Boolean> lastTemplateChange = completedFuture(true);
   private int pendingRequestCount;
   private int pendingStatusCount;
   private long pollCount;
@@ -243,8 +246,7 @@ final class Controller {
       case ControllerRequest.DeleteRepository delete ->
           commitAndReply(received, map -> SnapshotPlanner.planRemoval(map, delete.name()));
       case ControllerRequest.PutTemplate put ->
-          commitAndReply(
-              received, map -> TemplatePlanner.planPut(map, put.template(), put.mustBeNew()));
+          replyAfterPush(putTemplate(received, put));
       case ControllerRequest.DeleteTemplates delete ->
           commitAndReply(
               received,
@@ -276,6 +278,34 @@ final class Controller {
               .requestRun()
               .thenApply(status -> new ControllerReply.Status(status.mapVersion(), status));
     };
+  }
+
+  /**
+   * Parses the compositions on the file executor, since a component can have 500 users. A change
+   * waits for the previous one, which would otherwise outdate that work.
+   */
+  private CompletableFuture<ClusterMap> putTemplate(
+      ReceivedRequest received, ControllerRequest.PutTemplate put) {
+    Set<TemplateComposition> validCompositions = new HashSet<>();
+    Function<ClusterMap, List<? extends MapChange>> planChanges =
+        map -> TemplatePlanner.planPut(map, put.template(), put.mustBeNew(), validCompositions);
+    CompletableFuture<ClusterMap> commit =
+        lastTemplateChange
+            .thenComposeAsync(
+                _ -> {
+                  ClusterMap map = context.getMap();
+                  return stopped || received.isExpired() || received.getId().findRecord(map) != null
+                      ? CompletableFuture.allOf()
+                      : CompletableFuture.runAsync(
+                          () -> GuardedStep.callStep(() -> planChanges.apply(map)),
+                          context.environment().fileExecutor());
+                },
+                context.getExecutor())
+            // An error is left to the plan of the commit, whose map may be newer.
+            .handleAsync((_, _) -> commitOnce(received, planChanges), context.getExecutor())
+            .thenCompose(Function.identity());
+    lastTemplateChange = commit.handle((_, _) -> true);
+    return commit;
   }
 
   private CompletableFuture<ControllerReply> changeJob(ReceivedRequest received, JobChange change) {
@@ -314,7 +344,7 @@ final class Controller {
             received.getId(),
             planner -> {
               received.checkNotExpired();
-              request.accept(planner);
+              GuardedStep.runStep(() -> request.accept(planner));
               planner.buildChange().ifPresent(received::checkIndicesKnown);
             },
             received.computeDeadline(REQUEST_TIMEOUT)));
@@ -336,7 +366,7 @@ final class Controller {
                 return List.of();
               }
               received.checkNotExpired();
-              return id.appendRecord(map, planChanges.apply(map));
+              return id.appendRecord(map, GuardedStep.callStep(() -> planChanges.apply(map)));
             });
   }
 

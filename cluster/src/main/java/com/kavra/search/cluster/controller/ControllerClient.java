@@ -1,5 +1,8 @@
 package com.kavra.search.cluster.controller;
 
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.function.Function;
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -72,6 +75,9 @@ public final class ControllerClient implements ClusterAdmin {
   private final SerialExecutor executor;
   private final MapExchange mapSource;
   private final SeedCheck seedCheck;
+
+  /** Runs one task at a time, which bounds their heap. */
+  private final Executor templateExecutor;
   private final AtomicInteger nextVoterIndex;
   private final @Nullable Deadline deadline;
 
@@ -82,7 +88,8 @@ public final class ControllerClient implements ClusterAdmin {
     this.environment = environment;
     this.executor = environment.executor();
     this.mapSource = mapSource;
-    nextVoterIndex = new AtomicInteger();
+    templateExecutor = MoreExecutors.newSequentialExecutor(environment.fileExecutor());
+ nextVoterIndex = new AtomicInteger();
     deadline = null;
     environment
         .transport()
@@ -103,7 +110,8 @@ public final class ControllerClient implements ClusterAdmin {
     executor = parent.executor;
     mapSource = parent.mapSource;
     seedCheck = parent.seedCheck;
-    nextVoterIndex = parent.nextVoterIndex;
+    templateExecutor = parent.templateExecutor;
+nextVoterIndex = parent.nextVoterIndex;
     this.deadline = deadline;
   }
 
@@ -117,28 +125,20 @@ public final class ControllerClient implements ClusterAdmin {
 
   @Override
   public CompletableFuture<Void> createIndex(String name, IndexDefinition definition) {
-    return sendChange(() -> defineIndex(name, definition));
+    return sendCreation(name, definition, create -> create);
   }
 
   @Override
   public CompletableFuture<Void> createIndexWithoutAliases(
       String name, IndexDefinition definition) {
-    return sendChange(
-        () -> {
-          ControllerRequest.CreateIndex create = defineIndex(name, definition);
-          return new ControllerRequest.CreateIndex(
-              create.index().withAliasOptions(Map.of()), List.of(), create.templateHash());
-        });
+    return sendCreation(name, definition, create -> new ControllerRequest.CreateIndex(
+              create.index().withAliasOptions(Map.of()), List.of(), create.templateHash()));
   }
 
   @Override
   public CompletableFuture<Void> autoCreateIndex(String name) {
-    return sendChange(
-            () -> {
-              ControllerRequest.CreateIndex create = defineIndex(name, IndexDefinition.EMPTY);
-              return new ControllerRequest.AutoCreateIndex(
-                  create.index(), create.aliases(), create.templateHash());
-            })
+    return sendCreation(name, IndexDefinition.EMPTY, create -> new ControllerRequest.AutoCreateIndex(
+                  create.index(), create.aliases(), create.templateHash()))
         // The name of an existing alias need not be valid for an index.
         .exceptionallyCompose(
             failure ->
@@ -322,23 +322,40 @@ public final class ControllerClient implements ClusterAdmin {
             });
   }
 
-  private ControllerRequest.CreateIndex defineIndex(String name, IndexDefinition requested) {
+  /** Applies templates on the file executor, since an index can have 100 large ones. */
+  private CompletableFuture<Void> sendCreation(
+      String name,
+      IndexDefinition requested,
+      Function<ControllerRequest.CreateIndex, ControllerRequest> createRequest) {
+    NewIndexDefinition definition = new NewIndexDefinition(name, requested);
+    Supplier<ControllerRequest> supplier = () -> createRequest.apply(defineIndex(name, definition));
+    if (!mapSource.getMap().getTemplates().hasMatch(name)) {
+      return sendChange(supplier);
+    }
+    // An error is left to defineIndex, whose map may be newer.
+    CompletableFuture<Boolean> preparation =
+        CompletableFuture.supplyAsync(() -> definition.resolveTemplates(mapSource.getMap()), templateExecutor)
+            .handle((_, _) -> true);
+    return awaitUntilDeadline(preparation, () -> "the templates of other new indices are being applied")
+        .thenCompose(_ -> sendChange(supplier));
+  }
+
+  private ControllerRequest.CreateIndex defineIndex(String name, NewIndexDefinition requested) {
     IndexNames.validateIndexName(name);
     ClusterMap map = mapSource.getMap();
-    IndexDefinition definition = map.getTemplates().applyTemplates(name, requested);
-    Mapping mapping = MappingParser.parse(definition.mappings());
+    NewIndexDefinition.Resolved definition = requested.resolveTemplates(map);
     IndexMetadata index =
         IndexMetadata.create(
                 IndexId.generate(environment.random()),
                 name,
                 executor.getEpochMillis(),
                 definition.settings(),
-                mapping)
+ definition.mapping())
             .withAliasOptions(definition.aliases());
     return new ControllerRequest.CreateIndex(
         index.withSchema(index.schema().toInitialSchema(map.getFeatureVersion())),
         List.copyOf(definition.aliases().keySet()),
-        map.getTemplates().computeHash(name));
+        definition.templateHash());
   }
 
   private static IndexId resolveIndex(ClusterMap map, String name) {
@@ -434,6 +451,7 @@ public final class ControllerClient implements ClusterAdmin {
     final Supplier<ControllerRequest> createRequest;
     final CompletableFuture<ControllerReply.Accepted> result = new CompletableFuture<>();
     final long startNanos = executor.getMonotonicNanos();
+    final SilencedControllers silencedControllers = new SilencedControllers();
     ControllerRequest request;
     boolean isRequestStale;
     boolean mayHaveBeenDelivered;
@@ -470,6 +488,10 @@ public final class ControllerClient implements ClusterAdmin {
           hint != null
               ? hint
               : voters.get(Math.floorMod(nextVoterIndex.getAndIncrement(), voters.size()));
+      if (!silencedControllers.allowsSending(node, /* isController= */ hint != null)) {
+        retryOrFail(null, "two controllers have not answered it");
+        return;
+      }
       Duration remainingTime = CHANGE_TIMEOUT.minusNanos(executor.getMonotonicNanos() - startNanos);
       Duration timeout =
           request instanceof ControllerRequest.Retryable
@@ -482,7 +504,16 @@ public final class ControllerClient implements ClusterAdmin {
               Comparators.min(timeout, requireNonNullElse(timeUntilDeadline, timeout)))
           .whenCompleteAsync(
               (reply, failure) ->
-                  AsyncSteps.runStep(result, () -> handleReply(node, reply, failure)),
+                  AsyncSteps.runStep(
+                      result,
+                      () -> {
+                        if (ControllerRequest.hasDefinition(request)) {
+                          NodeId leader = mapSource.getMap().getMetadataGroup().leader();
+                          silencedControllers.recordOutcome(
+                              node, /* isController= */ hint != null || node.equals(leader), failure);
+                        }
+                        handleReply(node, reply, failure);
+                      }),
               executor);
     }
 

@@ -35,10 +35,7 @@ sealed interface ControllerRequest {
   default void checkSupportedBy(FeatureVersion version) {
     switch (this) {
       case ChangeJob _ -> version.checkSupports(FeatureVersion.V4, "a task");
-      case PutTemplate put -> {
-        version.checkSupports(FeatureVersion.V4, "a template");
-        put.template().aliases().values().forEach(options -> options.checkSupportedBy(version));
-      }
+      case PutTemplate put -> put.template().checkSupportedBy(version);
       case DeleteTemplates _ -> version.checkSupports(FeatureVersion.V4, "a template");
       case CreateIndex create -> checkDefinition(create.index(), version);
       case AutoCreateIndex create -> checkDefinition(create.index(), version);
@@ -81,6 +78,16 @@ sealed interface ControllerRequest {
 
   /** A request whose index names the controller resolves. */
   sealed interface ByName extends ControllerRequest {}
+
+  /** Returns whether a client's definition decides what the request costs the controller. */
+  static boolean hasDefinition(ControllerRequest request) {
+    return request instanceof ByName
+        || request instanceof CreateIndex
+        || request instanceof AutoCreateIndex
+        || request instanceof AddDynamicFields
+        || request instanceof PutTemplate
+        || request instanceof StartSnapshotJob;
+  }
 
   record RegisterNode(JoinRequest join) implements Retryable {}
 

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.controller;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexDefinition;
@@ -17,6 +19,15 @@ final class TemplatePlanner {
   private TemplatePlanner() {}
 
   static List<MapChange> planPut(ClusterMap map, IndexTemplate template, boolean mustBeNew) {
+    return planPut(map, template, mustBeNew, new HashSet<>());
+  }
+
+  /**
+   * Parses only the compositions that {@code validCompositions} lacks, and adds the valid ones. So a
+   * call on another thread can do the costly part of a later one on the control thread.
+   */
+  static List<MapChange> planPut(
+      ClusterMap map, IndexTemplate template, boolean mustBeNew, Set<TemplateComposition> validCompositions) {
     IndexTemplate.Key key = template.key();
     if (mustBeNew && !map.getTemplates().findByName(key.kind(), key.name()).isEmpty()) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
@@ -28,10 +39,10 @@ final class TemplatePlanner {
       throw ErrorType.VALIDATION.createException(
           "the cluster has reached its limit of %d templates", MAX_TEMPLATE_COUNT);
     }
-    validateDefinition(planned.composeDefinition(template));
+    validateComposition(planned, template, validCompositions);
     for (IndexTemplate other : planned.findByName(IndexTemplate.Kind.COMPOSABLE, "*")) {
       if (usesComponent(other, key)) {
-        validateDefinition(planned.composeDefinition(other));
+        validateComposition(planned, other, validCompositions);
       } else if (key.kind() == IndexTemplate.Kind.COMPOSABLE && !other.key().equals(key)) {
         checkUnambiguous(template, other);
       }
@@ -63,9 +74,16 @@ final class TemplatePlanner {
   }
 
   /** Analyzer names are resolved when an index is created, since another layer may define them. */
-  private static void validateDefinition(IndexDefinition definition) {
+  private static void validateComposition(
+      IndexTemplates templates, IndexTemplate template, Set<TemplateComposition> validCompositions) {
+    TemplateComposition composition = TemplateComposition.create(templates, template);
+    if (validCompositions.contains(composition)) {
+      return;
+    }
+    IndexDefinition definition = templates.composeDefinition(template);
     var _ = MappingParser.parse(definition.mappings());
     var _ = definition.settings().getAnalysis();
+    validCompositions.add(composition);
   }
 
   private static void checkUnambiguous(IndexTemplate template, IndexTemplate other) {

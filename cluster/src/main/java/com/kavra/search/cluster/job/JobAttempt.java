@@ -58,6 +58,8 @@ final class JobAttempt {
   /** A job that ends each node that runs it must not be resumed for ever. */
   private static final int MAX_LOST_ATTEMPT_COUNT = 5;
 
+ private static final long LOST_ATTEMPT_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+
   /** When a job becomes a task. */
   enum Start {
     /** It is one. */
@@ -292,19 +294,46 @@ final class JobAttempt {
             });
   }
 
-  /** Stores the loss of the last attempt before the work that may have caused it is repeated. */
+  /**
+   * Stores the loss of the last attempt before the work that may have caused it is repeated. From
+   * the third loss on it first waits, so that lost nodes can return, and other faults can end.
+   */
   CompletableFuture<Void> recordLostAttempt() {
     if (start != Start.RESUMED
         || shouldStop()
         || !context.mapSource().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
       return completedFuture(null);
     }
+    long endNanos = getNanos() + (getCount(JobCounter.LOST_ATTEMPTS) < 2 ? 0 : LOST_ATTEMPT_DELAY_NANOS);
+    return context
+        .repeatUntil(
+            () -> getNanos() - endNanos >= 0 || shouldStop(),
+            () -> {
+              checkCurrent();
+              return context.awaitDelay(Duration.ofNanos(THROTTLE_POLL_NANOS));
+            })
+        .thenCompose(_ -> shouldStop() ? completedFuture(null) : storeLostAttempt());
+  }
+
+  private CompletableFuture<Void> storeLostAttempt() {
     incrementCount(JobCounter.LOST_ATTEMPTS);
     if (getCount(JobCounter.LOST_ATTEMPTS) >= MAX_LOST_ATTEMPT_COUNT) {
       throw ErrorType.INTERNAL.createException(
           "the task lost its node %d times without progress, and may be the cause",
           MAX_LOST_ATTEMPT_COUNT);
     }
+    return sendCheckpoint(createProgress(), null);
+  }
+
+  /** Stores {@code count} as the number of lost attempts, if that differs. */
+  CompletableFuture<Void> storeLostAttemptCount(long count) {
+    if (count == getCount(JobCounter.LOST_ATTEMPTS) || shouldStop()) {
+      return completedFuture(null);
+    }
+    if (count == 0) {
+      return storeCheckpoint();
+    }
+    counts.put(JobCounter.LOST_ATTEMPTS, count);
     return sendCheckpoint(createProgress(), null);
   }
 

@@ -75,6 +75,9 @@ final class LiveReindex {
 
   private boolean isSwapRecorded;
 
+  /** A round of changes clears the count of lost attempts, and a cutover must start with it. */
+  private long lostCutoverCount;
+
   LiveReindex(JobAttempt attempt) {
     this.attempt = attempt;
     context = attempt.context;
@@ -92,9 +95,16 @@ final class LiveReindex {
 
   CompletableFuture<Void> replaceIndex() {
     // Also a cancelled job must fence the earlier attempts. A swap follows their last write.
-    return (isSwapRecorded ? CompletableFuture.allOf() : writer.fenceEarlierAttempts())
+    return (isSwapRecorded ? CompletableFuture.allOf() : writer.fenceEarlierAttempts().thenCompose(_ -> recordLostAttempt()))
         .thenCompose(
             _ -> context.repeatUntil(() -> isSwapRecorded || attempt.shouldStop(), this::runStep));
+  }
+
+  private CompletableFuture<Void> recordLostAttempt() {
+    return attempt.recordLostAttempt().thenRun(() -> {
+    if (LiveStage.fromCursor(attempt.cursor) == LiveStage.FOLLOWING) {
+      lostCutoverCount = attempt.getCount(JobCounter.LOST_ATTEMPTS);
+    }});
   }
 
   private CompletableFuture<Void> runStep() {
@@ -117,13 +127,13 @@ final class LiveReindex {
         .thenCompose(
             _ -> {
               if (attempt.getNanos() - earliestCutoverNanos < 0) {
-                return context.awaitDelay(Duration.ofSeconds(1));
+                return attempt.storeLostAttemptCount(0).thenCompose(_ -> context.awaitDelay(Duration.ofSeconds(1)));
               }
               boolean isConverging =
                   lastRoundNanos > SHORT_ROUND_NANOS && lastRoundNanos < previousRoundNanos / 4 * 3;
               return lastRoundNanos > MAX_LAST_ROUND_NANOS || isConverging || attempt.shouldStop()
                   ? attempt.finishBatch(attempt.getNanos(), List.of())
-                  : runCutover();
+                  : attempt.storeLostAttemptCount(lostCutoverCount).thenCompose(_ -> runCutover());
             });
   }
 

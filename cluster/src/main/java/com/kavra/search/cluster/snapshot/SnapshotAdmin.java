@@ -232,8 +232,7 @@ public final class SnapshotAdmin {
                       repository,
                       name,
                       context.getExecutor().getEpochMillis(),
-                      createTask.get(),
-                      null);
+                      createTask.get(), null, /* resumeCount= */ 0);
               return admin.startSnapshotJob(job).thenApply(_ -> job);
             });
   }

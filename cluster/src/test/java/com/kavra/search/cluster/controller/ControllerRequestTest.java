@@ -83,7 +83,6 @@ final class ControllerRequestTest {
             "first",
             0,
             new SnapshotJob.Restore(
-                "id", List.of(new SnapshotJob.RestoredIndex(index.name(), index, List.of()))),
-            null));
+                "id", List.of(new SnapshotJob.RestoredIndex(index.name(), index, List.of()))), null, /* resumeCount= */ 0));
   }
 }

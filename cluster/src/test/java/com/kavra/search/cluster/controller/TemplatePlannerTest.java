@@ -23,7 +23,6 @@ final class TemplatePlannerTest {
           .collect(joining(",", "{\"properties\":{", "}}"));
 
   @Test
-  @ExpectedToFail("the control thread parses the component again for each template that uses it")
   void controlThreadDoesNotParseAComponentForEachOfItsUsers() {
     long singleUserBytes = measurePlanningBytes(1);
 

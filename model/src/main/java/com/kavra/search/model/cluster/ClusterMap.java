@@ -381,7 +381,7 @@ public final class ClusterMap {
   }
 
   public IndexTemplates getTemplates() {
-    return new IndexTemplates(templates);
+    return new IndexTemplates(templates, getFeatureVersion());
   }
 
   public Collection<RepositoryInfo> getRepositories() {

@@ -1,5 +1,10 @@
 package com.kavra.search.model.cluster;
 
+import java.util.stream.Stream;
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
+import com.kavra.search.model.FeatureVersion;
 import com.google.common.hash.Hashing;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NamePatterns;
@@ -15,10 +20,21 @@ import java.util.Map;
 public final class IndexTemplates {
   private static final Codec<IndexTemplate> CODEC = Codec.ofRecord(IndexTemplate.class);
 
-  private final Map<IndexTemplate.Key, IndexTemplate> templates;
+  /** Keyed by identity. */
+  private static final LoadingCache<IndexTemplate, Long> FINGERPRINTS =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .build(
+              CacheLoader.from(
+                  template ->
+                      Hashing.farmHashFingerprint64().hashBytes(CODEC.encode(template)).asLong()));
 
-  IndexTemplates(Map<IndexTemplate.Key, IndexTemplate> templates) {
+  private final Map<IndexTemplate.Key, IndexTemplate> templates;
+  private final FeatureVersion featureVersion;
+
+  IndexTemplates(Map<IndexTemplate.Key, IndexTemplate> templates, FeatureVersion featureVersion) {
     this.templates = templates;
+    this.featureVersion = featureVersion;
   }
 
   public Collection<IndexTemplate> listAll() {
@@ -53,11 +69,22 @@ public final class IndexTemplates {
     return mergeLayers(listLayers(template));
   }
 
+  public boolean hasMatch(String indexName) {
+    return !selectLayers(indexName).isEmpty();
+  }
+
   /** Returns a hash of the templates that apply to {@code indexName}, or 0 if none does. */
   public long computeHash(String indexName) {
     List<IndexTemplate> layers = selectLayers(indexName);
     var hasher = Hashing.farmHashFingerprint64().newHasher();
-    layers.forEach(layer -> hasher.putBytes(CODEC.encode(layer)));
+    for (IndexTemplate layer : layers) {
+      // The hasher buffers its input, in which one component can occur 100 times.
+      if (featureVersion.isAtLeast(FeatureVersion.V5)) {
+        hasher.putLong(FINGERPRINTS.getUnchecked(layer));
+      } else {
+        hasher.putBytes(CODEC.encode(layer));
+      }
+    }
     return layers.isEmpty() ? 0 : hasher.hash().asLong();
   }
 
@@ -79,6 +106,11 @@ public final class IndexTemplates {
   }
 
   private List<IndexTemplate> listLayers(IndexTemplate template) {
+    return Stream.concat(listComponents(template).stream(), Stream.of(template)).toList();
+  }
+
+  /** Returns the components of {@code template} in order, or throws a 400 if one is missing. */
+  public List<IndexTemplate> listComponents(IndexTemplate template) {
     List<IndexTemplate> layers = new ArrayList<>();
     for (String name : template.componentNames()) {
       IndexTemplate component = templates.get(new IndexTemplate.Key(Kind.COMPONENT, name));
@@ -89,7 +121,6 @@ public final class IndexTemplates {
       }
       layers.add(component);
     }
-    layers.add(template);
     return layers;
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param id chosen at random by the sender. A created snapshot has it as its UUID.
  * @param snapshot the snapshot's name; for a deletion, the expression that was given
  * @param failure why the job has failed, or null while it waits or runs
+ * @param resumeCount the later controllers that have run it; 0 before feature version 5
  */
 public record SnapshotJob(
     String id,
@@ -24,7 +25,8 @@ public record SnapshotJob(
     String snapshot,
     long startEpochMillis,
     Task task,
-    @Nullable String failure) {
+    @Nullable String failure,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int resumeCount) {
 
   /** What a job does. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -82,6 +84,10 @@ public record SnapshotJob(
         task instanceof Create create
             ? new Create(create.indexIds(), create.indexNames(), create.metadata(), List.of())
             : task;
-    return new SnapshotJob(id, repository, snapshot, startEpochMillis, retainedTask, reason);
+    return new SnapshotJob(id, repository, snapshot, startEpochMillis, retainedTask, reason, resumeCount);
+  }
+
+  public SnapshotJob withResumeCount(int count) {
+    return new SnapshotJob(id, repository, snapshot, startEpochMillis, task, failure, count);
   }
 }

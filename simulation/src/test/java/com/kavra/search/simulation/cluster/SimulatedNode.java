@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.cluster;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
@@ -43,6 +44,7 @@ public final class SimulatedNode {
   private ClusterNode clusterNode;
   private NodeId id;
   private boolean isStopping;
+ private BooleanSupplier dropsSearchTask = () -> false;
   private List<InetSocketAddress> seeds;
 
   SimulatedNode(SimulatedCluster cluster, String name) {
@@ -95,6 +97,11 @@ public final class SimulatedNode {
 
   public boolean isRunning() {
     return process.isRunning();
+  }
+
+  /** Calls {@code dropsTask} for each search task, which never ends if it returns true. */
+  public void interceptSearchTasks(BooleanSupplier dropsTask) {
+    dropsSearchTask = dropsTask;
   }
 
   public boolean isStopping() {
@@ -236,7 +243,7 @@ public final class SimulatedNode {
         executors,
         executors.createExecutor("timer"),
         boot.process().getFileExecutor(),
-        new SimulatedScheduler(boot.process().getWorkerExecutor(), random.split()),
+        new SimulatedScheduler(boot.process().getWorkerExecutor(), random.split(), () -> dropsSearchTask.getAsBoolean()),
         observedLogs,
         engines,
         new MemorySearcher(),

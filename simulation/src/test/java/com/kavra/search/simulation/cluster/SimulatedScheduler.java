@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.cluster;
 
+import java.util.function.BooleanSupplier;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
@@ -8,10 +9,12 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /** Runs search tasks in any order, with time slices that expire at random. */
-record SimulatedScheduler(Executor workers, RandomGenerator random) implements Scheduler {
+record SimulatedScheduler(Executor workers, RandomGenerator random, BooleanSupplier dropsTask) implements Scheduler {
   @Override
   public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {
-    workers.execute(() -> runSlice(task));
+    if (!dropsTask.getAsBoolean()) {
+      workers.execute(() -> runSlice(task));
+    }
   }
 
   @Override

@@ -166,8 +166,7 @@ final class FanOut<Q, R> {
         continue;
       }
       PeerState peer =
-          pendingSet.getRedirectCount() > MAX_REDIRECT_COUNT
-              ? null
+          pendingSet.getRedirectCount() > MAX_REDIRECT_COUNT || !mayTryAnotherReplica(pendingSet) ? null
               : dispatcher
                   .getSelector()
                   .selectPeer(pendingSet, getAffinityKey(), pendingSetsByPeer, map, nowNanos);
@@ -189,6 +188,10 @@ final class FanOut<Q, R> {
       }
     }
     return outgoing;
+  }
+
+  private boolean mayTryAnotherReplica(PendingPartitions pendingSet) {
+    return scope.mayTryAnotherReplica(pendingSet.getReplicas());
   }
 
   private Collection<List<PendingPartitions>> groupByEpoch(List<PendingPartitions> sets) {
@@ -461,7 +464,9 @@ final class FanOut<Q, R> {
       backoff = new Backoff(dispatcher.getNowNanos());
     }
     Duration delay = backoff.computeNextDelay(dispatcher.getNowNanos());
-    if (delay == null) {
+    if (delay == null && !pendingSets.stream().allMatch(this::mayTryAnotherReplica)) {
+      throw SilencedPeers.createRefusal();
+    } else if (delay == null) {
       throw ErrorType.UNAVAILABLE.createException(
           "not every partition of index [%s] is available: %s",
           plan.index().name(),

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.kavra.search.model.NodeId;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -64,6 +65,7 @@ public final class ReadScope implements Executor {
   private volatile boolean hasReplicaFailed;
   private volatile boolean isConfirmingMap;
   private volatile boolean needsPromptRelease;
+  private final SilencedPeers silencedPeers = new SilencedPeers();
   private @Nullable Thread ownerThread;
 
   @GuardedBy("this")
@@ -273,6 +275,11 @@ public final class ReadScope implements Executor {
     return isConfirmingMap || getRequestsInFlight().stream().anyMatch(SubRequest::isStalled);
   }
 
+  /** Returns whether partitions with {@code replicas} may be read from a further node. */
+  boolean mayTryAnotherReplica(List<NodeId> replicas) {
+    return silencedPeers.allowsAnotherReplica(replicas, this::getRequestsInFlight);
+  }
+
   void recordReplicaFailure() {
     hasReplicaFailed = true;
   }
@@ -293,7 +300,10 @@ public final class ReadScope implements Executor {
       PeerState peer, long requestId, boolean isFollowUp, Runnable stallListener) {
     SubRequest request =
         new SubRequest(
-            peer, requestId, dispatcher.getNowNanos(), isFollowUp, () -> execute(stallListener));
+            peer, requestId, dispatcher.getNowNanos(), isFollowUp, () -> execute(() -> {
+              silencedPeers.recordStall();
+              stallListener.run();
+            }));
     int index = requests.size() - 1;
     while (index >= roundStartIndex && !requests.get(index).isInFlight()) {
       index--;
@@ -333,7 +343,11 @@ public final class ReadScope implements Executor {
           if (failure == null && !expensive && !isLocal && !request.isFollowUp()) {
             dispatcher.getWatchdog().recordReplyTime(dispatcher.getNowNanos() - sendNanos);
           }
-          execute(() -> handler.accept(value, failure));
+          execute(
+              () -> {
+                silencedPeers.recordOutcome(request, failure);
+                handler.accept(value, failure);
+              });
         });
   }
 

@@ -30,6 +30,7 @@ public final class SubRequest {
   private volatile boolean lost;
   private volatile boolean straggling;
   private volatile boolean blocked;
+  private volatile boolean hasRun;
 
   /** The watchdog's notes, confined to its executor. */
   final Watchdog.Watch watch = new Watchdog.Watch();
@@ -115,6 +116,15 @@ public final class SubRequest {
   void markBlocked() {
     blocked = true;
     stallListener.run();
+  }
+
+  /** Returns whether the node has reported that the request is past its barrier. */
+  boolean hasRun() {
+    return hasRun;
+  }
+
+  void markRunning() {
+    hasRun = true;
   }
 
   void markLost() {

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import org.jspecify.annotations.Nullable;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -213,18 +214,21 @@ final class Watchdog {
                 peer.recordResponse();
                 requests.forEach(SubRequest::markBlocked);
               }
-              executor.execute(() -> endProbe(requests, failure == null ? waitingIds : List.of()));
+              executor.execute(() -> endProbe(requests, failure == null ? waitingIds : null));
             });
   }
 
-  /** Records the answer to a probe. {@code waitingIds} is a subsequence of the probed ids. */
-  private void endProbe(List<SubRequest> requests, List<Long> waitingIds) {
+  /** Records the answer to a probe. {@code waitingIds} is a subsequence of the probed ids, or null without an answer. */
+  private void endProbe(List<SubRequest> requests, @Nullable List<Long> waitingIds) {
     int waitingIndex = 0;
     for (SubRequest request : requests) {
       boolean waiting =
-          waitingIndex < waitingIds.size()
+          waitingIds != null && waitingIndex < waitingIds.size()
               && waitingIds.get(waitingIndex) == request.getRequestId();
       waitingIndex += waiting ? 1 : 0;
+      if (waitingIds != null && !waiting) {
+        request.markRunning();
+      }
       Watch watch = request.watch;
       watch.probePending = false;
       watch.reportedWaiting = waiting && watch.probeSentTicks >= BARRIER_TICKS;

@@ -1,0 +1,65 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.transport.TransportException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that ran a sub-request of one read, and then exited or stopped responding. The read may
+ * be the cause, so it goes to no third replica of the same partitions. A node counts only if it has
+ * answered a probe for the sub-request, which nodes that fail together have not done for a retry.
+ * Confined to its {@link ReadScope}.
+ */
+final class SilencedPeers {
+  private static final int MAX_SILENCED_COUNT = 2;
+
+  private final List<NodeId> exitedNodes = new ArrayList<>(0);
+  private boolean hasStalled;
+
+  /** Clients repeat a 503 on another node, which would pass the read on. */
+  static KavraException createRefusal() {
+    return ErrorType.BUSY.createException(
+        "%d nodes stopped responding while they ran the request, which may be the cause; it was not sent to another one",
+        MAX_SILENCED_COUNT);
+  }
+
+  void recordStall() {
+    hasStalled = true;
+  }
+
+  void recordOutcome(SubRequest request, @Nullable Throwable failure) {
+    if (failure != null
+        && request.hasRun()
+        && KavraException.unwrap(failure) instanceof TransportException error
+        && error.getReason() == TransportException.Reason.CONNECTION_LOST) {
+      exitedNodes.add(request.getNodeId());
+    }
+  }
+
+  /** Returns false while the read must wait for a silent node, and throws if none can answer. */
+  boolean allowsAnotherReplica(List<NodeId> replicas, Supplier<List<SubRequest>> requestsInFlight) {
+    if (!hasStalled && exitedNodes.isEmpty()) {
+      return true;
+    }
+    Set<NodeId> silencedNodes = new HashSet<>(exitedNodes);
+    silencedNodes.retainAll(replicas);
+    if (silencedNodes.size() >= MAX_SILENCED_COUNT) {
+      throw createRefusal();
+    }
+    for (SubRequest request : requestsInFlight.get()) {
+      if (request.hasRun()
+          && request.getPeer().isSuspected()
+          && replicas.contains(request.getNodeId())) {
+        silencedNodes.add(request.getNodeId());
+      }
+    }
+    return silencedNodes.size() < MAX_SILENCED_COUNT;
+  }
+}

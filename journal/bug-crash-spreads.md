@@ -1,0 +1,43 @@
+# Work that ended a node was passed to the next one
+
+Found by an independent tester (a model), through searches, definitions and snapshots that exhausted the heap.
+
+## Symptom
+
+A search ended every replica in turn, and a definition one controller after another. A snapshot or a live reindex did so again after each restart.
+
+## Cause
+
+Each failover assumed that the work was not the cause of the loss.
+
+## Fix
+
+One loss looks like any other crash, and must fail nothing. So the second one decides.
+
+| Work | Rule |
+|---|---|
+| A read | It goes to no third replica once two have run it and then exited or stopped responding. It gets 429. A node counts only if it has answered a probe for that read, so nodes that fail together count once. |
+| A change of a definition | It goes to no third controller once two have lost their connection or timed out with it. It gets 500, `write_outcome_unknown`. |
+| A task, also a live reindex | It waits 30 s from the third loss without progress on, and fails at the fifth. A cutover starts with the count that its attempt found. |
+| A snapshot, restore or deletion | The map counts the controllers that resume it. It waits 30 s from the third on, and fails at the eleventh. |
+
+Neither status is 503, which the official clients send to another node. The counts need feature version 5.
+
+## Failed attempts
+
+- Without the delay, ordinary faults failed the live reindex in three of four seeds of `historyIsRightUnderRandomFaults`. An attempt counts only after its delay, so faults in quick succession count once.
+- A controller that answered again no longer counted. It had restarted, and the change reached a third one.
+
+## Cost
+
+Two ordinary faults in succession can fail a long search or a slow change that a third node would have finished. A snapshot's count is never cleared.
+
+## Limits
+
+- Two of three voters are a majority, so the group is unavailable until one restarts.
+- A read that ends its coordinator, or a node within the 8 ms before the first probe, is not counted. A task repeats a read that got 429 for 10 minutes.
+- An upload that ends its node is repeated up to 100 times without progress.
+
+## Test
+
+`CrashSpreadScenarioTest`.
