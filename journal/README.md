@@ -108,7 +108,8 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 
 ## Overload and node health
 
-- [Ending a search that fills the heap without reserving](allocation-guard.md)
+- [Ending a request that fills the heap without reserving](allocation-guard.md)
+- [Testing every request at its limits](request-limits-test.md)
 - [The search scheduler](scheduler.md)
 - [One model for admission](admission.md)
 - [Overload of the main job](overload.md)

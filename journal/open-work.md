@@ -13,7 +13,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Crashes, stalls and health
 
-- No generated allocation or polling test lists every endpoint and type. `AllocationGuard` covers neither one large array nor work outside search workers. A request that ends a node is sent to the next one.
+- The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends two of them, or each coordinator that a client tries.
 - Token streams, fuzzy indexes, send queues, Kuromoji and idle connections with a key are in no account. `AllAccountsIT` passed once, and needs five runs. Thousands of created and deleted indices were not run.
 - Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
 - Exports reserve no disk space. The windows of over four groups can fill the send queue to one node.

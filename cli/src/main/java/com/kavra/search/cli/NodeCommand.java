@@ -1,10 +1,10 @@
 package com.kavra.search.cli;
 
-import com.kavra.search.scheduler.OutOfMemoryHandler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
 import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.scheduler.OutOfMemoryHandler;
 import com.kavra.search.server.node.KavraNode;
 import com.kavra.search.server.node.NodeConfig;
 import java.io.IOException;

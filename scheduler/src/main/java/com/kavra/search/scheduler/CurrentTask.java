@@ -122,7 +122,9 @@ public final class CurrentTask {
     }
   }
 
-  /** Returns whether an {@link OutOfMemoryError} on the calling thread would fail only a request. */
+  /**
+   * Returns whether an {@link OutOfMemoryError} on the calling thread would fail only a request.
+   */
   static boolean mayFailAllocation() {
     boolean isRequest =
         GuardedStep.isRunning()

@@ -1,10 +1,5 @@
 package com.kavra.search.scheduler;
 
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.Arrays;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadInfo;
-import java.io.UncheckedIOException;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -13,6 +8,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -21,14 +17,18 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the place of {@code -XX:+ExitOnOutOfMemoryError} in a node. It ends the process before an
  * {@link OutOfMemoryError} is thrown, since a state machine that caught one could diverge. The
- * exception is a large array of a search or a {@link GuardedStep}, which fails only its request
- * if the thread holds no lock.
+ * exception is a large array of a search or a {@link GuardedStep}, which fails only its request if
+ * the thread holds no lock.
  *
  * <p>It is the callback of the JVMTI event {@code ResourceExhausted}, which the JVM sends on the
  * allocating thread. See journal/allocation-guard.md.

@@ -30,7 +30,10 @@ public final class SmallHeapProcess {
       Class<?> mainClass, int heapMebibytes, String collector, String... arguments)
       throws IOException, InterruptedException {
     runMainWithOptions(
-        mainClass, heapMebibytes, List.of("-XX:+Use" + collector, "-XX:+ExitOnOutOfMemoryError"), arguments);
+        mainClass,
+        heapMebibytes,
+        List.of("-XX:+Use" + collector, "-XX:+ExitOnOutOfMemoryError"),
+        arguments);
   }
 
   /** Like {@link #runMain}, with {@code jvmOptions} for the collector and for a full heap. */

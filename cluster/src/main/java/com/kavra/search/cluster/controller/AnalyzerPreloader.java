@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.controller;
 
-import com.kavra.search.scheduler.GuardedStep;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -11,6 +10,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.mapping.AnalysisSettings;
+import com.kavra.search.scheduler.GuardedStep;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -45,7 +45,8 @@ final class AnalyzerPreloader {
     }
     return settings.isEmpty()
         ? completedFuture(settings)
-        : CompletableFuture.runAsync(() -> GuardedStep.runStep(() -> buildWithinLimit(request, settings)), buildExecutor)
+        : CompletableFuture.runAsync(
+                () -> GuardedStep.runStep(() -> buildWithinLimit(request, settings)), buildExecutor)
             .handleAsync((_, _) -> settings, context.getExecutor());
   }
 

@@ -1,7 +1,5 @@
 package com.kavra.search.cluster.controller;
 
-import java.util.HashSet;
-import com.kavra.search.scheduler.GuardedStep;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -22,9 +20,11 @@ import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.replication.ReplicatedGroup;
+import com.kavra.search.scheduler.GuardedStep;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.lang.ref.Reference;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -245,8 +245,7 @@ final class Controller {
           commitAndReply(received, map -> SnapshotPlanner.planRegistration(map, put.repository()));
       case ControllerRequest.DeleteRepository delete ->
           commitAndReply(received, map -> SnapshotPlanner.planRemoval(map, delete.name()));
-      case ControllerRequest.PutTemplate put ->
-          replyAfterPush(putTemplate(received, put));
+      case ControllerRequest.PutTemplate put -> replyAfterPush(putTemplate(received, put));
       case ControllerRequest.DeleteTemplates delete ->
           commitAndReply(
               received,

@@ -1,13 +1,11 @@
 package com.kavra.search.cluster.controller;
 
-import com.google.common.util.concurrent.MoreExecutors;
-import java.util.function.Function;
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.cluster.ClusterAdmin;
@@ -39,7 +37,6 @@ import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.model.mapping.MappingUpdate;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
@@ -48,7 +45,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -78,6 +77,7 @@ public final class ControllerClient implements ClusterAdmin {
 
   /** Runs one task at a time, which bounds their heap. */
   private final Executor templateExecutor;
+
   private final AtomicInteger nextVoterIndex;
   private final @Nullable Deadline deadline;
 
@@ -89,7 +89,7 @@ public final class ControllerClient implements ClusterAdmin {
     this.executor = environment.executor();
     this.mapSource = mapSource;
     templateExecutor = MoreExecutors.newSequentialExecutor(environment.fileExecutor());
- nextVoterIndex = new AtomicInteger();
+    nextVoterIndex = new AtomicInteger();
     deadline = null;
     environment
         .transport()
@@ -111,7 +111,7 @@ public final class ControllerClient implements ClusterAdmin {
     mapSource = parent.mapSource;
     seedCheck = parent.seedCheck;
     templateExecutor = parent.templateExecutor;
-nextVoterIndex = parent.nextVoterIndex;
+    nextVoterIndex = parent.nextVoterIndex;
     this.deadline = deadline;
   }
 
@@ -131,14 +131,22 @@ nextVoterIndex = parent.nextVoterIndex;
   @Override
   public CompletableFuture<Void> createIndexWithoutAliases(
       String name, IndexDefinition definition) {
-    return sendCreation(name, definition, create -> new ControllerRequest.CreateIndex(
-              create.index().withAliasOptions(Map.of()), List.of(), create.templateHash()));
+    return sendCreation(
+        name,
+        definition,
+        create ->
+            new ControllerRequest.CreateIndex(
+                create.index().withAliasOptions(Map.of()), List.of(), create.templateHash()));
   }
 
   @Override
   public CompletableFuture<Void> autoCreateIndex(String name) {
-    return sendCreation(name, IndexDefinition.EMPTY, create -> new ControllerRequest.AutoCreateIndex(
-                  create.index(), create.aliases(), create.templateHash()))
+    return sendCreation(
+            name,
+            IndexDefinition.EMPTY,
+            create ->
+                new ControllerRequest.AutoCreateIndex(
+                    create.index(), create.aliases(), create.templateHash()))
         // The name of an existing alias need not be valid for an index.
         .exceptionallyCompose(
             failure ->
@@ -334,9 +342,11 @@ nextVoterIndex = parent.nextVoterIndex;
     }
     // An error is left to defineIndex, whose map may be newer.
     CompletableFuture<Boolean> preparation =
-        CompletableFuture.supplyAsync(() -> definition.resolveTemplates(mapSource.getMap()), templateExecutor)
+        CompletableFuture.supplyAsync(
+                () -> definition.resolveTemplates(mapSource.getMap()), templateExecutor)
             .handle((_, _) -> true);
-    return awaitUntilDeadline(preparation, () -> "the templates of other new indices are being applied")
+    return awaitUntilDeadline(
+            preparation, () -> "the templates of other new indices are being applied")
         .thenCompose(_ -> sendChange(supplier));
   }
 
@@ -350,7 +360,7 @@ nextVoterIndex = parent.nextVoterIndex;
                 name,
                 executor.getEpochMillis(),
                 definition.settings(),
- definition.mapping())
+                definition.mapping())
             .withAliasOptions(definition.aliases());
     return new ControllerRequest.CreateIndex(
         index.withSchema(index.schema().toInitialSchema(map.getFeatureVersion())),
@@ -510,7 +520,9 @@ nextVoterIndex = parent.nextVoterIndex;
                         if (ControllerRequest.hasDefinition(request)) {
                           NodeId leader = mapSource.getMap().getMetadataGroup().leader();
                           silencedControllers.recordOutcome(
-                              node, /* isController= */ hint != null || node.equals(leader), failure);
+                              node,
+                              /* isController= */ hint != null || node.equals(leader),
+                              failure);
                         }
                         handleReply(node, reply, failure);
                       }),

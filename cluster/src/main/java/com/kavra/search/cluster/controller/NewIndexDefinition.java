@@ -19,7 +19,10 @@ final class NewIndexDefinition {
    * @param templateHash see {@link IndexTemplates#computeHash}
    */
   record Resolved(
-      IndexSettings settings, Mapping mapping, Map<String, AliasOptions> aliases, long templateHash) {}
+      IndexSettings settings,
+      Mapping mapping,
+      Map<String, AliasOptions> aliases,
+      long templateHash) {}
 
   private final String name;
   private final IndexDefinition requested;

@@ -39,7 +39,9 @@ final class SilencedControllers {
     }
   }
 
-  /** Returns whether {@code node} may get the change. Throws if not, and it {@code isController}. */
+  /**
+   * Returns whether {@code node} may get the change. Throws if not, and it {@code isController}.
+   */
   boolean allowsSending(NodeId node, boolean isController) {
     if (silencedNodes.size() < MAX_SILENCED_COUNT || silencedNodes.contains(node)) {
       return true;

@@ -50,7 +50,7 @@ final class SnapshotCoordinator {
   /** The jobs that an earlier controller may have run. */
   private final List<String> inheritedJobIds;
 
- private final SnapshotResumptions resumptions;
+  private final SnapshotResumptions resumptions;
 
   private final Set<String> cleanedJobIds = new HashSet<>();
   private final Map<String, Long> openingDeadlinesByJobId = new HashMap<>();
@@ -66,8 +66,8 @@ final class SnapshotCoordinator {
     this.isStopped = isStopped;
     startNanos = context.getNanos();
     inheritedJobIds = context.getMap().getSnapshotJobs().stream().map(SnapshotJob::id).toList();
- resumptions = new SnapshotResumptions(context, inheritedJobIds);
- }
+    resumptions = new SnapshotResumptions(context, inheritedJobIds);
+  }
 
   void reconcile(ClusterMap map) {
     cleanedJobIds.removeIf(jobId -> map.findSnapshotJob(jobId) == null);
@@ -144,10 +144,17 @@ final class SnapshotCoordinator {
   }
 
   private CompletableFuture<ClusterMap> runJob(SnapshotJob job) {
-    BooleanSupplier isActive = () -> !isStopped.getAsBoolean() && context.getMap().isSnapshotJobActive(job.id());
+    BooleanSupplier isActive =
+        () -> !isStopped.getAsBoolean() && context.getMap().isSnapshotJobActive(job.id());
     return resumptions
         .recordResumption(job)
-        .thenCompose(_ -> isActive.getAsBoolean() ? runner.runJob(job, isActive) : failedFuture(ErrorType.UNAVAILABLE.createException("the job or its controller has ended")))
+        .thenCompose(
+            _ ->
+                isActive.getAsBoolean()
+                    ? runner.runJob(job, isActive)
+                    : failedFuture(
+                        ErrorType.UNAVAILABLE.createException(
+                            "the job or its controller has ended")))
         .exceptionallyComposeAsync(
             failure -> settleInheritedCommit(job, KavraException.from(failure)),
             context.getExecutor())

@@ -1,7 +1,5 @@
 package com.kavra.search.cluster.controller;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexDefinition;
@@ -10,7 +8,9 @@ import com.kavra.search.model.cluster.IndexTemplates;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.mapping.MappingParser;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Validates changes of templates. They affect no existing index, so no shard takes part. */
 final class TemplatePlanner {
@@ -23,11 +23,14 @@ final class TemplatePlanner {
   }
 
   /**
-   * Parses only the compositions that {@code validCompositions} lacks, and adds the valid ones. So a
-   * call on another thread can do the costly part of a later one on the control thread.
+   * Parses only the compositions that {@code validCompositions} lacks, and adds the valid ones. So
+   * a call on another thread can do the costly part of a later one on the control thread.
    */
   static List<MapChange> planPut(
-      ClusterMap map, IndexTemplate template, boolean mustBeNew, Set<TemplateComposition> validCompositions) {
+      ClusterMap map,
+      IndexTemplate template,
+      boolean mustBeNew,
+      Set<TemplateComposition> validCompositions) {
     IndexTemplate.Key key = template.key();
     if (mustBeNew && !map.getTemplates().findByName(key.kind(), key.name()).isEmpty()) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
@@ -75,7 +78,9 @@ final class TemplatePlanner {
 
   /** Analyzer names are resolved when an index is created, since another layer may define them. */
   private static void validateComposition(
-      IndexTemplates templates, IndexTemplate template, Set<TemplateComposition> validCompositions) {
+      IndexTemplates templates,
+      IndexTemplate template,
+      Set<TemplateComposition> validCompositions) {
     TemplateComposition composition = TemplateComposition.create(templates, template);
     if (validCompositions.contains(composition)) {
       return;

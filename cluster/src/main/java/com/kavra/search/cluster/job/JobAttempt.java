@@ -58,7 +58,7 @@ final class JobAttempt {
   /** A job that ends each node that runs it must not be resumed for ever. */
   private static final int MAX_LOST_ATTEMPT_COUNT = 5;
 
- private static final long LOST_ATTEMPT_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long LOST_ATTEMPT_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** When a job becomes a task. */
   enum Start {
@@ -304,7 +304,8 @@ final class JobAttempt {
         || !context.mapSource().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
       return completedFuture(null);
     }
-    long endNanos = getNanos() + (getCount(JobCounter.LOST_ATTEMPTS) < 2 ? 0 : LOST_ATTEMPT_DELAY_NANOS);
+    long endNanos =
+        getNanos() + (getCount(JobCounter.LOST_ATTEMPTS) < 2 ? 0 : LOST_ATTEMPT_DELAY_NANOS);
     return context
         .repeatUntil(
             () -> getNanos() - endNanos >= 0 || shouldStop(),

@@ -95,16 +95,22 @@ final class LiveReindex {
 
   CompletableFuture<Void> replaceIndex() {
     // Also a cancelled job must fence the earlier attempts. A swap follows their last write.
-    return (isSwapRecorded ? CompletableFuture.allOf() : writer.fenceEarlierAttempts().thenCompose(_ -> recordLostAttempt()))
+    return (isSwapRecorded
+            ? CompletableFuture.allOf()
+            : writer.fenceEarlierAttempts().thenCompose(_ -> recordLostAttempt()))
         .thenCompose(
             _ -> context.repeatUntil(() -> isSwapRecorded || attempt.shouldStop(), this::runStep));
   }
 
   private CompletableFuture<Void> recordLostAttempt() {
-    return attempt.recordLostAttempt().thenRun(() -> {
-    if (LiveStage.fromCursor(attempt.cursor) == LiveStage.FOLLOWING) {
-      lostCutoverCount = attempt.getCount(JobCounter.LOST_ATTEMPTS);
-    }});
+    return attempt
+        .recordLostAttempt()
+        .thenRun(
+            () -> {
+              if (LiveStage.fromCursor(attempt.cursor) == LiveStage.FOLLOWING) {
+                lostCutoverCount = attempt.getCount(JobCounter.LOST_ATTEMPTS);
+              }
+            });
   }
 
   private CompletableFuture<Void> runStep() {
@@ -127,7 +133,9 @@ final class LiveReindex {
         .thenCompose(
             _ -> {
               if (attempt.getNanos() - earliestCutoverNanos < 0) {
-                return attempt.storeLostAttemptCount(0).thenCompose(_ -> context.awaitDelay(Duration.ofSeconds(1)));
+                return attempt
+                    .storeLostAttemptCount(0)
+                    .thenCompose(_ -> context.awaitDelay(Duration.ofSeconds(1)));
               }
               boolean isConverging =
                   lastRoundNanos > SHORT_ROUND_NANOS && lastRoundNanos < previousRoundNanos / 4 * 3;

@@ -1,9 +1,9 @@
 package com.kavra.search.cluster.job;
 
-import com.kavra.search.scheduler.GuardedStep;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.scheduler.GuardedStep;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.time.Duration;

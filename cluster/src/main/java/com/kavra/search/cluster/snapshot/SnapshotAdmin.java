@@ -232,7 +232,9 @@ public final class SnapshotAdmin {
                       repository,
                       name,
                       context.getExecutor().getEpochMillis(),
-                      createTask.get(), null, /* resumeCount= */ 0);
+                      createTask.get(),
+                      null,
+                      /* resumeCount= */ 0);
               return admin.startSnapshotJob(job).thenApply(_ -> job);
             });
   }

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.snapshot;
 
-import com.kavra.search.scheduler.GuardedStep;
 import com.google.common.base.Throwables;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
@@ -13,6 +12,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.RepositoryInfo;
+import com.kavra.search.scheduler.GuardedStep;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
 import java.io.IOException;
@@ -58,14 +58,16 @@ public record SnapshotContext(
   <T, R> CompletableFuture<R> callBlocking(
       Executor executor, T input, FileFunction<T, R> function) {
     return CompletableFuture.supplyAsync(
-            () -> GuardedStep.callStep(() -> {
-              try {
-                return function.apply(input);
-              } catch (IOException | UncheckedIOException | CorruptStateException e) {
-                throw new KavraException(
-                    ErrorType.SNAPSHOT_FAILED, Throwables.getRootCause(e).toString(), e);
-              }
-            }),
+            () ->
+                GuardedStep.callStep(
+                    () -> {
+                      try {
+                        return function.apply(input);
+                      } catch (IOException | UncheckedIOException | CorruptStateException e) {
+                        throw new KavraException(
+                            ErrorType.SNAPSHOT_FAILED, Throwables.getRootCause(e).toString(), e);
+                      }
+                    }),
             executor)
         .whenCompleteAsync((_, _) -> {}, getExecutor());
   }

@@ -83,6 +83,8 @@ final class ControllerRequestTest {
             "first",
             0,
             new SnapshotJob.Restore(
-                "id", List.of(new SnapshotJob.RestoredIndex(index.name(), index, List.of()))), null, /* resumeCount= */ 0));
+                "id", List.of(new SnapshotJob.RestoredIndex(index.name(), index, List.of()))),
+            null,
+            /* resumeCount= */ 0));
   }
 }

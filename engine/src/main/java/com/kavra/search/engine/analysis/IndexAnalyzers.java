@@ -1,6 +1,5 @@
 package com.kavra.search.engine.analysis;
 
-import com.kavra.search.scheduler.OutOfMemoryHandler;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -16,6 +15,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.CurrentTask;
+import com.kavra.search.scheduler.OutOfMemoryHandler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

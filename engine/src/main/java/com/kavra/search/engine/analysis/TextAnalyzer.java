@@ -12,6 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -39,6 +42,9 @@ public final class TextAnalyzer {
   private static final int MAX_LISTED_CHAR_COUNT = 4 << 20;
 
   /** Analyzers here treat every field alike, so the name that Lucene asks for is arbitrary. */
+  private static final long TOKEN_BYTES = 80;
+
+  private static final long RESERVATION_STEP_BYTES = 4096;
   private static final String FIELD_NAME = "text";
 
   private final TokenStreamCache streams = new TokenStreamCache();
@@ -118,8 +124,33 @@ public final class TextAnalyzer {
     return 0;
   }
 
-  /** Returns the tokens of the values of one field, with the offsets of values joined by a char. */
+  /**
+   * Returns the tokens of the values of one field, with the offsets of values joined by a char. A
+   * long list stays reserved until the request ends.
+   */
   public List<Token> listTokens(List<String> values) {
+    return listTokens(values, CurrentTask::reserveMemory);
+  }
+
+  /** Like {@link #listTokens(List)}, for a list that is reserved only during {@code reducer}. */
+  public <R> R reduceTokens(List<String> values, Function<List<Token>, R> reducer) {
+    AtomicLong reservedBytes = new AtomicLong();
+    R result =
+        reducer.apply(
+            listTokens(
+                values,
+                byteCount -> {
+                  CurrentTask.reserveMemory(byteCount);
+                  reservedBytes.addAndGet(byteCount);
+                }));
+    if (reservedBytes.get() > 0) {
+      CurrentTask.releaseMemory(reservedBytes.get());
+    }
+    return result;
+  }
+
+  private List<Token> listTokens(List<String> values, LongConsumer reserver) {
+    long unreservedBytes = 0;
     List<Token> tokens = new ArrayList<>();
     int position = -1;
     int baseOffset = 0;
@@ -139,6 +170,11 @@ public final class TextAnalyzer {
           if (charCount > MAX_LISTED_CHAR_COUNT) {
             throw ErrorType.ILLEGAL_ARGUMENT.createException(
                 "the tokens of the text have more than %d characters", MAX_LISTED_CHAR_COUNT);
+          }
+          unreservedBytes += TOKEN_BYTES + 2L * term.length();
+          if (unreservedBytes > RESERVATION_STEP_BYTES) {
+            reserver.accept(unreservedBytes);
+            unreservedBytes = 0;
           }
           position += increment.getPositionIncrement();
           tokens.add(
@@ -165,7 +201,8 @@ public final class TextAnalyzer {
   /** Returns whether a token of {@code text} spans several positions of a token graph. */
   public boolean hasSpanningToken(String text) {
     return kind == Kind.GENERAL
-        && listTokens(List.of(text)).stream().anyMatch(token -> token.positionLength() > 1);
+        && reduceTokens(
+            List.of(text), tokens -> tokens.stream().anyMatch(token -> token.positionLength() > 1));
   }
 
   /** Applies the filters that suit a part of a word, such as {@code lowercase}, to {@code text}. */

@@ -1,8 +1,5 @@
 package com.kavra.search.engine.search;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.Executors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +12,9 @@ import com.kavra.search.testing.SmallHeapProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,8 +46,8 @@ final class OutOfMemoryHandlerTest {
     "ZGC, full heap",
     "G1GC, full heap in a request",
     "G1GC, monitor",
- "G1GC, lock",
- "G1GC, class initializer"
+    "G1GC, lock",
+    "G1GC, class initializer"
   })
   void otherErrorEndsTheProcessBeforeItIsCaught(String collector, String scenario) {
     assertThatThrownBy(() -> runScenario(collector, scenario))
@@ -65,7 +65,7 @@ final class OutOfMemoryHandlerTest {
 
     private static final Lock LOCK = new ReentrantLock();
 
- public static void main(String[] arguments) {
+    public static void main(String[] arguments) {
       OutOfMemoryHandler.install();
       switch (arguments[0]) {
         case "request" -> checkRequests();
@@ -76,7 +76,8 @@ final class OutOfMemoryHandlerTest {
         case "full heap" -> ignoreError(() -> fillHeap(/* polls= */ false));
         case "full heap in a request" ->
             ignoreError(() -> GuardedStep.runStep(() -> fillHeap(/* polls= */ false)));
-        case "monitor" -> ignoreError(() -> GuardedStep.callStep(() -> allocateInMonitor(RETAINED)));
+        case "monitor" ->
+            ignoreError(() -> GuardedStep.callStep(() -> allocateInMonitor(RETAINED)));
         case "lock" -> {
           LOCK.lock();
           ignoreError(() -> GuardedStep.callStep(() -> allocateArray(1 << 28)));
@@ -95,7 +96,9 @@ final class OutOfMemoryHandlerTest {
         }
         CompletableFuture<Integer> pooledStep =
             CompletableFuture.supplyAsync(
-                () -> GuardedStep.callStep(() -> allocateInMonitor(new OutOfMemoryHandler.StatelessLock())),
+                () ->
+                    GuardedStep.callStep(
+                        () -> allocateInMonitor(new OutOfMemoryHandler.StatelessLock())),
                 Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory()));
         assertThatThrownBy(pooledStep::join).hasMessageContaining(REFUSAL);
         assertThat(runner.startStep(() -> allocateArray(1 << 20)).join()).isEqualTo(1 << 20);

@@ -12,10 +12,8 @@ import com.kavra.search.model.script.WorkMeter;
 import com.kavra.search.testing.SmallHeapProcess;
 import java.util.HashMap;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A logged script of version 4 keeps its outcome on a heap that cannot hold its strings. */
 final class ScriptMemoryTest {

@@ -1,12 +1,11 @@
 package com.kavra.search.model.cluster;
 
-import java.util.stream.Stream;
-import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheLoader;
 import com.google.common.cache.CacheBuilder;
-import com.kavra.search.model.FeatureVersion;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.hash.Hashing;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.cluster.IndexTemplate.Kind;
 import com.kavra.search.model.codec.Codec;
@@ -15,6 +14,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The templates of one cluster map, and what they give a new index. Immutable. */
 public final class IndexTemplates {

@@ -26,7 +26,8 @@ public record SnapshotJob(
     long startEpochMillis,
     Task task,
     @Nullable String failure,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int resumeCount) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        int resumeCount) {
 
   /** What a job does. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -84,7 +85,8 @@ public record SnapshotJob(
         task instanceof Create create
             ? new Create(create.indexIds(), create.indexNames(), create.metadata(), List.of())
             : task;
-    return new SnapshotJob(id, repository, snapshot, startEpochMillis, retainedTask, reason, resumeCount);
+    return new SnapshotJob(
+        id, repository, snapshot, startEpochMillis, retainedTask, reason, resumeCount);
   }
 
   public SnapshotJob withResumeCount(int count) {

@@ -67,7 +67,9 @@ public final class WorkMeter {
     return version.isAtLeast(FeatureVersion.V5);
   }
 
-  /** Makes work past {@code unitCount}, and within the limit, throw a {@link LocalLimitException}. */
+  /**
+   * Makes work past {@code unitCount}, and within the limit, throw a {@link LocalLimitException}.
+   */
   public void setLocalLimit(long unitCount) {
     localLimitUnits = unitCount;
   }

@@ -1,11 +1,11 @@
 package com.kavra.search.scheduler.workers;
 
-import com.kavra.search.scheduler.GuardedStep;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.CurrentTask;
+import com.kavra.search.scheduler.GuardedStep;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.TimeSlice;
 import com.kavra.search.scheduler.WorkerThread;

@@ -1,6 +1,5 @@
 package com.kavra.search.simulation.cluster;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
@@ -29,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +44,7 @@ public final class SimulatedNode {
   private ClusterNode clusterNode;
   private NodeId id;
   private boolean isStopping;
- private BooleanSupplier dropsSearchTask = () -> false;
+  private BooleanSupplier dropsSearchTask = () -> false;
   private List<InetSocketAddress> seeds;
 
   SimulatedNode(SimulatedCluster cluster, String name) {
@@ -243,7 +243,10 @@ public final class SimulatedNode {
         executors,
         executors.createExecutor("timer"),
         boot.process().getFileExecutor(),
-        new SimulatedScheduler(boot.process().getWorkerExecutor(), random.split(), () -> dropsSearchTask.getAsBoolean()),
+        new SimulatedScheduler(
+            boot.process().getWorkerExecutor(),
+            random.split(),
+            () -> dropsSearchTask.getAsBoolean()),
         observedLogs,
         engines,
         new MemorySearcher(),

@@ -1,15 +1,16 @@
 package com.kavra.search.simulation.cluster;
 
-import java.util.function.BooleanSupplier;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Runs search tasks in any order, with time slices that expire at random. */
-record SimulatedScheduler(Executor workers, RandomGenerator random, BooleanSupplier dropsTask) implements Scheduler {
+record SimulatedScheduler(Executor workers, RandomGenerator random, BooleanSupplier dropsTask)
+    implements Scheduler {
   @Override
   public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {
     if (!dropsTask.getAsBoolean()) {

@@ -1,11 +1,9 @@
 package com.kavra.search.simulation.scenario;
 
-import java.util.function.BooleanSupplier;
-import com.kavra.search.model.cluster.SnapshotJob;
-import org.junit.jupiter.api.Test;
 import static com.kavra.search.simulation.cluster.SimulatedCluster.INDEX_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -18,7 +16,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -92,7 +92,8 @@ final class CrashSpreadScenarioTest {
             .holdMessages(message -> !isInCutover && message.typeName().equals("shard.write"));
     fixture.startJob(
         JobFixture.createRequest(
-            new JobAction.Replace(JobFixture.DESTINATION, /* deletesSource= */ true), Long.MAX_VALUE),
+            new JobAction.Replace(JobFixture.DESTINATION, /* deletesSource= */ true),
+            Long.MAX_VALUE),
         INDEX_NAME,
         JobState.UNTHROTTLED);
     int crashCount = 0;
@@ -123,13 +124,14 @@ final class CrashSpreadScenarioTest {
   void snapshotThatEndsEachControllerFails() {
     SnapshotScenario scenario = new SnapshotScenario(1);
     scenario.createWideIndex(/* replicaCount= */ 0);
- var uploads = scenario.holdMessages("snapshot.upload");
+    var uploads = scenario.holdMessages("snapshot.upload");
     SnapshotJob job = scenario.startSnapshot("first", "wide");
     BooleanSupplier hasEnded = () -> !scenario.cluster.getNewestMap().isSnapshotJobActive(job.id());
     int crashCount = 0;
     for (; crashCount < 30; crashCount++) {
       int heldCount = uploads.getHeldCount();
-      scenario.simulator.waitUntil(() -> uploads.getHeldCount() > heldCount || hasEnded.getAsBoolean());
+      scenario.simulator.waitUntil(
+          () -> uploads.getHeldCount() > heldCount || hasEnded.getAsBoolean());
       if (hasEnded.getAsBoolean()) {
         break;
       }
@@ -150,7 +152,10 @@ final class CrashSpreadScenarioTest {
   private static SimulatedCluster startClusterWithSevenCopies() {
     SimulatedCluster cluster = SimulatedCluster.start(1, 8, SimulationSettings.DEFAULT);
     NodeClient.connectToController(cluster)
-        .createIndex(INDEX_NAME, "{'partitions_per_generation': 1, 'number_of_replicas': 6}", Listing.MAPPING);
+        .createIndex(
+            INDEX_NAME,
+            "{'partitions_per_generation': 1, 'number_of_replicas': 6}",
+            Listing.MAPPING);
     cluster.waitUntilSettled();
     return cluster;
   }
@@ -158,7 +163,10 @@ final class CrashSpreadScenarioTest {
   private static NodeClient connectOutsideShard(SimulatedCluster cluster) {
     return new NodeClient(
         cluster,
-        cluster.getNodes().stream().filter(node -> node.getReplicas().isEmpty()).findFirst().orElseThrow());
+        cluster.getNodes().stream()
+            .filter(node -> node.getReplicas().isEmpty())
+            .findFirst()
+            .orElseThrow());
   }
 
   /** The searches of the first {@code maxCount} replicas that run one never end. */
@@ -186,15 +194,16 @@ final class CrashSpreadScenarioTest {
     cluster
         .getNetwork()
         .addListener(
- message -> {
- SimulatedNode node = cluster.findController().orElse(null);
+            message -> {
+              SimulatedNode node = cluster.findController().orElse(null);
               if (!message.typeName().equals("controller.request")
                   || !message.body().toString().contains("CreateIndex")
                   || node == null
                   || !node.getName().equals(message.toHost())
-                  || affectedNodes.size() == maxCount || affectedNodes.contains(node)) {
- return;
- }
+                  || affectedNodes.size() == maxCount
+                  || affectedNodes.contains(node)) {
+                return;
+              }
               affectedNodes.add(node);
               node.getProcess().pause();
               Duration stall = stalls ? Duration.ofSeconds(7) : TIME_TO_FAILURE;
@@ -207,7 +216,8 @@ final class CrashSpreadScenarioTest {
   private static CompletableFuture<Void> startCreation(NodeClient client) {
     return client
         .getAdmin()
-        .createIndex("new", NodeClient.parseJson("{}"), NodeClient.parseJson(Listing.MAPPING), List.of());
+        .createIndex(
+            "new", NodeClient.parseJson("{}"), NodeClient.parseJson(Listing.MAPPING), List.of());
   }
 
   /** A node whose heap fills up stalls in collections for seconds. */

@@ -216,7 +216,8 @@ final class SnapshotScenarioTest {
             ? new SnapshotJob.Delete(List.of(snapshotId))
             : new SnapshotJob.Create(List.of(), List.of(), null, List.of());
     SnapshotJob job =
-        new SnapshotJob("replaced", SnapshotScenario.REPOSITORY, "first", 0, task, null, /* resumeCount= */ 0);
+        new SnapshotJob(
+            "replaced", SnapshotScenario.REPOSITORY, "first", 0, task, null, /* resumeCount= */ 0);
 
     assertThatThrownBy(() -> simulator.waitFor(scenario.getAdmin().awaitJob(job)))
         .hasMessageContaining("cannot %s snapshot [backups:first]", job.getTaskName());

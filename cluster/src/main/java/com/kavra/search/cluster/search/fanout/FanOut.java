@@ -166,7 +166,8 @@ final class FanOut<Q, R> {
         continue;
       }
       PeerState peer =
-          pendingSet.getRedirectCount() > MAX_REDIRECT_COUNT || !mayTryAnotherReplica(pendingSet) ? null
+          pendingSet.getRedirectCount() > MAX_REDIRECT_COUNT || !mayTryAnotherReplica(pendingSet)
+              ? null
               : dispatcher
                   .getSelector()
                   .selectPeer(pendingSet, getAffinityKey(), pendingSetsByPeer, map, nowNanos);

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.fanout;
 
-import com.kavra.search.model.NodeId;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -12,6 +11,7 @@ import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.memory.MemoryAccount;
@@ -300,10 +300,16 @@ public final class ReadScope implements Executor {
       PeerState peer, long requestId, boolean isFollowUp, Runnable stallListener) {
     SubRequest request =
         new SubRequest(
-            peer, requestId, dispatcher.getNowNanos(), isFollowUp, () -> execute(() -> {
-              silencedPeers.recordStall();
-              stallListener.run();
-            }));
+            peer,
+            requestId,
+            dispatcher.getNowNanos(),
+            isFollowUp,
+            () ->
+                execute(
+                    () -> {
+                      silencedPeers.recordStall();
+                      stallListener.run();
+                    }));
     int index = requests.size() - 1;
     while (index >= roundStartIndex && !requests.get(index).isInFlight()) {
       index--;

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.fanout;
 
-import org.jspecify.annotations.Nullable;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces deadlines, and finds the sub-requests that are worth hedging.
@@ -218,12 +218,16 @@ final class Watchdog {
             });
   }
 
-  /** Records the answer to a probe. {@code waitingIds} is a subsequence of the probed ids, or null without an answer. */
+  /**
+   * Records the answer to a probe. {@code waitingIds} is a subsequence of the probed ids, or null
+   * without an answer.
+   */
   private void endProbe(List<SubRequest> requests, @Nullable List<Long> waitingIds) {
     int waitingIndex = 0;
     for (SubRequest request : requests) {
       boolean waiting =
-          waitingIds != null && waitingIndex < waitingIds.size()
+          waitingIds != null
+              && waitingIndex < waitingIds.size()
               && waitingIds.get(waitingIndex) == request.getRequestId();
       waitingIndex += waiting ? 1 : 0;
       if (waitingIds != null && !waiting) {

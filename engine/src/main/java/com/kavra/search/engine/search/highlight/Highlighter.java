@@ -188,7 +188,10 @@ public final class Highlighter {
       String analyzedPart = value.substring(0, Math.min(value.length(), remainingLength));
       remainingLength -= analyzedPart.length();
       fragmenter.addValue(
-          value, findMatches(target.analyzer().listTokens(List.of(analyzedPart)), target.keys()));
+          value,
+          target
+              .analyzer()
+              .reduceTokens(List.of(analyzedPart), tokens -> findMatches(tokens, target.keys())));
     }
     return fragmenter;
   }

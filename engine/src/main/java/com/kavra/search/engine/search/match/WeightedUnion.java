@@ -6,6 +6,7 @@ import com.kavra.search.engine.batch.LossCounter;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -162,6 +163,7 @@ public final class WeightedUnion extends Matcher {
     Arrays.fill(allowances, 0, count, allowedLoss);
     int keptCount = count;
     for (int clause = firstClause; clause < matchers.length && keptCount > 0; clause++) {
+      CurrentTask.pollPreemption();
       matchers[clause].flagMatches(documents, keptCount, flags, scratch);
       int weight = weights[clause];
       for (int i = 0; i < keptCount; i++) {

@@ -206,7 +206,7 @@ final class TextQueryCompiler {
     // A word that a space or a stop word follows is complete.
     return words != null
             && matching.type() == MultiMatchType.BOOL_PREFIX
-            && analyzer.listTokens(List.of(text)).getLast().endOffset() == text.length()
+            && analyzer.reduceTokens(List.of(text), List::getLast).endOffset() == text.length()
         ? words.endWithPrefix(options.synonymPhrases())
         : words;
   }

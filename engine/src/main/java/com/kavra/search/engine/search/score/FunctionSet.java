@@ -6,6 +6,7 @@ import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.query.ScoreFunction;
 import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public record FunctionSet(List<LeafFunction> functions, SearchQuery.FunctionScor
     int[] appliedCounts = scratch.borrowInts();
     Arrays.fill(appliedCounts, 0, count, 0);
     for (LeafFunction function : functions) {
+      CurrentTask.pollPreemption();
       Arrays.fill(marks, 0, count, 0);
       function.filter().mark(documents, count, marks, scratch);
       boolean appliesAll = definition.scoreMode() != ScoreFunction.ScoreMode.FIRST;

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.score;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class MaxScorer extends Scorer {
     clauses[0].score(documents, count, scores, scratch);
     Arrays.fill(otherSums, 0, count, 0);
     for (int clauseIndex = 1; clauseIndex < clauses.length; clauseIndex++) {
+      CurrentTask.pollPreemption();
       if (tieBreaker == 0) {
         raiseScores(clauseIndex, documents, count, scores, clauseScores, scratch);
         continue;

@@ -5,6 +5,7 @@ import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Disjunction;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.WeightedUnion;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +62,7 @@ public final class SumScorer extends Scorer {
     float[] clauseScores = scratch.borrowFloats();
     Arrays.fill(scores, 0, count, 0);
     for (Scorer clause : required) {
+      CurrentTask.pollPreemption();
       clause.scoreCandidates(documents, count, clauseScores, scratch);
       for (int i = 0; i < count; i++) {
         scores[i] += clauseScores[i];
@@ -77,6 +79,7 @@ public final class SumScorer extends Scorer {
     int[] missCounts = scratch.borrowInts();
     Arrays.fill(missCounts, 0, count, 0);
     for (Scorer clause : optional) {
+      CurrentTask.pollPreemption();
       clause.score(documents, count, clauseScores, scratch);
       for (int i = 0; i < count; i++) {
         // NO_MATCH is the only score with the sign bit set.

@@ -65,7 +65,9 @@ final class ExampleTerms {
         CurrentTask.pollPreemption();
         List<String> values = listValues(example, field, paths);
         if (!values.isEmpty()) {
-          addTerms(values, selectAnalyzer(example, field), terms);
+          var _ =
+              selectAnalyzer(example, field)
+                  .reduceTokens(values, tokens -> addTerms(tokens, terms));
         }
       }
       termsByField.put(field, terms);
@@ -152,14 +154,15 @@ final class ExampleTerms {
     return analyzers.getSearchAnalyzer(field);
   }
 
-  private void addTerms(List<String> values, TextAnalyzer analyzer, Multiset<String> terms) {
-    for (Token token : analyzer.listTokens(values)) {
+  private Multiset<String> addTerms(List<Token> tokens, Multiset<String> terms) {
+    for (Token token : tokens) {
       // As in the index, an unpaired surrogate becomes U+FFFD.
       String term = new BytesRef(token.term()).utf8ToString();
       if (query.limits().acceptsWord(term) && terms.add(term, 1) == 0) {
         CurrentTask.reserveMemory(TERM_BYTES + term.length());
       }
     }
+    return terms;
   }
 
   private static List<FieldMapping> resolveFields(MoreLikeThis query, Mapping mapping) {

@@ -51,14 +51,15 @@ record ScriptExecution(
   record Failed(long usedUnits, ErrorType type, String reason) implements Outcome {}
 
   /**
-   * Before version 5, a script's limit does not depend on the heap. One that needs more than a third
-   * of this heap is executed by a {@link ScriptProcess}, with the same outcome.
+   * Before version 5, a script's limit does not depend on the heap. One that needs more than a
+   * third of this heap is executed by a {@link ScriptProcess}, with the same outcome.
    *
    * @param script the decoded {@code program}
    */
   Outcome computeOutcome(UpdateScript script) {
     try {
-      return executeScript(script, entryVersion.isAtLeast(FeatureVersion.V5) ? Long.MAX_VALUE : LOCAL_LIMIT_UNITS);
+      return executeScript(
+          script, entryVersion.isAtLeast(FeatureVersion.V5) ? Long.MAX_VALUE : LOCAL_LIMIT_UNITS);
     } catch (WorkMeter.LocalLimitException _) {
       return ScriptProcess.executeScript(this);
     }

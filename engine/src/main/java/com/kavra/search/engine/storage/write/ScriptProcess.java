@@ -53,8 +53,8 @@ final class ScriptProcess {
 
   public static void main(String[] arguments) throws IOException, ClassNotFoundException {
     ScriptExecution execution = (ScriptExecution) new ObjectInputStream(System.in).readObject();
-    try (ObjectOutputStream output = new ObjectOutputStream(System.out)) {
-      output.writeObject(execution.executeLocally());
-    }
+    ObjectOutputStream output = new ObjectOutputStream(System.out);
+    output.writeObject(execution.executeLocally());
+    output.flush();
   }
 }

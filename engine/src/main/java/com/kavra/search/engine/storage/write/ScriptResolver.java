@@ -12,13 +12,9 @@ import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.model.script.ScriptJson;
-import com.kavra.search.model.script.ScriptJsonWriter;
 import com.kavra.search.model.script.UpdateScript;
-import com.kavra.search.model.script.WorkMeter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,8 +93,7 @@ final class ScriptResolver {
         accessesOnlyColumns(store, operation, current) ? listColumnLiterals(current) : null;
     if (literals != null) {
       meter.addUsedBytes(computeSourceBytes(store, operation, current));
-      WriteAction action =
-          executeScript(null, literals, current.getVersion());
+      WriteAction action = executeScript(null, literals, current.getVersion());
       if (!(action instanceof WriteAction.Index(byte[] patch))) {
         return createOperation(action);
       }
@@ -158,8 +153,7 @@ final class ScriptResolver {
             (long) sourceBytes + update.params().length,
             () -> {
               byte[] source = sourceReader.get();
-              WriteAction action =
-                  executeScript(source, List.of(), version);
+              WriteAction action = executeScript(source, List.of(), version);
               byte[] patch =
                   version != null && action instanceof WriteAction.Index(byte[] result)
                       ? SourceDifference.findValuePatch(source, result)
@@ -190,7 +184,8 @@ final class ScriptResolver {
       case ScriptExecution.Unchanged _ -> null;
       case ScriptExecution.Oversized oversized ->
           throw new OversizedResultException(oversized.resultBytes());
-      case ScriptExecution.Failed failed -> throw new KavraException(failed.type(), failed.reason());
+      case ScriptExecution.Failed failed ->
+          throw new KavraException(failed.type(), failed.reason());
     };
   }
 

@@ -39,7 +39,8 @@ final class ScriptExecutionTest {
   /** The parameters only raise the work limit, to 49 million units. */
   private static ScriptExecution createExecution(String script) {
     return new ScriptExecution(
-        UpdateScript.compileSource(("def b = $.remove('body');" + script).replace("$", "ctx._source")),
+        UpdateScript.compileSource(
+            ("def b = $.remove('body');" + script).replace("$", "ctx._source")),
         ScriptRequest.create("", Map.of("p", "p".repeat(8_000_000))).encodedParams(),
         "1",
         1L,
@@ -58,7 +59,9 @@ final class ScriptExecutionTest {
   static final class Execution {
     public static void main(String[] arguments) {
       ScriptExecution execution = createExecution(arguments[0]);
- assertThat(describeOutcome(execution.computeOutcome(UpdateScript.decodeProgram(execution.program()))))
+      assertThat(
+              describeOutcome(
+                  execution.computeOutcome(UpdateScript.decodeProgram(execution.program()))))
           .isEqualTo(arguments[1]);
     }
   }

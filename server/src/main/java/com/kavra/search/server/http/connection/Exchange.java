@@ -1,11 +1,11 @@
 package com.kavra.search.server.http.connection;
 
-import com.kavra.search.scheduler.GuardedStep;
 import com.google.common.base.Throwables;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.scheduler.CurrentTask;
+import com.kavra.search.scheduler.GuardedStep;
 import com.kavra.search.scheduler.InlineStep;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.server.http.Cancellation;
@@ -140,30 +140,30 @@ final class Exchange {
   }
 
   private CompletableFuture<RestResponse> readBodyAndHandle(boolean isOffloaded) {
-      RequestHead currentHead = head.checkKeyAgain(server.config().access());
-      byte[] bytes = body.finish(head.isGzip());
-      if (isReadOnly()) {
-        reserveMemory(Json.estimateParsedBytes(bytes));
-      } else if (head.isAdministrative()) {
-        AuditLog.logRequest(head, channel, bytes);
-        // The estimate is high for definitions, so it may cause a 429 but never a 413.
-        memoryAccount.reserve(
-            Math.clamp(
-                server.budget().getMaxRequestBytes() / 2 - memoryAccount.getReservedBytes(),
-                0,
-                Json.estimateParsedBytes(bytes)));
-      }
-      return head.endpoint()
-          .handler()
-          .handle(
-              new RestRequest(
-                  currentHead,
-                  bytes,
-                  cancellation,
-                  memoryAccount,
-                  server.scheduler(),
-                  isOffloaded && isReadOnly() ? createOffloader() : null,
-                  isOffloaded ? Runnable::run : server.writeExecutors().getSlowExecutor()));
+    RequestHead currentHead = head.checkKeyAgain(server.config().access());
+    byte[] bytes = body.finish(head.isGzip());
+    if (isReadOnly()) {
+      reserveMemory(Json.estimateParsedBytes(bytes));
+    } else if (head.isAdministrative()) {
+      AuditLog.logRequest(head, channel, bytes);
+      // The estimate is high for definitions, so it may cause a 429 but never a 413.
+      memoryAccount.reserve(
+          Math.clamp(
+              server.budget().getMaxRequestBytes() / 2 - memoryAccount.getReservedBytes(),
+              0,
+              Json.estimateParsedBytes(bytes)));
+    }
+    return head.endpoint()
+        .handler()
+        .handle(
+            new RestRequest(
+                currentHead,
+                bytes,
+                cancellation,
+                memoryAccount,
+                server.scheduler(),
+                isOffloaded && isReadOnly() ? createOffloader() : null,
+                isOffloaded ? Runnable::run : server.writeExecutors().getSlowExecutor()));
   }
 
   /**
@@ -207,8 +207,10 @@ final class Exchange {
 
   private FullHttpResponse renderResponse(RestResponse response) {
     try {
-      Supplier<FullHttpResponse> rendering = () -> ResponseRenderer.render(
-          response, head.target().parameters(), channel.alloc(), this::reserveResponse);
+      Supplier<FullHttpResponse> rendering =
+          () ->
+              ResponseRenderer.render(
+                  response, head.target().parameters(), channel.alloc(), this::reserveResponse);
       // A 429 would tell the client that its write was not applied.
       return isReadOnly() ? GuardedStep.callStep(rendering) : rendering.get();
     } catch (RuntimeException | OutOfMemoryError e) {

@@ -15,7 +15,6 @@ import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
@@ -32,7 +31,6 @@ import tools.jackson.databind.node.ObjectNode;
 public final class AnalyzeEndpoint {
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_FILTER_COUNT = 32;
-  private static final long TOKEN_BYTES = 80;
 
   private record AnalyzeRequest(
       List<String> texts,
@@ -90,12 +88,7 @@ public final class AnalyzeEndpoint {
   private static RestResponse renderTokens(
       AnalyzeRequest request, Mapping mapping, AnalysisSettings settings) {
     return RestResponse.ofJson(
-            200,
-            json -> {
-              List<Token> tokens = listTokens(request, mapping, settings);
-              CurrentTask.reserveMemory(tokens.size() * TOKEN_BYTES);
-              writeTokens(json, tokens);
-            })
+            200, json -> writeTokens(json, listTokens(request, mapping, settings)))
         .asSlow();
   }
 
