@@ -6,9 +6,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 - Read, and not run:
   - A live reindex that has read a copy which a comparison later removes as `minority_differs` keeps that copy's values. No test has `no_majority` with search replicas or running moves.
-  - `HitScoringTask` resolves `ids` in hidden copies.
-  - `SchemaResolver.rejectExtension` can fail another group's write. An explicit `PUT _mapping` of `long` leaves a field inferred.
-- Seen in comparisons, without a script: `score_mode: avg` with one function whose filter is empty; the order of missing values across an integer and a `double` index; date sort values as strings under `epoch_second`; a final 400 for scripts while a change to `strict` is stalled.
+- Seen without a script: a final 400 for scripts while a change to `strict` is stalled.
 - Unexplained, each seen once: a recovery that counted no document; the 503 after a repeated recovery; a run of `bench node` whose updates all failed; one 503 among 640 timed-out searches.
 
 ## Crashes, stalls and health
@@ -28,7 +26,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) has only a unit test, and no fix was built.
 - Add the fixtures of format 5, once no format changes any more.
 - Not run on this code: the long fault tests, the power losses, `ToolsIT`, `AlertsIT`, the roll from 0.3.0 or from an unfinalized 0.4.0, and `RollingUpgradeIT` 20 times in a row.
-- The simulation's jobs, live reindexes and recoveries are separate runs, and none has a differing copy. No generated comparison with OpenSearch covers index expressions, date math or script members.
+- The simulation's jobs, live reindexes and recoveries are separate runs, and none has a differing copy.
 - Weaker tests: `StoredFormatGeneratorIT` omits the `_primary_term` of a restored index, and only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0
@@ -87,7 +85,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Not run since the last changes to their code: `AllAccountsIT`, the last four mutations of `DeliberateBugTest`, and the [power losses](power-loss.md).
 - `RandomRequestsIT -Drule=ranking_search` fails on two documented differences.
 - Untried: S3 over HTTPS or across a partition, two clusters on one bucket, remote reindexing with TLS or faults, and `kavra recover` during a job.
-- ICU and Kuromoji were not compared with OpenSearch, nor the hits of `search_as_you_type`. No split with search replicas ran under faults on real processes.
+- ICU and Kuromoji were not compared with OpenSearch. No split with search replicas ran under faults on real processes.
 - No test fills the disk of a copy that the planner added.
 - No test follows a divergent copy from finalization to its repair.
 - Searchkick and Shopware have not run since geo fields and `composite` were added.

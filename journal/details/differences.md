@@ -1,6 +1,6 @@
 # Every known difference from OpenSearch 3.5
 
-As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+As of release 0.5.0. [The manual](../../docs/README.md) has the summary.
 
 ## Differences
 
@@ -26,7 +26,8 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | Inferred numbers | An integer beside a fraction in one request gives `double`. A later fraction changes an inferred `long` to `double`, where OpenSearch truncates it. |
 | `histogram` of a `scaled_float` | Bounds are rounded as in `range`, unless the interval is under one unit of the field. With an interval of 0.05, OpenSearch counts 0.15 in bucket 0.1. |
 | Inferred dates | A month such as `2026-01` gives a date only in the years 1900 to 2099. OpenSearch also infers one from the part number `1001-12`, and then refuses `1001-14`. |
-| Named date formats | A year has four digits. OpenSearch also reads `0`, `26` or `12026` as a year under `date`, before it tries an epoch format, and reads 30 February. `date_time` also accepts a missing time, fraction or zone, and so a year. |
+| Named date formats | A year has four digits. OpenSearch also reads `0`, `26` or `12026` as a year under `date`, before it tries an epoch format, and reads 30 February. `date_time` also accepts a missing time, fraction or zone, and so a year. Of the week, time-only and ordinal formats, only `ordinal_date`, `hour_minute` and `hour_minute_second` exist. The others, and the prefix `8` before a name, get 400. |
+| Time zones of aggregations | An epoch time is an instant in every zone; OpenSearch shifts it. A repeated local time is its first occurrence; OpenSearch takes the second if that is at UTC, as in London. OpenSearch prints `basic_date` in UTC, and a zone's name in `date_time_no_millis`. |
 | `upsert` | Validated, and its new fields mapped, even if the document exists. |
 | `dynamic_templates` | If a template disables an object, a dotted name below it adds no field either. OpenSearch lists a field that later documents do not fill, or refuses it under `strict_allow_templates`. |
 | Phrases | The gap of a stop word inside a synonym or a split word stays where it is. OpenSearch moves it, so that `3-in-1 printer` can miss its own text. |
@@ -34,15 +35,17 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | `_analyze` | The filter names `edge_ngram` and `common_grams` have the defaults of their types. In OpenSearch that depends on whether the path has an index. |
 | Default analyzers | `default_search` and `default_search_quoted` do not replace a field's own analyzer. In OpenSearch they do, so a stemmed field misses its own words. |
 | `pattern*,-alias` | Excludes the alias's indices. OpenSearch ignores the exclusion, also when it deletes by query. If the alias and all selected names of an index are filtered aliases, only that alias is excluded. |
+| Index expressions that select nothing | A read may exclude a name that does not exist, so lists that spare OpenSearch's own indices work; a change gets 404, as every request does in OpenSearch. A change of mappings, settings or aliases accepts a pattern without a match beside other names. `HEAD`, `_block` and a point in time get 404 if nothing is selected. `_cluster/state` leaves out unknown names, and gets 404 for `a,-a`. |
 | `query_string` | `_id:(1 2)` finds both ids. OpenSearch searches for the id `1 2`. It also skips a keyword with `index: false` for `*oak*`, though not for `oak*`. |
 | `search_after` | A number is not rounded to the field's type, and a `float` is compared with another type by the digits shown. OpenSearch skips documents if indices map the field differently. |
 | `date_histogram` | A date in a `format` with `YYYY` but no week gets 400. OpenSearch ignores its month and day. In an empty parent bucket, OpenSearch applies `offset` to `extended_bounds` twice. |
 | Aggregations over several indices | An index without the field reads `missing`, bounds, `include` and `exclude` by the type and format that another searched index gives it. OpenSearch guesses a type, and so counts one value twice, puts `20260316` in 1970, or fails. |
+| `top_hits` sorted by `_score` | Hits show their score with any order of the keys. OpenSearch shows null unless descending `_score` is the only key. |
 | `top_hits` below `global` | Scores are 1. With `sort` and `track_scores`, OpenSearch scores by the query, and fails on a hit that does not match it. |
 | `exists` | Always matches a text value without tokens, such as `""`, and a value of a field with neither an index nor doc values. In OpenSearch, a negated `exists` on such a field matches every document. |
 | `ignore_malformed` | Hits have no `_ignored` field. |
 | `detect_noop` | `1.10` differs from `1.1`, except in a numeric field without `copy_to` or a string sub-field. OpenSearch compares them as doubles. |
-| `epoch_second` | The last millisecond of 1969 is `-0.001`. OpenSearch shows `-1.999`. |
+| `epoch_second` | The last millisecond of 1969 is `-0.001`. OpenSearch shows `-1.999`, and reads `-1.5` as half a second before 1970. In `search_after`, a string that would be a date after the year 9999 is the milliseconds of a hit; OpenSearch returns an empty page. |
 | `range` query | A second bound on one side gets 400, even `null`. OpenSearch discards the first, so `{"gt": 1, "gte": null}` matches every value. |
 | `terms` aggregation | `"include": []` gives no buckets. OpenSearch gives none for a keyword, but all for a number, date or boolean. |
 | A new field with a fraction | It becomes `double`. OpenSearch's `float` rounds later integers beyond 2^24. |
@@ -52,8 +55,8 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | `range` aggregation | Bounds are rounded to a `float` or `scaled_float` field's precision, as in a `range` query. |
 | `missing` | A fraction is kept in `terms` on an integer field. On a `float` field it is rounded like a stored value. |
 | `random_score` | A hash of `seed` and `_id`, or of the lowest value of `field`. `_seq_no` stands for `_id`, so updates keep the order. The numbers differ from OpenSearch's, which depend on the shard. |
-| `more_like_this` | Terms are selected once for the whole index, from the 2,048 most frequent of each field's examples; equal weights are ordered by term. `_index` must be a searched index. Without `fields`, all text fields of a document count. `fields` also applies to a `doc`, of which OpenSearch uses every field. An example has the values that `copy_to` adds. A document in `unlike` also removes words of a text in `like`. A text has the analyzer of the first mapped field. The selected terms are highlighted. Scrolls, by-query requests and alias filters refuse it. |
-| `search_as_you_type` | A phrase is scored on the field that it names; OpenSearch uses the shingles. A prefix on a shingle field needs a whole shingle; OpenSearch also matches the last words of a text. |
+| `more_like_this` | Terms are selected once for the whole index, from the 2,048 most frequent of each field's examples; equal weights are ordered by term. `_index` must be a searched index. Without `fields`, all text fields of a document count. `fields` also applies to a `doc`, of which OpenSearch uses every field. An example has the values that `copy_to` adds. A document in `unlike` also removes words of a text in `like`. The selected terms are highlighted. Scrolls, by-query requests and alias filters refuse it. |
+| `search_as_you_type` | A phrase is scored on the field that it names; OpenSearch uses the shingles. A prefix on a shingle field needs a whole shingle; OpenSearch also matches the last words of a text, and the spaces that it pads them with. |
 | `matched_queries` | In the order of the request, inner queries first. The last query with a name has it. A name inside `nested` shows only in the inner hits of that path, even with `include_in_parent`. `include_named_queries_score`, and `_name` in an alias filter, get 400. |
 | `min_score` in `function_score` | Always compared with the boosted score. OpenSearch leaves the boost out if `size` is 0. |
 | `rescore` | The window has the best hits of the whole search, not of each shard. |

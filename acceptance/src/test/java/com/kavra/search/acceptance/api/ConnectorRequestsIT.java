@@ -294,4 +294,25 @@ class ConnectorRequestsIT {
             methodAndPath[1],
             BodyPublishers.ofString(body.replace('\'', '"').replace('¶', '\n')));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          POST | _delete_by_query | {"query": {"match_all": {}}}
+          POST | _update_by_query | {}
+          PUT | _settings | {"max_result_window": 5}
+          PUT | _mapping | {"dynamic": false}
+          PUT | _block/write | ''
+          """)
+  void changeWithAMisspelledExclusionGets404(String method, String endpoint, String body) {
+    String request = method + " /spared*,-spraed/" + endpoint;
+    sendRequest("PUT /spared/_doc/1", "{}").requireSuccess();
+
+    assertThat(sendRequest(request, body).status()).isEqualTo(404);
+    sendRequest("GET /spared*,-spraed/_count", "").requireSuccess();
+    sendRequest(request + "?ignore_unavailable=true", body).requireSuccess();
+    sendRequest("DELETE /spared", "").requireSuccess();
+  }
 }

@@ -222,6 +222,21 @@ final class WideningIT {
     assertThat(indexDocuments("vases", 1, "{'code':1.5}")).containsExactly(201);
   }
 
+  /** Tools send back the mapping that they have read, which must not start to drop fractions. */
+  @Test
+  void repeatedMappingLeavesAFieldInferredUnlessItDisablesCoercion() {
+    indexDocuments("stools", 0, "{'price':20,'stock':1}");
+    String mapping = "{'properties':{'price':{'type':'long'},'stock':{'type':'long','coerce':false}}}";
+    client.put("/stools/_mapping", mapping.replace('\'', '"')).requireSuccess();
+
+    assertThat(indexDocuments("stools", 1, "{'price':19.5}", "{'stock':1.5}"))
+        .containsExactly(201, 400);
+    assertThat(
+            postJson("/stools/_search", "{'query':{'term':{'price':19.5}}}")
+                .findValuesAsString("_id"))
+        .containsExactly("1");
+  }
+
   private static void createWithTemplate(String index, String field, String mapping) {
     String body = "{'mappings':{'dynamic_templates':[{'numbers':{'match':'%s','mapping':%s}}]}}";
     client.put("/" + index, body.formatted(field, mapping).replace('\'', '"')).requireSuccess();

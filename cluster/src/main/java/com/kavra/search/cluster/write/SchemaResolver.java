@@ -389,7 +389,8 @@ final class SchemaResolver {
     private void rejectExtension(MappingExtension extension, KavraException rejection) {
       List<PendingWrite> extendingWrites = extension.extendingWrites();
       maxWritesPerChange = Math.max(1, extendingWrites.size() / 2);
-      if (extendingWrites.size() == 1) {
+      // The write may belong to another group, which may have sent it under a later mapping.
+      if (extendingWrites.size() == 1 && extendingWrites.getFirst().needsSchemaChange()) {
         extendingWrites.getFirst().setFailure(rejection);
       }
     }

@@ -65,7 +65,7 @@ final class HitScoringTask implements ResumableTask<float[][]> {
     this.weights = weights;
     session = new CacheSession(cache, snapshot);
     terms = new TermResolver(snapshot, /* defersPhrases= */ true);
-    ids = new IdResolver(snapshot, SearchScope.ALL_PARTITIONS);
+    ids = IdResolver.createForHits(snapshot);
     CurrentTask.reserveMemory((long) plans.size() * hits.size() * Float.BYTES);
     scores = new float[plans.size()][hits.size()];
     pendingLeaves =

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search;
 
+import com.kavra.search.model.search.ParsedSearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -207,7 +208,6 @@ class ClientRequestsTest {
   }
 
   @Test
-  @ExpectedToFail("the options of inner_hits are parsed without a handler for wrappers")
   void sortFilterOfInnerHitsMayBeWrapper() {
     String encoded = Base64.getEncoder().encodeToString("{\"match_all\": {}}".getBytes(UTF_8));
     String body =
@@ -216,6 +216,45 @@ class ClientRequestsTest {
           'nested': {'path': 'variants', 'filter': {'wrapper': {'query': '%s'}}}}}}}}""";
 
     assertThat(runSearch(body.formatted(encoded)).listIds()).hasSize(4);
+  }
+
+  @Test
+  void pagesAfterMillisecondsAsStringsUnderEpochSecond(@TempDir Path directory) throws IOException {
+    fixture.close();
+    fixture =
+        new SearchFixture(directory, "{\"sold\": {\"type\": \"date\", \"format\": \"epoch_second\"}}", "{}");
+    fixture.addDocuments("{\"sold\": 1772323200}", "{\"sold\": 1772323201}", "{}");
+
+    assertThat(listPagedIds("'sort': ['sold']", value -> "'" + value + "'"))
+        .containsExactly("0", "1", "2");
+    assertThat(runSearch("{'sort': ['sold'], 'search_after': ['1772323200']}").listIds())
+        .containsExactly("1", "2");
+  }
+
+  @Test
+  void wrapperInTheSortOfInnerHitsIsReplacedByItsQuery() {
+    String query = "{\"term\": {\"variants.color\": \"red\"}}";
+    String wrapper =
+        "{'wrapper': {'query': '%s'}}".formatted(Base64.getEncoder().encodeToString(query.getBytes(UTF_8)));
+    String body =
+        """
+        {'collapse': {'field': 'brand', 'inner_hits': [{'name': 'a'}, {'sort': [{'variants.color': {
+          'nested_filter': %1$s, 'nested_path': 'variants'}}]}]},
+         'query': {'nested': {'path': 'variants', 'inner_hits': {'sort': {'variants.sizes.value': {
+           'nested': {'filter': %1$s, 'path': 'variants.sizes'}}}}, 'query': %1$s}}}""";
+
+    assertThat(ParsedSearch.parse(body.formatted(wrapper).replace('\'', '"').getBytes(UTF_8)).json())
+        .asString(UTF_8)
+        .isEqualToIgnoringWhitespace(body.formatted(query).replace('\'', '"'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'match_all': {}}", "{'bool': {}}", "{'bool': {'must': []}}"})
+  void averageKeepsTheWeightOfOneFunctionWithAnEmptyFilter(String filter) {
+    String body =
+        "{'size': 1, 'query': {'function_score': {'score_mode': 'avg', 'functions': [{'filter': %s, 'weight': 4}]}}}";
+
+    assertThat(runSearch(body.formatted(filter)).hits().getFirst().score()).isEqualTo(4);
   }
 
   @Test

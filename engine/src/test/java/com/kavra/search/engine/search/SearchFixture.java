@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.engine.EngineSnapshot;
@@ -131,6 +132,17 @@ final class SearchFixture implements AutoCloseable {
   }
 
   /** Runs the merges that follow a bulk load, by showing the engine an interval without writes. */
+  /** Adds a document to a partition that {@link #searchVisiblePartition} leaves out. */
+  void addHiddenCopy(int number, String source) {
+    harness.apply(
+        new PartitionId(1, 0), EngineHarness.createIndex(Integer.toString(number), source), 1);
+    harness.runAllTasks();
+  }
+
+  Response searchVisiblePartition(String json) {
+    return search(json, LongUnaryOperator.identity(), searcher, PARTITION::equals);
+  }
+
   void finishLoad() {
     long nowNanos = System.nanoTime();
     harness.getEngine().runPeriodicChecks(nowNanos - Duration.ofMinutes(1).toNanos());
@@ -186,6 +198,10 @@ final class SearchFixture implements AutoCloseable {
   }
 
   private Response search(String json, LongUnaryOperator drift, SnapshotSearcher searcher) {
+    return search(json, drift, searcher, SearchScope.ALL_PARTITIONS);
+  }
+
+  private Response search(String json, LongUnaryOperator drift, SnapshotSearcher searcher, Predicate<PartitionId> partitions) {
     SearchRequest request = SearchRequestParser.parse(json.getBytes(UTF_8));
     CompiledSearch search = CompiledSearch.compile(request, new IndexId(1), schema, 0);
     EngineSnapshot snapshot =
@@ -193,16 +209,15 @@ final class SearchFixture implements AutoCloseable {
     try {
       long[] statistics =
           searcher
-              .startStatistics(search.getStatisticsKeys(), snapshot, SearchScope.ALL_PARTITIONS)
-              .runToCompletion()
+              .startStatistics(search.getStatisticsKeys(), snapshot, partitions).runToCompletion()
               .getValues(search.getStatisticsKeys());
       ResumableTask<QueryResult> task =
           searcher.startSearch(
               search,
               Arrays.stream(statistics).map(drift).toArray(),
               snapshot,
-              new SearchScope(SearchScope.ALL_PARTITIONS, request.trackTotalHitsUpTo(), true));
-      int sliceCount = 1;
+              new SearchScope(partitions, request.trackTotalHitsUpTo(), true));
+ int sliceCount = 1;
       while (!task.run(() -> true)) {
         sliceCount++;
       }

@@ -90,6 +90,21 @@ public final class QueryParser {
     return query;
   }
 
+  /**
+   * Returns the {@code inner_hits} object on which the cursor stands, which is parsed later, and
+   * reports the wrappers in its sort filters.
+   */
+  public byte[] readInnerHitsOptions() {
+    int offset = cursor.getTokenOffset();
+    byte[] json = cursor.readRawObject();
+    for (WrappedQuery wrapper : WrappedQuery.listInSortFilters(json)) {
+      cursor.requireVersion5("[wrapper] in [inner_hits]");
+      wrapperHandler.accept(
+          new WrappedQuery(offset + wrapper.startOffset(), offset + wrapper.endOffset(), wrapper.json()));
+    }
+    return json;
+  }
+
   /** Returns the {@code inner_hits} of the queries that were read since the last call. */
   public List<InnerHitsClause> takeInnerHits() {
     List<InnerHitsClause> clauses = innerHits;
@@ -228,7 +243,7 @@ public final class QueryParser {
         case "query" -> query = readQuery();
         case "score_mode" -> scoreMode = cursor.readEnum(NestedScoreMode.values());
         case "ignore_unmapped" -> ignoresUnmapped = cursor.readBoolean();
-        case "inner_hits" -> innerHitsJson = new String(cursor.readRawObject(), UTF_8);
+        case "inner_hits" -> innerHitsJson = new String(readInnerHitsOptions(), UTF_8);
         default -> boost = readCommonOption("nested", key, boost);
       }
     }

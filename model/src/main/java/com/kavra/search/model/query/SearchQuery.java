@@ -1,5 +1,6 @@
 package com.kavra.search.model.query;
 
+import java.util.stream.Stream;
 import com.kavra.search.model.geo.GeoRegion;
 import java.util.List;
 import java.util.Set;
@@ -225,6 +226,18 @@ public sealed interface SearchQuery {
       boolean boostsResult,
       float boost)
       implements SearchQuery {
+    /**
+     * Returns this query without a {@code score_mode} if its only function has an empty {@code bool}
+     * as its filter, which stands for {@code match_all}. An average would cancel the weight.
+     */
+    public FunctionScore simplifyScoreMode() {
+      return functions.size() == 1
+              && functions.getFirst().filter() instanceof Bool filter
+              && Stream.of(filter.must(), filter.filter(), filter.should(), filter.mustNot()).allMatch(List::isEmpty)
+          ? new FunctionScore(query, functions, ScoreFunction.ScoreMode.MULTIPLY, boostMode, maxBoost, minScore, boostsResult, boost)
+          : this;
+    }
+
     /** Returns the matches of {@code query}, scored by {@code function} alone. */
     public static FunctionScore replaceScore(
         SearchQuery query, ScoreFunction function, @Nullable Float minScore, float boost) {

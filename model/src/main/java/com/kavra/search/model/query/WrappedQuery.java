@@ -1,5 +1,7 @@
 package com.kavra.search.model.query;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import com.kavra.search.model.codec.JsonCursor;
 import java.io.ByteArrayOutputStream;
@@ -35,6 +37,42 @@ public record WrappedQuery(int startOffset, int endOffset, byte[] json) {
     } catch (IllegalArgumentException e) {
       throw JsonCursor.createError("[query] of [wrapper] must be Base64: %s", e.getMessage());
     }
+  }
+
+  /** Returns the wrappers in the sort filters of the {@code inner_hits} options {@code json}. */
+  public static List<WrappedQuery> listInSortFilters(byte[] json) {
+    return JsonCursor.parse(
+        json,
+        cursor -> {
+          List<WrappedQuery> wrappers = new ArrayList<>();
+          for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+            if (key.equals("sort")) {
+              collectWrappers(cursor, key, wrappers);
+            } else {
+              cursor.skipValue();
+            }
+          }
+          return wrappers;
+        });
+  }
+
+  @CanIgnoreReturnValue
+  private static List<WrappedQuery> collectWrappers(
+      JsonCursor cursor, String parentKey, List<WrappedQuery> wrappers) {
+    if (cursor.isArray()) {
+      cursor.readArray(() -> collectWrappers(cursor, parentKey, wrappers));
+    } else if (cursor.isObject()) {
+      for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
+        if (parentKey.equals("_script") && key.equals("script")) {
+          cursor.skipValue();
+        } else if (key.equals(parentKey.equals("nested") ? "filter" : "nested_filter") && !parentKey.equals("sort") && cursor.isObject()) {
+          var _ = new QueryParser(cursor, wrappers::add).readQuery();
+        } else {
+          collectWrappers(cursor, key, wrappers);
+        }
+      }
+    }
+    return wrappers;
   }
 
   /** Returns {@code search} with the decoded form of {@code queries}, which are in order. */

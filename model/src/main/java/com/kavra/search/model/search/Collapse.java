@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.query.QueryParser;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
 
@@ -18,13 +19,13 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record Collapse(String field, Map<String, ObjectNode> innerHits) {
 
-  static Collapse read(JsonCursor cursor) {
+  static Collapse read(JsonCursor cursor, QueryParser queryParser) {
     String field = null;
     List<byte[]> definitions = List.of();
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       switch (key) {
         case "field" -> field = cursor.readString();
-        case "inner_hits" -> definitions = cursor.readList(cursor::readRawObject);
+        case "inner_hits" -> definitions = cursor.readList(queryParser::readInnerHitsOptions);
         case "max_concurrent_group_searches" -> cursor.skipValue();
         default -> throw rejectField("collapse", key);
       }

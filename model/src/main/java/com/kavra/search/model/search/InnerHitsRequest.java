@@ -1,5 +1,6 @@
 package com.kavra.search.model.search;
 
+import com.kavra.search.model.query.WrappedQuery;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -66,10 +67,13 @@ public record InnerHitsRequest(
   static SearchRequest parseOptions(ObjectNode options, List<InnerHitsClause> children) {
     // The same option of the nested query decides.
     options.remove("ignore_unmapped");
+    byte[] json = Json.MAPPER.writeValueAsBytes(options);
+    // These wrappers have been reported, so the search is parsed again without them.
+    boolean hasWrappers = !WrappedQuery.listInSortFilters(json).isEmpty();
     return JsonCursor.parse(
-        Json.MAPPER.writeValueAsBytes(options),
+        json,
         cursor ->
             SearchRequestParser.readHitOptions(
-                cursor, new QueryParser(cursor), "inner_hits", children));
+                cursor, hasWrappers ? new QueryParser(cursor, _ -> {}) : new QueryParser(cursor), "inner_hits", children));
   }
 }

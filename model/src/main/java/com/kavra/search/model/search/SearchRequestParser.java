@@ -266,7 +266,7 @@ public final class SearchRequestParser {
       case "highlight" -> highlight = HighlightParser.readHighlight(cursor);
       case "timeout" -> timeout = TimeValues.parse(key, cursor.readString());
       case "min_score" -> minScore = cursor.readFloat();
-      case "collapse" -> collapse = Collapse.read(cursor);
+      case "collapse" -> collapse = Collapse.read(cursor, queryParser);
       case "rescore" -> rescoreStages = Rescore.readStages(cursor, queryParser);
       case "explain" -> explain = cursor.readBoolean();
       case "pit" -> pointInTime = PointInTimeReference.read(cursor);

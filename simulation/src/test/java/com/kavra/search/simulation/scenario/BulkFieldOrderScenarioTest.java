@@ -369,6 +369,23 @@ final class BulkFieldOrderScenarioTest {
         .toArray(WriteRequest[]::new);
   }
 
+  /** Both groups infer the field of the first item, and the controller rejects both requests. */
+  @Test
+  void rejectedFieldFailsOnlyTheItemsThatHaveItUnderEitherName() {
+    String mapping =
+        "{'dynamic_templates': [{'named': {'match': 'text_*', 'mapping': {'type': 'text', 'analyzer': '{name}'}}}]}";
+    simulator.waitFor(client.getAdmin().putMapping(INDEX, parseJson(mapping)));
+
+    assertThat(
+            client.executeBulk(
+                createIndexRequest("live", "a", "{'text_a':'x','value':2}"),
+                createIndexRequest(INDEX, "b", "{'size':1,'value':3}"),
+                createIndexRequest(INDEX, "c", "{'text_a':'x','value':4}"),
+                createIndexRequest("live", "d", "{'size':2,'value':5}")))
+        .containsExactly(400, 200, 400, 200);
+    assertThat(client.countDocuments(INDEX)).isEqualTo(3);
+  }
+
   private void allowOnlyStrings() {
     String mapping =
         "{'dynamic': 'strict_allow_templates', 'dynamic_templates': [{'strings': {'match_mapping_type': 'string', 'mapping': {'type': 'keyword'}}}]}";

@@ -18,6 +18,9 @@ public final class IdResolver {
 
   private final EngineSnapshot snapshot;
   private final Predicate<PartitionId> partitions;
+
+  /** Whether an id may be live in several of {@link #partitions}. */
+  private final boolean findsEveryCopy;
   private final IdentityHashMap<QueryPlan.InIds, Lookup> lookups = new IdentityHashMap<>(0);
 
   private static final class Lookup {
@@ -26,18 +29,28 @@ public final class IdResolver {
   }
 
   public IdResolver(EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
+    this(snapshot, partitions, /* findsEveryCopy= */ false);
+  }
+
+  private IdResolver(EngineSnapshot snapshot, Predicate<PartitionId> partitions, boolean findsEveryCopy) {
     this.snapshot = snapshot;
     this.partitions = partitions;
+    this.findsEveryCopy = findsEveryCopy;
+  }
+
+  /**
+   * Returns a resolver for a caller that evaluates only its hits, and does not know the searched
+   * partitions. A partition outside the search can have the id of a hit too.
+   */
+  public static IdResolver createForHits(EngineSnapshot snapshot) {
+    return new IdResolver(snapshot, _ -> true, /* findsEveryCopy= */ true);
   }
 
   /** Returns the documents of {@code plan} in a leaf, or suspends {@code context}. */
   Matcher matchIds(QueryPlan.InIds plan, LeafContext context) {
     Lookup lookup = lookups.computeIfAbsent(plan, _ -> new Lookup());
     while (lookup.nextIndex < plan.ids().size()) {
-      DocumentAddress address = snapshot.find(plan.ids().get(lookup.nextIndex++), partitions);
-      if (address != null) {
-        lookup.addresses.add(address);
-      }
+      addAddresses(plan.ids().get(lookup.nextIndex++), partitions, lookup.addresses);
       if (lookup.nextIndex % IDS_PER_STEP == 0 && context.suspendIfExpired()) {
         return Matcher.NONE;
       }
@@ -52,5 +65,17 @@ public final class IdResolver {
     int maxDocument = context.getLeaf().getMaxDocument();
     return SetMatcher.matchSet(
         DocumentSet.fromSortedArray(documents, documents.length, maxDocument), maxDocument);
+  }
+
+  private void addAddresses(String id, Predicate<PartitionId> candidates, List<DocumentAddress> addresses) {
+    DocumentAddress address = snapshot.find(id, candidates);
+    if (address == null) {
+      return;
+    }
+    addresses.add(address);
+    if (findsEveryCopy) {
+      PartitionId found = snapshot.getLeaves().get(address.leafIndex()).getPartition(address.document());
+      addAddresses(id, candidates.and(partition -> !partition.equals(found)), addresses);
+    }
   }
 }

@@ -118,7 +118,7 @@ public final class LeafBinder {
         context,
         weights,
         new TermResolver(snapshot, /* defersPhrases= */ true),
-        context.getTaskValue(IdResolver.class, () -> new IdResolver(snapshot, _ -> true)),
+        context.getTaskValue(IdResolver.class, () -> IdResolver.createForHits(snapshot)),
         ValueResolver.FOR_HITS,
         Matcher.ALL);
   }

@@ -314,7 +314,10 @@ public final class QueryCompiler {
                 List.of())
             : compile(query.query(), innerBoost);
     if (!functions.isEmpty()) {
-      return new QueryPlan.Rescored(inner, functions, query);
+      return new QueryPlan.Rescored(
+          inner,
+          functions,
+          schema.featureVersion().isAtLeast(FeatureVersion.V5) ? query.simplifyScoreMode() : query);
     }
     // Without a function, boost_mode and max_boost have nothing to apply to.
     return query.minScore() == null

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.sort;
 
+import com.kavra.search.model.mapping.FieldType;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -69,6 +70,10 @@ public final class NumericSortColumn implements FieldSortColumn {
   @Override
   public FieldReader openFieldReader(LeafContext context) {
     return new ColumnReader(context.getLeaf().getColumn(field.name()));
+  }
+
+  boolean isDate() {
+    return field.type() == FieldType.DATE;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.sort;
 
+import java.time.Instant;
 import com.google.common.math.DoubleMath;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
@@ -39,6 +40,7 @@ public record SortPlan(
     boolean showsValues,
     boolean needsScores,
     boolean tracksScores) {
+  private static final long YEAR_10000_MILLIS = Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
   private static final SortKey BY_RELEVANCE = new SortKey.Score(/* descending= */ true);
 
   /** Resolves the order of hits in the level of {@code compiler}, or throws a 400. */
@@ -127,7 +129,16 @@ public record SortPlan(
   private static SortValue parseSearchAfter(
       SortColumn column, @Nullable Scalar value, FeatureVersion version) {
     try {
-      return column.parseValue(value);
+      SortValue parsed = column.parseValue(value);
+      Long millis = value instanceof Scalar.Text ? Longs.tryParse(value.asText()) : null;
+      // Under epoch_second, the milliseconds of a hit as a string would be a far later date.
+      return millis != null
+              && version.isAtLeast(FeatureVersion.V5)
+              && column instanceof NumericSortColumn numeric
+              && numeric.isDate()
+              && Math.abs(parsed.toDouble()) >= YEAR_10000_MILLIS
+          ? new SortValue.OfLong(millis)
+          : parsed;
     } catch (IllegalArgumentException e) {
       Double number = value == null ? null : Doubles.tryParse(value.asText());
       if (value == null

@@ -30,14 +30,14 @@ import org.jspecify.annotations.Nullable;
  * @param allowNoIndices whether a pattern or the whole expression may match nothing
  * @param expandWildcards false if patterns match no index
  * @param indexScope patterns match only its names, and any other exact name fails with 403
+ * @param requiresExcludedNames whether excluding an unknown name is like selecting one
  */
 public record IndexSelector(
     String expression,
     boolean ignoreUnavailable,
     boolean allowNoIndices,
     boolean expandWildcards,
-    IndexScope indexScope)
-    implements IndexTarget {
+    IndexScope indexScope, boolean requiresExcludedNames) implements IndexTarget {
   /** No index is throttled, so {@code ignore_throttled} changes nothing. */
   public static final List<String> PARAMETERS =
       List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
@@ -48,6 +48,10 @@ public record IndexSelector(
   private static final List<String> INDEX_STATES =
       List.of("open", "closed", "hidden", "all", "none");
   private static final int MAX_RETRY_COUNT = 8;
+
+  public IndexSelector(String expression, boolean ignoreUnavailable, boolean allowNoIndices, boolean expandWildcards, IndexScope indexScope) {
+    this(expression, ignoreUnavailable, allowNoIndices, expandWildcards, indexScope, /* requiresExcludedNames= */ false);
+  }
 
   public IndexSelector(String expression, boolean ignoreUnavailable) {
     this(
@@ -67,6 +71,22 @@ public record IndexSelector(
         request.getBoolean("allow_no_indices", true),
         indexStates == null || includesOpenIndices(indexStates),
         request.getIndexScope());
+  }
+
+  /**
+   * Returns the selector of a request that changes its indices. A misspelled exclusion must not
+   * select the index that it was meant to spare.
+   */
+  public IndexSelector forChange() {
+    return new IndexSelector(
+        expression, ignoreUnavailable, allowNoIndices, expandWildcards, indexScope,
+        !ignoreUnavailable && streamExcludedNames().findAny().isPresent());
+  }
+
+  private Stream<String> streamExcludedNames() {
+    return IndexNameResolver.parseTerms(expression).stream()
+        .filter(term -> term.isExclusion() && !IndexNameResolver.isPattern(term.pattern()))
+        .map(Term::pattern);
   }
 
   /** Returns a selector that leaves unknown names out. */
@@ -130,7 +150,8 @@ public record IndexSelector(
    */
   public CompletableFuture<Void> applyChange(
       ClusterMapSource mapSource, Function<String, CompletableFuture<Void>> change) {
-    return applyChange(mapSource, this::narrowExpression, change);
+    IndexSelector selector = forChange();
+ return selector.applyChange(mapSource, selector::narrowExpression, change);
   }
 
   /** Like {@link #applyChange}, but an index that is being created or restored counts as known. */
@@ -171,7 +192,7 @@ public record IndexSelector(
   /** Returns this node's map if it has every name, and otherwise the latest map. */
   public CompletableFuture<ClusterMap> fetchMapWithNames(ClusterMapSource mapSource) {
     ClusterMap map = mapSource.getMap();
-    return hasUnknownName(map) || (!allowNoIndices && IndexNameResolver.isPattern(expression))
+    return requiresExcludedNames || hasUnknownName(map) || (!allowNoIndices && IndexNameResolver.isPattern(expression))
         ? mapSource.confirmLatestMap()
         : CompletableFuture.completedFuture(map);
   }
@@ -207,7 +228,7 @@ public record IndexSelector(
   }
 
   private boolean hasDefaultOptions() {
-    return !ignoreUnavailable && allowNoIndices && expandWildcards;
+    return !ignoreUnavailable && allowNoIndices && expandWildcards && !requiresExcludedNames;
   }
 
   /**
@@ -222,10 +243,13 @@ public record IndexSelector(
             .map(this::applyWildcardOption)
             .toList();
     String narrowed = terms.isEmpty() ? NO_INDICES : String.join(",", terms);
+    if (requiresExcludedNames) {
+      streamExcludedNames().forEach(name -> checkMatchExists(map, name, name));
+    }
     if (!allowNoIndices) {
-      for (String term : terms) {
-        if (expandWildcards && IndexNameResolver.isPattern(term)) {
-          checkMatchExists(map, term.startsWith("-") ? term.substring(1) : term, term);
+      for (Term term : IndexNameResolver.parseTerms(narrowed)) {
+        if (expandWildcards && !terms.isEmpty() && IndexNameResolver.isPattern(term.pattern())) {
+          checkMatchExists(map, term.pattern(), term.toString());
         }
       }
       checkMatchExists(map, narrowed, expression);

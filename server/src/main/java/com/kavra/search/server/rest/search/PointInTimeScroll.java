@@ -40,11 +40,13 @@ record PointInTimeScroll(
         .thenCompose(page -> page);
   }
 
-  /** Returns whether {@code failure} is of this request alone, so that a repetition can succeed. */
+  /**
+   * Returns whether {@code failure} is of this request alone, so that a repetition can succeed. A
+   * short {@code timeout} ends every search of a point in time whose node is paused.
+   */
   static boolean isPointInTimeUsable(Throwable failure) {
     ErrorType type = KavraException.from(failure).getType();
-    return type.getHttpStatus() == 429
-        || KavraException.unwrap(failure) instanceof CancellationException;
+    return (type.getHttpStatus() == 429 && type != ErrorType.SEARCH_TIMEOUT) || KavraException.unwrap(failure) instanceof CancellationException;
   }
 
   private CompletableFuture<Page> fetchCurrentHits(Page listing) {

@@ -1,5 +1,8 @@
 package com.kavra.search.server.rest.search;
 
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -180,6 +183,21 @@ final class SearchSequenceTest {
 
     assertThat(page.next().totalHitCount()).isEqualTo(10_000);
     assertThat(page.next().remainingHits()).isEmpty();
+  }
+
+  @Test
+  void scrollContinuesWithoutAPointInTimeThatTimesOut() {
+    ScrollCursor cursor = fetchFirstPage("{\"sort\":\"_id\"}").next();
+    SearchSequence pinnedSearches =
+        new SearchSequence(
+            (_, _) -> CompletableFuture.failedFuture(new KavraException(ErrorType.SEARCH_TIMEOUT, "node-2 is paused")),
+            () -> "listings");
+    SearchSequence currentSearches =
+        new SearchSequence(
+            (target, searchFactory) -> completedFuture(runSearch(target, searchFactory.get())), () -> "listings");
+
+    assertThat(new PointInTimeScroll(cursor, pinnedSearches, currentSearches).fetchPage().join().response().hits())
+        .isNotEmpty();
   }
 
   private ScrollCursor.Page fetchFirstSortedPage() {
