@@ -33,6 +33,15 @@ It reduces each difference to the smallest request and the fewest writes that sh
 `-Drule=analyze` selects one rule of the grammar. `bin/test` replays scenarios whose responses `-Drecord=true` has
 stored, so it needs no OpenSearch.
 
+These take the same `-Dopensearch.url` and `-Dseed`, and one node. OpenSearch needs `script.disable_max_compilations_rate: true`.
+
+| Test | Compares |
+|---|---|
+| `DateComparisonIT` | Each named format that both systems have, on values, bounds and printed keys. Date math and histograms near the clock changes of 11 zones. |
+| `IndexExpressionComparisonIT` | The indices and documents that names, aliases, patterns and exclusions select on 26 kinds of request. Snapshots and the deletion of indices are left out. |
+| `ScriptComparisonIT` | Update scripts with the members that the manual lists. `-Drule=ranking_search` above has the search scripts. |
+| `TextComparisonIT` | Hits and scores of `more_like_this` and `search_as_you_type` over several fields |
+
 `ReferenceResponsesIT` checks [single requests](../../acceptance/src/test/resources/differential/reference-responses.yml) against
 OpenSearch's responses. `PlacementIndependenceIT` (`-Dseed`, `-Dreads`) requires the same hits, order, scores and errors from
 one shard as from four, also during and after moves, and after a drain.

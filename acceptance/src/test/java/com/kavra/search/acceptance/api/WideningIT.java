@@ -226,7 +226,8 @@ final class WideningIT {
   @Test
   void repeatedMappingLeavesAFieldInferredUnlessItDisablesCoercion() {
     indexDocuments("stools", 0, "{'price':20,'stock':1}");
-    String mapping = "{'properties':{'price':{'type':'long'},'stock':{'type':'long','coerce':false}}}";
+    String mapping =
+        "{'properties':{'price':{'type':'long'},'stock':{'type':'long','coerce':false}}}";
     client.put("/stools/_mapping", mapping.replace('\'', '"')).requireSuccess();
 
     assertThat(indexDocuments("stools", 1, "{'price':19.5}", "{'stock':1.5}"))

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search;
 
-import com.kavra.search.model.search.ParsedSearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -11,6 +10,7 @@ import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.AliasOptions;
+import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
@@ -27,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches with the members, encodings and converted values that client libraries send. */
 class ClientRequestsTest {
@@ -222,7 +221,8 @@ class ClientRequestsTest {
   void pagesAfterMillisecondsAsStringsUnderEpochSecond(@TempDir Path directory) throws IOException {
     fixture.close();
     fixture =
-        new SearchFixture(directory, "{\"sold\": {\"type\": \"date\", \"format\": \"epoch_second\"}}", "{}");
+        new SearchFixture(
+            directory, "{\"sold\": {\"type\": \"date\", \"format\": \"epoch_second\"}}", "{}");
     fixture.addDocuments("{\"sold\": 1772323200}", "{\"sold\": 1772323201}", "{}");
 
     assertThat(listPagedIds("'sort': ['sold']", value -> "'" + value + "'"))
@@ -235,7 +235,8 @@ class ClientRequestsTest {
   void wrapperInTheSortOfInnerHitsIsReplacedByItsQuery() {
     String query = "{\"term\": {\"variants.color\": \"red\"}}";
     String wrapper =
-        "{'wrapper': {'query': '%s'}}".formatted(Base64.getEncoder().encodeToString(query.getBytes(UTF_8)));
+        "{'wrapper': {'query': '%s'}}"
+            .formatted(Base64.getEncoder().encodeToString(query.getBytes(UTF_8)));
     String body =
         """
         {'collapse': {'field': 'brand', 'inner_hits': [{'name': 'a'}, {'sort': [{'variants.color': {
@@ -243,7 +244,8 @@ class ClientRequestsTest {
          'query': {'nested': {'path': 'variants', 'inner_hits': {'sort': {'variants.sizes.value': {
            'nested': {'filter': %1$s, 'path': 'variants.sizes'}}}}, 'query': %1$s}}}""";
 
-    assertThat(ParsedSearch.parse(body.formatted(wrapper).replace('\'', '"').getBytes(UTF_8)).json())
+    assertThat(
+            ParsedSearch.parse(body.formatted(wrapper).replace('\'', '"').getBytes(UTF_8)).json())
         .asString(UTF_8)
         .isEqualToIgnoringWhitespace(body.formatted(query).replace('\'', '"'));
   }

@@ -1,9 +1,9 @@
 package com.kavra.search.engine.search;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A shard can hold an id twice, in a partition that a search covers and in one that it omits. */
 final class HiddenCopyTest {
   private static final String SOURCE = "{\"price\": 1}";
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -38,6 +39,7 @@ final class HiddenCopyTest {
   }
 
   private static SearchFixture createFixture(Path directory) throws IOException {
-    return new SearchFixture(Files.createDirectory(directory), "{\"price\": {\"type\": \"long\"}}", "{}");
+    return new SearchFixture(
+        Files.createDirectory(directory), "{\"price\": {\"type\": \"long\"}}", "{}");
   }
 }

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search;
 
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.kavra.search.engine.EngineSnapshot;
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 
 /** An engine with a few documents, and searches of it given as JSON. */
 final class SearchFixture implements AutoCloseable {
@@ -131,7 +131,6 @@ final class SearchFixture implements AutoCloseable {
     harness.runAllTasks();
   }
 
-  /** Runs the merges that follow a bulk load, by showing the engine an interval without writes. */
   /** Adds a document to a partition that {@link #searchVisiblePartition} leaves out. */
   void addHiddenCopy(int number, String source) {
     harness.apply(
@@ -143,6 +142,7 @@ final class SearchFixture implements AutoCloseable {
     return search(json, LongUnaryOperator.identity(), searcher, PARTITION::equals);
   }
 
+  /** Runs the merges that follow a bulk load, by showing the engine an interval without writes. */
   void finishLoad() {
     long nowNanos = System.nanoTime();
     harness.getEngine().runPeriodicChecks(nowNanos - Duration.ofMinutes(1).toNanos());
@@ -201,7 +201,11 @@ final class SearchFixture implements AutoCloseable {
     return search(json, drift, searcher, SearchScope.ALL_PARTITIONS);
   }
 
-  private Response search(String json, LongUnaryOperator drift, SnapshotSearcher searcher, Predicate<PartitionId> partitions) {
+  private Response search(
+      String json,
+      LongUnaryOperator drift,
+      SnapshotSearcher searcher,
+      Predicate<PartitionId> partitions) {
     SearchRequest request = SearchRequestParser.parse(json.getBytes(UTF_8));
     CompiledSearch search = CompiledSearch.compile(request, new IndexId(1), schema, 0);
     EngineSnapshot snapshot =
@@ -209,7 +213,8 @@ final class SearchFixture implements AutoCloseable {
     try {
       long[] statistics =
           searcher
-              .startStatistics(search.getStatisticsKeys(), snapshot, partitions).runToCompletion()
+              .startStatistics(search.getStatisticsKeys(), snapshot, partitions)
+              .runToCompletion()
               .getValues(search.getStatisticsKeys());
       ResumableTask<QueryResult> task =
           searcher.startSearch(
@@ -217,7 +222,7 @@ final class SearchFixture implements AutoCloseable {
               Arrays.stream(statistics).map(drift).toArray(),
               snapshot,
               new SearchScope(partitions, request.trackTotalHitsUpTo(), true));
- int sliceCount = 1;
+      int sliceCount = 1;
       while (!task.run(() -> true)) {
         sliceCount++;
       }

@@ -100,7 +100,8 @@ public final class QueryParser {
     for (WrappedQuery wrapper : WrappedQuery.listInSortFilters(json)) {
       cursor.requireVersion5("[wrapper] in [inner_hits]");
       wrapperHandler.accept(
-          new WrappedQuery(offset + wrapper.startOffset(), offset + wrapper.endOffset(), wrapper.json()));
+          new WrappedQuery(
+              offset + wrapper.startOffset(), offset + wrapper.endOffset(), wrapper.json()));
     }
     return json;
   }

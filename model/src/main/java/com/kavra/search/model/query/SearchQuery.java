@@ -1,9 +1,9 @@
 package com.kavra.search.model.query;
 
-import java.util.stream.Stream;
 import com.kavra.search.model.geo.GeoRegion;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,14 +227,23 @@ public sealed interface SearchQuery {
       float boost)
       implements SearchQuery {
     /**
-     * Returns this query without a {@code score_mode} if its only function has an empty {@code bool}
-     * as its filter, which stands for {@code match_all}. An average would cancel the weight.
+     * Returns this query without a {@code score_mode} if its only function has an empty {@code
+     * bool} as its filter, which stands for {@code match_all}. An average would cancel the weight.
      */
     public FunctionScore simplifyScoreMode() {
       return functions.size() == 1
               && functions.getFirst().filter() instanceof Bool filter
-              && Stream.of(filter.must(), filter.filter(), filter.should(), filter.mustNot()).allMatch(List::isEmpty)
-          ? new FunctionScore(query, functions, ScoreFunction.ScoreMode.MULTIPLY, boostMode, maxBoost, minScore, boostsResult, boost)
+              && Stream.of(filter.must(), filter.filter(), filter.should(), filter.mustNot())
+                  .allMatch(List::isEmpty)
+          ? new FunctionScore(
+              query,
+              functions,
+              ScoreFunction.ScoreMode.MULTIPLY,
+              boostMode,
+              maxBoost,
+              minScore,
+              boostsResult,
+              boost)
           : this;
     }
 

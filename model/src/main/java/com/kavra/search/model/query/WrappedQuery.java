@@ -1,10 +1,10 @@
 package com.kavra.search.model.query;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.kavra.search.model.codec.JsonCursor;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 
@@ -65,7 +65,9 @@ public record WrappedQuery(int startOffset, int endOffset, byte[] json) {
       for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
         if (parentKey.equals("_script") && key.equals("script")) {
           cursor.skipValue();
-        } else if (key.equals(parentKey.equals("nested") ? "filter" : "nested_filter") && !parentKey.equals("sort") && cursor.isObject()) {
+        } else if (key.equals(parentKey.equals("nested") ? "filter" : "nested_filter")
+            && !parentKey.equals("sort")
+            && cursor.isObject()) {
           var _ = new QueryParser(cursor, wrappers::add).readQuery();
         } else {
           collectWrappers(cursor, key, wrappers);

@@ -1,11 +1,11 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.query.QueryParser;
 import static com.kavra.search.model.codec.JsonCursor.rejectField;
 import static com.kavra.search.model.codec.JsonCursor.require;
 
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
+import com.kavra.search.model.query.QueryParser;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

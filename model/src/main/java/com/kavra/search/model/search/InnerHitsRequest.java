@@ -1,6 +1,5 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.query.WrappedQuery;
 import static com.kavra.search.model.codec.JsonCursor.createError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +10,7 @@ import com.kavra.search.model.query.InnerHitsClause;
 import com.kavra.search.model.query.NamedQuery;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.query.SearchQuery;
+import com.kavra.search.model.query.WrappedQuery;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +74,9 @@ public record InnerHitsRequest(
         json,
         cursor ->
             SearchRequestParser.readHitOptions(
-                cursor, hasWrappers ? new QueryParser(cursor, _ -> {}) : new QueryParser(cursor), "inner_hits", children));
+                cursor,
+                hasWrappers ? new QueryParser(cursor, _ -> {}) : new QueryParser(cursor),
+                "inner_hits",
+                children));
   }
 }

@@ -21,6 +21,7 @@ public final class IdResolver {
 
   /** Whether an id may be live in several of {@link #partitions}. */
   private final boolean findsEveryCopy;
+
   private final IdentityHashMap<QueryPlan.InIds, Lookup> lookups = new IdentityHashMap<>(0);
 
   private static final class Lookup {
@@ -32,7 +33,8 @@ public final class IdResolver {
     this(snapshot, partitions, /* findsEveryCopy= */ false);
   }
 
-  private IdResolver(EngineSnapshot snapshot, Predicate<PartitionId> partitions, boolean findsEveryCopy) {
+  private IdResolver(
+      EngineSnapshot snapshot, Predicate<PartitionId> partitions, boolean findsEveryCopy) {
     this.snapshot = snapshot;
     this.partitions = partitions;
     this.findsEveryCopy = findsEveryCopy;
@@ -67,14 +69,16 @@ public final class IdResolver {
         DocumentSet.fromSortedArray(documents, documents.length, maxDocument), maxDocument);
   }
 
-  private void addAddresses(String id, Predicate<PartitionId> candidates, List<DocumentAddress> addresses) {
+  private void addAddresses(
+      String id, Predicate<PartitionId> candidates, List<DocumentAddress> addresses) {
     DocumentAddress address = snapshot.find(id, candidates);
     if (address == null) {
       return;
     }
     addresses.add(address);
     if (findsEveryCopy) {
-      PartitionId found = snapshot.getLeaves().get(address.leafIndex()).getPartition(address.document());
+      PartitionId found =
+          snapshot.getLeaves().get(address.leafIndex()).getPartition(address.document());
       addAddresses(id, candidates.and(partition -> !partition.equals(found)), addresses);
     }
   }

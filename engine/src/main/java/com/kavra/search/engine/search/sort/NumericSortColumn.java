@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search.sort;
 
-import com.kavra.search.model.mapping.FieldType;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -8,6 +7,7 @@ import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SortKey;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search.sort;
 
-import java.time.Instant;
 import com.google.common.math.DoubleMath;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
@@ -18,6 +17,7 @@ import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +40,8 @@ public record SortPlan(
     boolean showsValues,
     boolean needsScores,
     boolean tracksScores) {
-  private static final long YEAR_10000_MILLIS = Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
+  private static final long YEAR_10000_MILLIS =
+      Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
   private static final SortKey BY_RELEVANCE = new SortKey.Score(/* descending= */ true);
 
   /** Resolves the order of hits in the level of {@code compiler}, or throws a 400. */

@@ -37,7 +37,9 @@ public record IndexSelector(
     boolean ignoreUnavailable,
     boolean allowNoIndices,
     boolean expandWildcards,
-    IndexScope indexScope, boolean requiresExcludedNames) implements IndexTarget {
+    IndexScope indexScope,
+    boolean requiresExcludedNames)
+    implements IndexTarget {
   /** No index is throttled, so {@code ignore_throttled} changes nothing. */
   public static final List<String> PARAMETERS =
       List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled");
@@ -49,8 +51,19 @@ public record IndexSelector(
       List.of("open", "closed", "hidden", "all", "none");
   private static final int MAX_RETRY_COUNT = 8;
 
-  public IndexSelector(String expression, boolean ignoreUnavailable, boolean allowNoIndices, boolean expandWildcards, IndexScope indexScope) {
-    this(expression, ignoreUnavailable, allowNoIndices, expandWildcards, indexScope, /* requiresExcludedNames= */ false);
+  public IndexSelector(
+      String expression,
+      boolean ignoreUnavailable,
+      boolean allowNoIndices,
+      boolean expandWildcards,
+      IndexScope indexScope) {
+    this(
+        expression,
+        ignoreUnavailable,
+        allowNoIndices,
+        expandWildcards,
+        indexScope,
+        /* requiresExcludedNames= */ false);
   }
 
   public IndexSelector(String expression, boolean ignoreUnavailable) {
@@ -79,7 +92,11 @@ public record IndexSelector(
    */
   public IndexSelector forChange() {
     return new IndexSelector(
-        expression, ignoreUnavailable, allowNoIndices, expandWildcards, indexScope,
+        expression,
+        ignoreUnavailable,
+        allowNoIndices,
+        expandWildcards,
+        indexScope,
         !ignoreUnavailable && streamExcludedNames().findAny().isPresent());
   }
 
@@ -151,7 +168,7 @@ public record IndexSelector(
   public CompletableFuture<Void> applyChange(
       ClusterMapSource mapSource, Function<String, CompletableFuture<Void>> change) {
     IndexSelector selector = forChange();
- return selector.applyChange(mapSource, selector::narrowExpression, change);
+    return selector.applyChange(mapSource, selector::narrowExpression, change);
   }
 
   /** Like {@link #applyChange}, but an index that is being created or restored counts as known. */
@@ -192,7 +209,9 @@ public record IndexSelector(
   /** Returns this node's map if it has every name, and otherwise the latest map. */
   public CompletableFuture<ClusterMap> fetchMapWithNames(ClusterMapSource mapSource) {
     ClusterMap map = mapSource.getMap();
-    return requiresExcludedNames || hasUnknownName(map) || (!allowNoIndices && IndexNameResolver.isPattern(expression))
+    return requiresExcludedNames
+            || hasUnknownName(map)
+            || (!allowNoIndices && IndexNameResolver.isPattern(expression))
         ? mapSource.confirmLatestMap()
         : CompletableFuture.completedFuture(map);
   }

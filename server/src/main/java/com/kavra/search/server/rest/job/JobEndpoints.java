@@ -79,7 +79,9 @@ public final class JobEndpoints {
     searches.checkAdmission();
     JobService.Options options = readOptions(request);
     return jobs.startJob(
-            parser.apply(new JobRequestParser(request)), IndexSelector.of(request).forChange(), options)
+            parser.apply(new JobRequestParser(request)),
+            IndexSelector.of(request).forChange(),
+            options)
         .thenApply(JobRenderer::renderAnswer);
   }
 

@@ -46,7 +46,8 @@ record PointInTimeScroll(
    */
   static boolean isPointInTimeUsable(Throwable failure) {
     ErrorType type = KavraException.from(failure).getType();
-    return (type.getHttpStatus() == 429 && type != ErrorType.SEARCH_TIMEOUT) || KavraException.unwrap(failure) instanceof CancellationException;
+    return (type.getHttpStatus() == 429 && type != ErrorType.SEARCH_TIMEOUT)
+        || KavraException.unwrap(failure) instanceof CancellationException;
   }
 
   private CompletableFuture<Page> fetchCurrentHits(Page listing) {

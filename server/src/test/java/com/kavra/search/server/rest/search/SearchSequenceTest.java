@@ -1,8 +1,5 @@
 package com.kavra.search.server.rest.search;
 
-import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.KavraException;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +11,9 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
@@ -190,13 +190,21 @@ final class SearchSequenceTest {
     ScrollCursor cursor = fetchFirstPage("{\"sort\":\"_id\"}").next();
     SearchSequence pinnedSearches =
         new SearchSequence(
-            (_, _) -> CompletableFuture.failedFuture(new KavraException(ErrorType.SEARCH_TIMEOUT, "node-2 is paused")),
+            (_, _) ->
+                CompletableFuture.failedFuture(
+                    new KavraException(ErrorType.SEARCH_TIMEOUT, "node-2 is paused")),
             () -> "listings");
     SearchSequence currentSearches =
         new SearchSequence(
-            (target, searchFactory) -> completedFuture(runSearch(target, searchFactory.get())), () -> "listings");
+            (target, searchFactory) -> completedFuture(runSearch(target, searchFactory.get())),
+            () -> "listings");
 
-    assertThat(new PointInTimeScroll(cursor, pinnedSearches, currentSearches).fetchPage().join().response().hits())
+    assertThat(
+            new PointInTimeScroll(cursor, pinnedSearches, currentSearches)
+                .fetchPage()
+                .join()
+                .response()
+                .hits())
         .isNotEmpty();
   }
 
