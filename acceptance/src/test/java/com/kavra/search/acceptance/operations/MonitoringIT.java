@@ -72,7 +72,11 @@ final class MonitoringIT {
       assertThat(client.get("/_ready"))
           .isEqualTo(new RestResponse(503, "{\"state\":\"unavailable\"}"));
       assertThat(client.get("/metrics").body())
-          .containsPattern("kavra_http_responses_total\\{status=\"503\"} [1-9]");
+          .as("metrics after a failed readiness probe")
+          .contains("kavra_http_responses_total{status=\"503\"} 0.0");
+      assertThat(client.get("/listings/_search?timeout=1s").status()).isEqualTo(503);
+      assertThat(client.get("/metrics").body())
+          .contains("kavra_http_responses_total{status=\"503\"} 1.0");
     }
   }
 

@@ -20,6 +20,9 @@ public record Route(
     boolean isSearch,
     Runnable admissionCheck) {
 
+  /** The path of the readiness probe, whose 503 reports a state and is not a failed request. */
+  public static final String READINESS_PATH = "/_ready";
+
   /** Returns a route without parameters or body; {@code methods} is like {@code "GET POST"}. */
   public static Route of(Role role, String methods, String... paths) {
     return new Route(
@@ -31,6 +34,10 @@ public record Route(
         false,
         false,
         () -> {});
+  }
+
+  public boolean isReadinessProbe() {
+    return isMonitoring && paths.contains(READINESS_PATH);
   }
 
   /** Returns this route with more URL parameters. */

@@ -52,7 +52,7 @@ public final class MonitoringApi {
                         RestResponse.ofJson(200, json -> MAPPER.writeValue(json, report))
                             .asSlow()));
     router.register(
-        Route.of(Role.PUBLIC, "GET HEAD OPTIONS", "/_ready").asMonitoring(),
+        Route.of(Role.PUBLIC, "GET HEAD OPTIONS", Route.READINESS_PATH).asMonitoring(),
         _ -> renderReadiness(collector.readiness().answerProbe()).toFuture());
     IndexingControl indexing = collector.searches().getIndexingControl();
     router.register(

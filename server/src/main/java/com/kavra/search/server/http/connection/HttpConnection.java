@@ -76,6 +76,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final class PendingRequest {
     final MemoryAccount memoryAccount = server.budget().openAccount();
     boolean isHeadMethod;
+    boolean isReadinessProbe;
     boolean keepAlive;
     boolean isHttp10;
     boolean expectsContinue;
@@ -344,6 +345,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       RequestHead checkedHead = RequestHead.check(head, server.router(), server.config());
       request.head = checkedHead;
+      request.isReadinessProbe = checkedHead.endpoint().route().isReadinessProbe();
       if (checkedHead.caller().role() != Role.PUBLIC) {
         isAdmitted = true;
         registration.markAuthenticated();
@@ -582,6 +584,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (request.isHeadMethod) {
       response.content().skipBytes(response.content().readableBytes());
+    }
+    if (!request.isReadinessProbe) {
+      server.responseCounts().recordResponse(response.status().code());
     }
     sender
         .writeResponse(response, request.hasEffect)

@@ -40,7 +40,6 @@ final class ResponseSender {
 
   /** Returns the transfer of {@code response}, which starts with {@link #flushResponses}. */
   ChannelFuture writeResponse(FullHttpResponse response, boolean isWriteOutcome) {
-    server.responseCounts().recordResponse(response.status().code());
     writtenBytes += response.content().readableBytes();
     unsentCount++;
     unsentWriteOutcomeCount += isWriteOutcome ? 1 : 0;
