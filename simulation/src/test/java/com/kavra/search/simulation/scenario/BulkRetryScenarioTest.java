@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,7 @@ final class BulkRetryScenarioTest {
   private static final String ALIAS = "live";
   private static final int ID_COUNT = 6;
   private static final int ITEM_COUNT = 60;
+  private static final int SMALL_CHUNK_BYTES = 2 << 10;
   private static final int BULK_COUNT = 3 * Integer.getInteger("kavra.scenario.seeds", 1);
 
   /** A cause of retryable refusals, by the component that refuses. */
@@ -54,7 +56,27 @@ final class BulkRetryScenarioTest {
     /** The coordinator cannot confirm the map that refuses an item, or add a field in time. */
     UNREACHABLE_CONTROLLER,
     /** The timeout elapses while items wait for a field, and later chunks for them. */
-    TIMEOUT
+    TIMEOUT,
+    /** The transport refuses every third batch. */
+    FULL_SEND_QUEUE,
+    /** The coordinator refuses the whole request, because another one holds its memory. */
+    PENDING_WRITES,
+    /** No leader is reachable. */
+    ISOLATED_COORDINATOR,
+    /** A batch has no reply until the timeout, so the later chunks are not attempted. */
+    DELAYED_BATCH,
+    /** The timeout elapses between two chunks, or between the rounds of a repeated id. */
+    SLOW_ROUNDS;
+
+    /** Returns false if a request of one chunk succeeds, or has only unknown outcomes. */
+    boolean refusesSingleChunk(FeatureVersion version) {
+      return this != DELAYED_BATCH && (this != SLOW_ROUNDS || version == FeatureVersion.V4);
+    }
+
+    /** Such a run sends only idempotent items, and also resends those that get 500. */
+    boolean hasUnknownOutcomes() {
+      return this == ISOLATED_COORDINATOR || this == DELAYED_BATCH || this == SLOW_ROUNDS;
+    }
   }
 
   private final Map<String, Long> expectedValues = new HashMap<>();
@@ -68,7 +90,8 @@ final class BulkRetryScenarioTest {
                 Stream.of(FeatureVersion.V4, FeatureVersion.LATEST)
                     .flatMap(
                         version ->
-                            IntStream.of(2 << 10, 1 << 20)
+                            IntStream.of(SMALL_CHUNK_BYTES, 1 << 20)
+                                .filter(bytes -> bytes == SMALL_CHUNK_BYTES || source.refusesSingleChunk(version))
                                 .mapToObj(bytes -> Arguments.of(source, version, bytes))));
   }
 
@@ -76,7 +99,11 @@ final class BulkRetryScenarioTest {
   @MethodSource("listCases")
   void resentItemsEndWithTheLastStateOfEachId(
       RefusalSource source, FeatureVersion version, int chunkBytes) {
-    NodeClient client = startCluster(version, chunkBytes);
+    NodeClient client =
+        startCluster(
+            version,
+            chunkBytes,
+            source == RefusalSource.PENDING_WRITES ? 1 : WriteSettings.DEFAULT.maxPendingBytes());
     Random random = new Random(source.ordinal() * 31L + chunkBytes);
     for (int bulkNumber = 0; bulkNumber < BULK_COUNT; bulkNumber++) {
       boolean usesAlias = bulkNumber % 3 != 0;
@@ -84,13 +111,17 @@ final class BulkRetryScenarioTest {
           Stream.generate(() -> generateItem(random, usesAlias, source)).limit(ITEM_COUNT).toList();
       Runnable repair = startFault(client, source);
       Duration timeout =
-          source == RefusalSource.TIMEOUT ? Duration.ofMillis(600) : Duration.ofSeconds(20);
-      items = sendItems(client, items, timeout);
+          switch (source) {
+            case TIMEOUT, SLOW_ROUNDS, PENDING_WRITES -> Duration.ofMillis(600);
+            case ISOLATED_COORDINATOR, DELAYED_BATCH -> Duration.ofSeconds(2);
+            default -> Duration.ofSeconds(20);
+          };
+      items = sendItems(client, items, timeout, source.hasUnknownOutcomes());
       repair.run();
       client.cluster().getSimulator().runFor(Duration.ofSeconds(3));
       for (int attemptNumber = 0; !items.isEmpty(); attemptNumber++) {
         assertThat(attemptNumber).isLessThan(ITEM_COUNT);
-        items = sendItems(client, items, Duration.ofSeconds(20));
+        items = sendItems(client, items, Duration.ofSeconds(20), /* allowsUnknownOutcome= */ false);
       }
       assertThat(readValues(client)).isEqualTo(expectedValues);
     }
@@ -99,7 +130,7 @@ final class BulkRetryScenarioTest {
 
   @Test
   void refusalInOneIndexDoesNotRefuseTheSameIdInAnother() {
-    NodeClient client = startCluster(FeatureVersion.LATEST, /* chunkBytes= */ 1);
+    NodeClient client = startCluster(FeatureVersion.LATEST, /* chunkBytes= */ 1, WriteSettings.DEFAULT.maxPendingBytes());
     streamEngines(client).forEach(engine -> engine.setRefusalInterval(1));
     client.createIndex("other", "{'partitions_per_generation': 1}", Listing.MAPPING, "next");
 
@@ -121,7 +152,10 @@ final class BulkRetryScenarioTest {
     // A full disk would delay a new field until the timeout, which leaves outcomes unknown.
     boolean addsField = random.nextInt(10) == 0 && refusalSource != RefusalSource.FULL_DISK;
     byte[] source = Listing.createSource(value, addsField ? "field" + value : null);
-    int kind = random.nextInt(refusalSource == RefusalSource.UNREACHABLE_CONTROLLER ? 7 : 6);
+    int kind =
+        refusalSource.hasUnknownOutcomes()
+            ? 2 * random.nextInt(2)
+            : random.nextInt(refusalSource == RefusalSource.UNREACHABLE_CONTROLLER ? 7 : 6);
     if (kind == 0) {
       expectedValues.remove(id);
       return new Item(createDeleteRequest(name, id), 200);
@@ -144,7 +178,7 @@ final class BulkRetryScenarioTest {
   }
 
   /** Sends one bulk request, and returns its items that got 429 or 503. */
-  private List<Item> sendItems(NodeClient client, List<Item> items, Duration timeout) {
+  private List<Item> sendItems(NodeClient client, List<Item> items, Duration timeout, boolean allowsUnknownOutcome) {
     List<WriteRequest> requests = items.stream().map(Item::request).toList();
     List<Integer> statuses =
         getStatuses(
@@ -158,7 +192,8 @@ final class BulkRetryScenarioTest {
     for (int index = 0; index < items.size(); index++) {
       Item item = items.get(index);
       int status = statuses.get(index);
-      if (status == 429 || status == 503) {
+      if (status == 429 || status == 503 || (status == 500 && allowsUnknownOutcome)) {
+        refusalCount += status == 500 ? 0 : 1;
         refusedItems.add(item);
         refusedIds.add(item.request().id());
         continue;
@@ -170,7 +205,6 @@ final class BulkRetryScenarioTest {
             .doesNotContain(item.request().id());
       }
     }
-    refusalCount += refusedItems.size();
     return refusedItems;
   }
 
@@ -194,6 +228,30 @@ final class BulkRetryScenarioTest {
       }
       case UNREACHABLE_CONTROLLER -> holdRequests(client, "controller.request", "map.fetch");
       case TIMEOUT -> holdRequests(client, "controller.request");
+      case FULL_SEND_QUEUE -> {
+        AtomicInteger batchCount = new AtomicInteger();
+        cluster
+            .getNetwork()
+            .refuseRequests(
+                message ->
+                    message.typeName().equals("shard.write")
+                        && batchCount.getAndIncrement() % 3 == 0);
+        yield () -> cluster.getNetwork().refuseRequests(_ -> false);
+      }
+      case PENDING_WRITES -> {
+        Runnable release = holdRequests(client, "shard.write");
+        var _ = client.startBulk(createDeleteRequest(INDEX, "other"));
+        yield release;
+      }
+      case ISOLATED_COORDINATOR -> {
+        cluster.isolateNode(client.node());
+        yield cluster.getNetwork()::heal;
+      }
+      case DELAYED_BATCH -> holdRequests(client, "shard.write");
+      case SLOW_ROUNDS -> {
+        cluster.getNetwork().setMaxDelay(Duration.ofMillis(60));
+        yield () -> cluster.getNetwork().setMaxDelay(Duration.ofMillis(1));
+      }
     };
   }
 
@@ -208,7 +266,7 @@ final class BulkRetryScenarioTest {
         ::release;
   }
 
-  private static NodeClient startCluster(FeatureVersion version, int chunkBytes) {
+  private static NodeClient startCluster(FeatureVersion version, int chunkBytes, long maxPendingBytes) {
     WriteSettings defaults = WriteSettings.DEFAULT;
     SimulatedCluster cluster =
         SimulatedCluster.start(
@@ -218,7 +276,7 @@ final class BulkRetryScenarioTest {
                 .withFeatureVersion(version)
                 .withWrite(
                     new WriteSettings(
-                        defaults.maxPendingBytes(), chunkBytes, defaults.batchDelay())));
+                        maxPendingBytes, chunkBytes, defaults.batchDelay())));
     NodeClient.connectToController(cluster)
         .createIndex(INDEX, "{'partitions_per_generation': 2}", Listing.MAPPING, ALIAS);
     cluster.waitUntilSettled();
