@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,16 +100,93 @@ final class OldDocumentUpdateTest {
     assertThat(harness.getSource("b")).isEqualTo(source);
   }
 
-  @Test
-  void inferredFloatRefusesOnlyANewIntegerThatItRounds() {
+  private void addInferredFloats() {
     Mapping mapping =
         new InferenceContext(100, FeatureVersion.V3)
-            .extendMapping(Mapping.EMPTY, "{\"amount\":0.5,\"name\":\"a\"}".getBytes(UTF_8));
+            .extendMapping(
+                Mapping.EMPTY, "{\"amount\":0.5,\"fees\":0.5,\"name\":\"a\"}".getBytes(UTF_8));
     harness.setSchema(
         new IndexSchema(
             harness.getSchema().epoch() + 1,
             harness.getSchema().mapping().mergeDynamic(mapping, 100),
             AnalysisSettings.EMPTY));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          $.name = 'b'                        | {"amount":16777217,"name":"b"}
+          $.fees = 16777218                   | {"amount":16777217,"name":"a","fees":16777218}
+          $.amount = [$.amount, 2]            | {"amount":[16777217,2],"name":"a"}
+          $.name = 'b'; $.amount += 1         | {"amount":16777218,"name":"b"}
+          $.stock = $.amount > 0 ? 1 : 2      | {"amount":16777217,"name":"a","stock":1}
+          $.name = 'b'; $.amount += 2         |
+          $.amount += 2                       |
+          $.fees = $.amount                   |
+          $.amount = [$.amount, 16777219]     |
+          $.fees = 'invalid'                  |
+          """)
+  void scriptMayKeepButNotAddAnIntegerThatAnInferredFloatRounds(
+      String script, @Nullable String expectedSource) {
+    addInferredFloats();
+    String source = "{\"amount\":16777217,\"name\":\"a\"}";
+    harness.apply(EngineHarness.createIndex("old", source), FeatureVersion.V4);
+
+    OperationOutcome outcome =
+        harness.apply(ScriptedUpdateTest.createScriptedUpdate("old", script), FeatureVersion.V5);
+
+    assertThat(outcome)
+        .isInstanceOf(
+            expectedSource == null
+                ? OperationOutcome.Failure.class
+                : OperationOutcome.Success.class);
+    assertThat(harness.getSource("old"))
+        .isEqualTo(expectedSource == null ? source : expectedSource);
+  }
+
+  @Test
+  void scriptOnColumnsMayReadAnIntegerThatAnInferredFloatRounds() {
+    addInferredFloats();
+    harness.apply(
+        EngineHarness.createIndex("old", "{\"amount\":16777217,\"stock\":5}"), FeatureVersion.V4);
+
+    harness.apply(
+        ScriptedUpdateTest.createScriptedUpdate("old", "if ($.amount > 0) { $.stock -= 1 }"),
+        FeatureVersion.V5);
+
+    assertThat(harness.getSource("old")).isEqualTo("{\"amount\":16777217,\"stock\":4}");
+  }
+
+  @Test
+  void scriptMayKeepAQuotedIntegerThatAnInferredFloatRounds() {
+    addInferredFloats();
+    harness.apply(EngineHarness.createIndex("old", "{\"amount\":\"16777217\"}"), FeatureVersion.V4);
+
+    harness.apply(
+        ScriptedUpdateTest.createScriptedUpdate("old", "$.name = 'b'"), FeatureVersion.V5);
+
+    assertThat(harness.getSource("old")).isEqualTo("{\"amount\":\"16777217\",\"name\":\"b\"}");
+  }
+
+  @Test
+  void scriptAddsAFieldBesideAnIntegerThatAnInferredFloatRounds() {
+    addInferredFloats();
+    harness.extendMapping("{\"dynamic\": true}");
+    harness.apply(EngineHarness.createIndex("old", "{\"amount\":16777217}"), FeatureVersion.V4);
+
+    assertThat(
+            harness.apply(
+                ScriptedUpdateTest.createScriptedUpdate("old", "$.color = 'red'"),
+                FeatureVersion.V5))
+        .isInstanceOf(OperationOutcome.MappingRequired.class);
+  }
+
+  @Test
+  void inferredFloatRefusesOnlyANewIntegerThatItRounds() {
+    addInferredFloats();
     WriteOperation rounded = EngineHarness.createIndex("old", "{\"amount\":16777217}");
 
     assertThat(harness.apply(rounded, FeatureVersion.V4))

@@ -207,7 +207,7 @@ final class ScriptedUpdateTest {
         : ((OperationOutcome.Failure) outcome).error().getType().name();
   }
 
-  private static WriteOperation createScriptedUpdate(String id, String source) {
+  static WriteOperation createScriptedUpdate(String id, String source) {
     ScriptRequest script =
         JsonCursor.parse(
             Json.MAPPER.writeValueAsBytes(source.replace("$", "ctx._source")), ScriptRequest::read);

@@ -91,7 +91,10 @@ final class BulkRetryScenarioTest {
                     .flatMap(
                         version ->
                             IntStream.of(SMALL_CHUNK_BYTES, 1 << 20)
-                                .filter(bytes -> bytes == SMALL_CHUNK_BYTES || source.refusesSingleChunk(version))
+                                .filter(
+                                    bytes ->
+                                        bytes == SMALL_CHUNK_BYTES
+                                            || source.refusesSingleChunk(version))
                                 .mapToObj(bytes -> Arguments.of(source, version, bytes))));
   }
 
@@ -130,7 +133,9 @@ final class BulkRetryScenarioTest {
 
   @Test
   void refusalInOneIndexDoesNotRefuseTheSameIdInAnother() {
-    NodeClient client = startCluster(FeatureVersion.LATEST, /* chunkBytes= */ 1, WriteSettings.DEFAULT.maxPendingBytes());
+    NodeClient client =
+        startCluster(
+            FeatureVersion.LATEST, /* chunkBytes= */ 1, WriteSettings.DEFAULT.maxPendingBytes());
     streamEngines(client).forEach(engine -> engine.setRefusalInterval(1));
     client.createIndex("other", "{'partitions_per_generation': 1}", Listing.MAPPING, "next");
 
@@ -178,7 +183,8 @@ final class BulkRetryScenarioTest {
   }
 
   /** Sends one bulk request, and returns its items that got 429 or 503. */
-  private List<Item> sendItems(NodeClient client, List<Item> items, Duration timeout, boolean allowsUnknownOutcome) {
+  private List<Item> sendItems(
+      NodeClient client, List<Item> items, Duration timeout, boolean allowsUnknownOutcome) {
     List<WriteRequest> requests = items.stream().map(Item::request).toList();
     List<Integer> statuses =
         getStatuses(
@@ -266,7 +272,8 @@ final class BulkRetryScenarioTest {
         ::release;
   }
 
-  private static NodeClient startCluster(FeatureVersion version, int chunkBytes, long maxPendingBytes) {
+  private static NodeClient startCluster(
+      FeatureVersion version, int chunkBytes, long maxPendingBytes) {
     WriteSettings defaults = WriteSettings.DEFAULT;
     SimulatedCluster cluster =
         SimulatedCluster.start(
@@ -274,9 +281,7 @@ final class BulkRetryScenarioTest {
             4,
             SimulationSettings.DEFAULT
                 .withFeatureVersion(version)
-                .withWrite(
-                    new WriteSettings(
-                        maxPendingBytes, chunkBytes, defaults.batchDelay())));
+                .withWrite(new WriteSettings(maxPendingBytes, chunkBytes, defaults.batchDelay())));
     NodeClient.connectToController(cluster)
         .createIndex(INDEX, "{'partitions_per_generation': 2}", Listing.MAPPING, ALIAS);
     cluster.waitUntilSettled();

@@ -167,12 +167,43 @@ final class OperationApplier {
 
   private OperationOutcome applyIndex(byte[] source, @Nullable PreparedDocument prepared) {
     long version = computeNextVersion();
-    return prepared == null
-        ? store
-            .getPreparer()
-            .getMemory()
-            .callWithMemory(source.length, () -> indexSource(source, version))
-        : replaceDocument(prepared, version);
+    if (prepared != null) {
+      return replaceDocument(prepared, version);
+    }
+    try {
+      return store
+          .getPreparer()
+          .getMemory()
+          .callWithMemory(source.length, () -> indexSource(source, version));
+    } catch (KavraException e) {
+      if (e.getType().getHttpStatus() != 400
+          || !write.isScriptResult
+          || current == null
+          || !isLive
+          || !mayHaveRoundedIntegers()) {
+        throw e;
+      }
+      return store
+          .getPreparer()
+          .getMemory()
+          .callWithMemory(
+              (long) source.length + current.getSourceRecordLength(),
+              () -> indexWithRoundedIntegers(current, source, version, e));
+    }
+  }
+
+  /** Throws {@code refusal} if {@code result} keeps none of the {@link RoundedIntegers}. */
+  private OperationOutcome indexWithRoundedIntegers(
+      CurrentDocument document, byte[] result, long version, KavraException refusal) {
+    Mapping mapping = store.getMapping();
+    meter.addUsedBytes(document.getSourceRecordLength());
+    byte[] maskedResult =
+        RoundedIntegers.maskStoredValues(
+            mapping, result, document.readSource(mapping), meter.getBudget().entryVersion());
+    if (maskedResult == null) {
+      throw refusal;
+    }
+    return indexSource(maskedResult, version, result);
   }
 
   private OperationOutcome applyCreate(byte[] source) {
@@ -408,9 +439,7 @@ final class OperationApplier {
 
   /** Before version 5, an inferred float accepted integers that it rounds. */
   private boolean mayHaveRoundedIntegers() {
-    return meter.getBudget().entryVersion().isAtLeast(FeatureVersion.V5)
-        && store.getMapping().getFields().stream()
-            .anyMatch(field -> field.type() == FieldType.FLOAT && field.options().isInferred());
+    return RoundedIntegers.canBeRefused(store.getMapping(), meter.getBudget().entryVersion());
   }
 
   private boolean isValidSource(byte[] json, FeatureVersion rules) {
@@ -447,6 +476,11 @@ final class OperationApplier {
   }
 
   private OperationOutcome indexSource(byte[] json, long version) {
+    return indexSource(json, version, /* unmaskedJson= */ null);
+  }
+
+  /** Validates {@code json}, and indexes it or, if that is present, {@code unmaskedJson}. */
+  private OperationOutcome indexSource(byte[] json, long version, byte @Nullable [] unmaskedJson) {
     WriteBudget budget = meter.getBudget();
     checkBufferHasRoom();
     if (json.length > WriteBudget.MAX_DOCUMENT_BYTES && !budget.isUnlimited()) {
@@ -465,6 +499,10 @@ final class OperationApplier {
           && budget.entryVersion().isAtLeast(FeatureVersion.V3)) {
         return requireMapping(
             InferenceContext.inferStoredFields(store.getMapping(), json, budget.entryVersion()));
+      }
+      if (unmaskedJson != null) {
+        parsed =
+            DocumentParser.parseStored(store.getMapping(), unmaskedJson, budget.entryVersion());
       }
       store
           .getIndexer()

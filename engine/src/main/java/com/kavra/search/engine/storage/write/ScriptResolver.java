@@ -193,8 +193,18 @@ final class ScriptResolver {
     if (patch.length > BudgetMeter.MAX_SMALL_SOURCE_BYTES) {
       return null;
     }
-    ParsedDocument parsed =
-        parseResult(store.getMapping(), patch, meter.getBudget().entryVersion());
+    FeatureVersion version = meter.getBudget().entryVersion();
+    ParsedDocument parsed;
+    try {
+      parsed = parseResult(store.getMapping(), patch, version);
+    } catch (KavraException e) {
+      // A patch can have values that the script has not changed. Only the source shows which.
+      if (RoundedIntegers.canBeRefused(store.getMapping(), version)
+          && !RoundedIntegers.listValues(store.getMapping(), patch, version).isEmpty()) {
+        return null;
+      }
+      throw e;
+    }
     WriteOperation columnUpdate =
         WriteOperation.createUpdate(
             operation.id(),
