@@ -61,7 +61,7 @@ acknowledged write (I5). No leader and no clock is involved.
 | Heavy load | Rounds are up to 3 ms apart, as the queue of searches or the round trip grows. Waiting reads share one, and groups share one message to each peer. |
 | A peer fails, or is slower than four times the median answer (at least 4 ms) | The other voters are asked. |
 | The replica is behind a peer, and the leader is silent | It copies the committed entries from that peer. |
-| The replica is behind a peer and applies nothing for 20 ms, or is over 32 entries behind with several rounds open | The barrier fails, and the coordinator reads another replica. |
+| The replica is behind a peer and applies nothing for 40 ms, or is over 32 entries behind with several rounds open | The barrier fails, and the coordinator reads another replica. |
 | No majority answers within 1 s | The barrier fails. |
 | The replica has just been opened | It neither serves nor answers until it has applied a read index that the leader confirmed with a majority. |
 | The voters change during a round | The round starts again. |

@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted scenarios on three founders and a spare node. Node 0 leads at first. */
 final class GroupReplicaTest {
@@ -196,9 +195,6 @@ final class GroupReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica that applies nothing for 20 ms while a peer is ahead fails its readers",
-      withExceptions = AssertionError.class)
   void barrierWaitsThroughAStallOfThirtyMilliseconds() {
     group.network.cutBothWays(leader.getHost(), follower.getHost());
     simulator.waitFor(leader.append(1));

@@ -31,8 +31,11 @@ public final class LeaderlessBarrier implements ReadBarrier {
   /** With this many rounds unfinished, new readers gather in one that starts when there is room. */
   private static final int MAX_ROUND_COUNT = 16;
 
-  /** A replica that has been behind a peer for this long, applying nothing, names that peer. */
-  private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(20).toNanos();
+  /**
+   * A replica that has been behind a peer for this long, applying nothing, names that peer. It is
+   * twice the time after which a coordinator hedges, so that either replica can answer meanwhile.
+   */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(40).toNanos();
 
   /** Readers that accumulate on a replica this far behind a peer fail, and use another replica. */
   private static final int MAX_LAG_ENTRY_COUNT = 32;
