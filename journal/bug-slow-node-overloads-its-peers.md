@@ -20,10 +20,6 @@ the last 8 s. A peer reports its most spare cores of that time, because coordina
 A new message. Beside saturated peers a slow node also keeps its leaderships. A node that has left does not return when its peers become saturated later, and the sum does not tell
 which peer has which shard. The rule was tested in simulation, and not measured on processes.
 
-## Open
-
-Under CPU steal a node still alternates between leaving and returning: `SlowNodeScenarioTest.nodeStaysOutOfServiceWhileItsHostStealsMostOfItsCpu` is expected to fail.
-
 ## Test
 
 `SlowNodeScenarioTest.slowNodeLeavesOnlyOnceItsPeersCanCarryItsTraffic`, `trafficThatHasMovedToThePeersDoesNotKeepASlowNodeInService`.

@@ -1,24 +1,24 @@
 # Cold, slow and stopping nodes
 
-As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+As of release 0.5.0. [The manual](../../docs/README.md) has the summary.
 
 Such a node fails `/_ready`, makes health yellow, gives up its leaderships, and serves other nodes' searches only if no other
 copy can. It keeps replicating, and returns by itself. Plan capacity for one copy of each shard being out.
 
 | | A node is slow if |
 |---|---|
-| CPU | For 2 s it loses 40% of its cores' time to stalls of the whole process, or to other processes |
+| CPU | For 2 s it loses 40% of its cores' time to stalls of the whole process, to other processes, or to its host |
 | Disk | Three syncs in a row, one a second, take 150 ms |
 | And | That is twice the worst figure of most peers. Slowness of all nodes takes none out. |
 | Capacity | It leaves only if the healthy nodes that share its shards had, within the last 8 s, as many spare cores as it uses. Before feature version 5 that is not checked. |
 | Limit | A third of a shard's copies, or one, may be out for any reason. Beyond that a slow node stays in service. |
-| Return | 5 s after the cause ends. The delay doubles, up to 40 s, if it recurs. A node that stays between a quarter of a limit and the limit returns after 40 s. |
+| Return | 5 s after the cause ends. The delay doubles, up to 40 s, if it recurs. A node that stays between a quarter of a limit and the limit returns after 40 s. One that loses 40% of the CPU time that it asks for while it is out returns after 5 minutes. |
 
 A cold node runs searches itself, and updates of ids that do not exist, so that its code is compiled and its caches are filled:
 
 | After | It runs | For at most |
 |---|---|---|
-| A restart, a lost disk, or its first search replica | Its peers' current searches. It then takes its share gradually, and health turns green when its compiler is idle. | 45 s |
+| A restart, a lost disk, or its first search replica | Its peers' current searches. After up to 30 s more for its compiler, it takes its share gradually, and health turns green when its compiler is idle. | 45 s |
 | A restart of the whole cluster | The searches in `recent-searches` in its data directory | 10 s, after waiting up to 60 s for its replicas |
 | Storing 250,000 documents in a shard that nobody searches | Searches made from those documents. It stays in service, and stops when clients search. | 10,000 searches, or 60 s. The load is slower meanwhile. |
 

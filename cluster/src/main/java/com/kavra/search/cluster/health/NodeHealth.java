@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.health;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import org.jspecify.annotations.Nullable;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -23,6 +25,9 @@ public final class NodeHealth {
   private volatile boolean isStopping;
   private volatile boolean isCompiling;
   private volatile int rampStep = RAMP_STEP_COUNT;
+
+  @GuardedBy("this")
+  private @Nullable Duration pendingRampDuration;
 
   /**
    * Creates the state of a healthy node.
@@ -56,8 +61,9 @@ public final class NodeHealth {
     return getCondition() == NodeCondition.HEALTHY && !isCompiling;
   }
 
-  public void setCompiling(boolean isStillCompiling) {
+  public synchronized void setCompiling(boolean isStillCompiling) {
     isCompiling = isStillCompiling;
+    startRampIfDue();
   }
 
   public void beginWarmUp() {
@@ -65,10 +71,13 @@ public final class NodeHealth {
     applyCondition();
   }
 
-  /** Raises the node's share of the sub-requests to all of it within {@code rampDuration}. */
-  public void finishWarmUp(Duration rampDuration) {
-    runRampStep(
-        rampDuration.isZero() ? RAMP_STEP_COUNT : 1, rampDuration.dividedBy(RAMP_STEP_COUNT));
+  /**
+   * Raises the node's share of the sub-requests to all of it within {@code rampDuration}, which
+   * starts once the node is not {@linkplain #setCompiling compiling}.
+   */
+  public synchronized void finishWarmUp(Duration rampDuration) {
+    pendingRampDuration = rampDuration;
+    startRampIfDue();
   }
 
   public void beginStop() {
@@ -82,6 +91,15 @@ public final class NodeHealth {
     applyCondition();
     if (isNowSlow) {
       executor.execute(transferLeaderships);
+    }
+  }
+
+  private synchronized void startRampIfDue() {
+    Duration rampDuration = pendingRampDuration;
+    if (rampDuration != null && !isCompiling) {
+      pendingRampDuration = null;
+      runRampStep(
+          rampDuration.isZero() ? RAMP_STEP_COUNT : 1, rampDuration.dividedBy(RAMP_STEP_COUNT));
     }
   }
 

@@ -45,6 +45,9 @@ public final class SlowNodeDetector {
   /** A node that is slow again within this time doubles its return delay. */
   private static final Duration BACKOFF_RESET_TIME = Duration.ofMinutes(2);
 
+  /** The waits of a nearly idle process can overstate its loss, so only traffic settles it. */
+  private static final Duration MAX_ESTIMATED_EXCLUSION = Duration.ofMinutes(5);
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeEnvironment environment;
@@ -56,6 +59,8 @@ public final class SlowNodeDetector {
   private Duration returnDelay = MIN_RETURN_DELAY;
   private long lastSlowNanos;
   private long lastOverLimitNanos;
+  private long exclusionStartNanos;
+  private double usedShareOfAvailableCores;
   private boolean isComparing;
 
   /** Registers the handler of the peers' requests. May be called on any thread. */
@@ -75,18 +80,34 @@ public final class SlowNodeDetector {
 
   /** Records the share of its cores' time that the process needed and did not get. */
   public void recordCpuLoss(double lostShare) {
-    cpuLosses.add(lostShare / CPU_LOSS_LIMIT);
+    cpuLosses.add(estimateLossUnderTraffic(lostShare) / CPU_LOSS_LIMIT);
     compareIfSuspected();
   }
 
   /** Records the cores that the process used in a sample interval, and those that it could use. */
   public void recordCpuUse(double usedCores, double availableCores) {
     capacity.recordCpuUse(usedCores, availableCores);
+    usedShareOfAvailableCores = availableCores > 0 ? usedCores / availableCores : 0;
   }
 
   public void recordSyncTime(Duration syncTime) {
     syncTimes.add((double) syncTime.toNanos() / SYNC_TIME_LIMIT.toNanos());
     compareIfSuspected();
+  }
+
+  /**
+   * A host steals a share of the time that a node asks for, so the loss of a node that has left
+   * falls with its traffic. Such a node counts the lost share of the time that it has asked for.
+   */
+  private double estimateLossUnderTraffic(double lostShare) {
+    double requestedShare = lostShare + (1 - lostShare) * usedShareOfAvailableCores;
+    boolean needsEstimate =
+        health.getCondition() == NodeCondition.SLOW
+            && environment.executor().getMonotonicNanos() - exclusionStartNanos
+                < MAX_ESTIMATED_EXCLUSION.toNanos();
+    return needsEstimate && lostShare > CPU_LOSS_LIMIT * requestedShare
+        ? Math.max(lostShare, lostShare / requestedShare)
+        : lostShare;
   }
 
   private void compareIfSuspected() {
@@ -141,6 +162,7 @@ public final class SlowNodeDetector {
           "This node is slower than its peers, and gives up its traffic: it loses {}% of its CPU time, and a sync takes {} ms",
           Math.round(100 * CPU_LOSS_LIMIT * report.cpuLoss().lowest()),
           Math.round(SYNC_TIME_LIMIT.toMillis() * report.syncTime().lowest()));
+      exclusionStartNanos = nowNanos;
       health.setSlow(true);
     } else if (wasSlow && !isSlow) {
       LOGGER.info(

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads from Linux's proc file system how much CPU time others take from this process: the time
- * that they use on its cores, but at most the time that its threads wait in a run queue. Not
+ * that they use on its cores, but at most the time that its threads wait in a run queue, and at
+ * least the time that the host of a virtual machine steals. Not
  * thread-safe.
  */
 final class CpuContention {
@@ -37,8 +38,8 @@ final class CpuContention {
   private static final int USER_TIME_FIELD = 11;
   private static final int SYSTEM_TIME_FIELD = 12;
 
-  /** The time of this process's cores, and the part that is neither idle nor its own. */
-  private record Ticks(long total, long foreign) {}
+  /** The time of this process's cores, the part that is neither idle nor its own, and steal time. */
+  private record Ticks(long total, long foreign, long stolen) {}
 
   private final Path procDirectory;
   private @Nullable Ticks previousTicks;
@@ -56,11 +57,13 @@ final class CpuContention {
       previousTicks = current;
       double totalTicks = (double) Math.max(1, current.total() - previous.total());
       double foreignShare = (current.foreign() - previous.foreign()) / totalTicks;
+      double stolenShare = (current.stolen() - previous.stolen()) / totalTicks;
       if (foreignShare < MIN_FOREIGN_SHARE) {
         waitNanosByThread = Map.of();
-        return 0;
+        return stolenShare;
       }
-      return Math.min(foreignShare, measureWaitNanos() / NANOS_PER_TICK / totalTicks);
+      return Math.max(
+          stolenShare, Math.min(foreignShare, measureWaitNanos() / NANOS_PER_TICK / totalTicks));
     } catch (IOException e) {
       LOGGER.debug("Cannot read the CPU times in {}", procDirectory, e);
       return 0;
@@ -73,12 +76,14 @@ final class CpuContention {
         new BigInteger(status.get(status.indexOf("Cpus_allowed:") + 1).replace(",", ""), 16);
     long totalTicks = 0;
     long idleTicks = 0;
+    long stolenTicks = 0;
     for (String line : Files.readAllLines(procDirectory.resolve("stat"))) {
       if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
         List<String> fields = FIELD_SPLITTER.splitToList(line);
         if (allowedCores.testBit(Integer.parseInt(fields.getFirst().substring("cpu".length())))) {
           totalTicks += sumFields(fields, 1, STEAL_FIELD);
           idleTicks += sumFields(fields, IDLE_FIELD, IO_WAIT_FIELD);
+          stolenTicks += sumFields(fields, STEAL_FIELD, STEAL_FIELD);
         }
       }
     }
@@ -88,7 +93,7 @@ final class CpuContention {
             FIELD_SPLITTER.splitToList(process.substring(process.lastIndexOf(')') + 1)),
             USER_TIME_FIELD,
             SYSTEM_TIME_FIELD);
-    return new Ticks(totalTicks, totalTicks - idleTicks - ownTicks);
+    return new Ticks(totalTicks, totalTicks - idleTicks - ownTicks, stolenTicks);
   }
 
   /** Returns how long the threads that the last call saw have waited since then. */

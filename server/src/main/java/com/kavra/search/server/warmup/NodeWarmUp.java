@@ -51,6 +51,8 @@ public final class NodeWarmUp implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration STORE_INTERVAL = Duration.ofSeconds(20);
+  private static final Duration MAX_RAMP_DELAY = Duration.ofSeconds(30);
+  private static final int RAMP_DURATION_DIVISOR = 3;
   private static final Duration MAX_COMPILATION_WAIT = Duration.ofSeconds(90);
   private static final int LARGE_REPLICA_DOCUMENT_COUNT = 250_000;
 
@@ -157,7 +159,7 @@ public final class NodeWarmUp implements Closeable {
     health.beginWarmUp();
     SearchSample peerSample = source.fetchPeerSample(WarmUpRunner.SAMPLE_SIZE).join();
     boolean isClusterBusy = peerSample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND;
-    Duration rampDuration = Duration.ZERO;
+    Duration peerSearchDuration = Duration.ZERO;
     if (isClusterBusy) {
       // The peers serve the clients until this node is warm.
       lowerCompilerPriority();
@@ -172,20 +174,30 @@ public final class NodeWarmUp implements Closeable {
         runTask(runner -> runner.runStoredSearches(storedSample));
       } else if (!peerSample.searches().isEmpty()) {
         waitForReplicas(REPLICA_TIMEOUT);
-        rampDuration = runTask(runner -> runner.runPeerSearches(isClusterBusy)).dividedBy(3);
+        peerSearchDuration = runTask(runner -> runner.runPeerSearches(isClusterBusy));
       }
     } finally {
       health.setCompiling(isClusterBusy);
-      health.finishWarmUp(rampDuration);
+      health.finishWarmUp(peerSearchDuration.dividedBy(RAMP_DURATION_DIVISOR));
       startupCompletion.countDown();
     }
     if (isClusterBusy) {
-      // Clients reach code that the warm-up cannot, such as that of successful writes. Those that
-      // follow /_ready arrive after the ramp.
-      Thread.sleep(rampDuration);
-      waitUntil(new CompilerActivity()::pollIdleWindow, MAX_COMPILATION_WAIT);
-      health.setCompiling(false);
+      waitForCompiler(peerSearchDuration);
     }
+  }
+
+  private void waitForCompiler(Duration peerSearchDuration) throws InterruptedException {
+    // A warm-up that ends before its time limit has found the compiler idle.
+    if (peerSearchDuration.compareTo(WarmUpRunner.MAX_DURATION) >= 0) {
+      waitUntil(new CompilerActivity()::pollIdleWindow, MAX_RAMP_DELAY);
+    }
+    health.setCompiling(false);
+    // The ramp has started. Clients that follow /_ready arrive after it, and reach code that the
+    // warm-up cannot, such as that of successful writes.
+    health.setCompiling(true);
+    Thread.sleep(peerSearchDuration.dividedBy(RAMP_DURATION_DIVISOR));
+    waitUntil(new CompilerActivity()::pollIdleWindow, MAX_COMPILATION_WAIT);
+    health.setCompiling(false);
   }
 
   private boolean tryWarmUpInService() throws InterruptedException {

@@ -27,7 +27,7 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
 
   static final int SAMPLE_SIZE = 512;
 
-  private static final Duration MAX_DURATION = Duration.ofSeconds(45);
+  static final Duration MAX_DURATION = Duration.ofSeconds(45);
 
   /** While no peer serves searches, a warm-up may lengthen an outage. */
   private static final Duration MAX_OUTAGE_DURATION = Duration.ofSeconds(10);

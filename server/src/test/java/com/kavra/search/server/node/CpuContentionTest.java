@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +40,20 @@ final class CpuContentionTest {
     }
 
     assertThat(share).as(description).isEqualTo(expectedShare);
+  }
+
+  @Test
+  void stealTimeOfANearlyIdleProcessIsLost() throws IOException {
+    CpuContention contention = new CpuContention(procDirectory);
+    writeFile("self/status", "Cpus_allowed:\t00000001\n");
+    writeFile("self/stat", "7 (a) S 1 1 1 0 -1 0 9 9 9 9 0 0 5 5");
+    writeFile("stat", "cpu0 0 0 0 0 0 0 0 0 0 0\n");
+    assertThat(contention.measureLostShare()).isZero();
+
+    writeFile("self/stat", "7 (a) S 1 1 1 0 -1 0 9 9 9 9 4 0 5 5");
+    writeFile("stat", "cpu0 4 0 0 90 0 0 0 6 0 0\n");
+
+    assertThat(contention.measureLostShare()).isEqualTo(0.06);
   }
 
   private void writeFile(String name, String content) throws IOException {

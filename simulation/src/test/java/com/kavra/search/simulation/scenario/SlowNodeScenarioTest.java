@@ -21,7 +21,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a node that is slow or stopping leaves service, and when it returns. */
 final class SlowNodeScenarioTest {
@@ -162,9 +161,6 @@ final class SlowNodeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Steal time falls with the traffic, so the node returns while the cause lasts",
-      withExceptions = AssertionError.class)
   void nodeStaysOutOfServiceWhileItsHostStealsMostOfItsCpu() {
     scenario = new SingleShardScenario(1, 3);
     SimulatedNode node = scenario.getLeader();
@@ -180,6 +176,22 @@ final class SlowNodeScenarioTest {
     }
 
     assertThat(slowStates.subList(DETECTION_SECONDS, 30)).containsOnly(true);
+  }
+
+  @Test
+  void nodeThatLosesMostOfItsIdleCpuTimeReturnsAfterFiveMinutes() {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode node = scenario.getLeader();
+    cpuLosses.put(node, 0.8);
+    runSeconds(DETECTION_SECONDS);
+
+    cpuLosses.put(node, 0.02);
+    usedCores.put(node, 0.02 * CORE_COUNT);
+    runSeconds(290);
+    assertThat(listSlowNodes()).containsExactly(node);
+
+    runSeconds(20);
+    assertThat(listSlowNodes()).isEmpty();
   }
 
   @Test
@@ -259,9 +271,6 @@ final class SlowNodeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The warm-up ends before the compiler does, so a slow process gets its full share",
-      withExceptions = AssertionError.class)
   void nodeWhoseCodeIsStillBeingCompiledDoesNotReportReady() {
     scenario = new SingleShardScenario(1, 3);
     NodeHealth health = scenario.getVoters().getFirst().getClusterNode().getHealth();
@@ -272,6 +281,11 @@ final class SlowNodeScenarioTest {
     runSeconds(3);
 
     assertThat(health.getCondition()).isEqualTo(NodeCondition.COLD);
+
+    health.setCompiling(false);
+    runSeconds(3);
+
+    assertThat(health.getCondition()).isEqualTo(NodeCondition.HEALTHY);
   }
 
   private void runSeconds(int seconds) {
