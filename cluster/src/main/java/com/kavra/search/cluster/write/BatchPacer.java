@@ -29,7 +29,7 @@ final class BatchPacer {
   static final int MIN_BATCH_DOCUMENT_BYTES = 1 << 20;
 
   /** With more requests, finishing each in time would leave nothing to pace. */
-  private static final int MAX_REQUEST_COUNT = 16;
+  static final int MAX_REQUEST_COUNT = 16;
 
   /** Below the 10 s after which the Python client times out. */
   private static final long MAX_PACING_NANOS = Duration.ofSeconds(8).toNanos();
@@ -60,6 +60,7 @@ final class BatchPacer {
   private final SerialExecutor executor;
   private final Supplier<SearchLoad> searchLoad;
   private final BatchRate rate;
+  private final FeedRate feedRate;
   private final Queue<Request> requests = new ArrayDeque<>();
   private final AtomicInteger stalledCount = new AtomicInteger();
   private long nextChunkNanos;
@@ -71,11 +72,19 @@ final class BatchPacer {
     this.searchLoad = searchLoad;
     nextChunkNanos = executor.getMonotonicNanos();
     rate = new BatchRate(nextChunkNanos);
+    feedRate = new FeedRate(nextChunkNanos);
   }
 
   /** Returns for how long a request with {@code timeout} may be paced. */
   static long computePacingNanos(Duration timeout) {
     return Math.min(MAX_PACING_NANOS, timeout.toNanos() / 3);
+  }
+
+  /** Counts a client's request for the {@link FeedRate} until {@code end}. For any thread. */
+  void trackClientRequest(long sizeBytes, CompletableFuture<?> end) {
+    feedRate.recordRequestStart(
+        sizeBytes, searchLoad.get() != SearchLoad.IDLE, executor.getMonotonicNanos());
+    var _ = end.whenComplete((_, _) -> feedRate.recordRequestEnd(executor.getMonotonicNanos()));
   }
 
   void addRequest(Request request) {
@@ -156,6 +165,6 @@ final class BatchPacer {
     for (Request request : requests) {
       requiredBytesPerSecond += request.computeRequiredBytesPerSecond(nowNanos);
     }
-    return Math.max(requiredBytesPerSecond, rate.getBytesPerSecond(nowNanos));
+    return Doubles.max(requiredBytesPerSecond, rate.getBytesPerSecond(nowNanos), feedRate.getGuaranteedBytesPerSecond());
   }
 }

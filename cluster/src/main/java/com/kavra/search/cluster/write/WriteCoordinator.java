@@ -207,13 +207,17 @@ public final class WriteCoordinator {
     if (isBatch) {
       bulk.enablePacing(sizeBytes);
     }
-    return admitted
+    CompletableFuture<List<WriteOutcome>> outcomes = admitted
         .handle(
             (_, refusal) ->
                 refusal == null
                     ? startBulk(pipeline, bulk).thenApply(refusedWrites::reviseOutcomes)
                     : rejectWrites(requests.size(), KavraException.from(refusal)))
-        .thenCompose(Function.identity())
+        .thenCompose(Function.identity());
+    if (isBatch && !isBatchWork) {
+      pipeline.bulkContext().pacer().trackClientRequest(sizeBytes, outcomes);
+    }
+    return outcomes
         .whenComplete(
             (_, _) -> {
               reservation.close();

@@ -8,6 +8,10 @@ import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.CompletableFuture;
 
 /** Sends chunks to a simulated shard, which applies them in order at a fixed rate. */
 final class BatchPacerTest {
@@ -69,6 +73,42 @@ final class BatchPacerTest {
     assertThat(finishedCount).hasValue(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4, 12})
+  void loaderKeepsNoRateWhileSearchesQueue(int connectionCount) {
+    startLoader(connectionCount);
+    simulator.runFor(Duration.ofSeconds(20));
+
+    searchLoad = SearchLoad.CONGESTED;
+    simulator.runFor(Duration.ofSeconds(2));
+
+    // It finishes each request within 8 s, with its last chunks at twice the mean rate.
+    assertThat(measureBytesPerSecond()).isLessThan(connectionCount * REQUEST_BYTES / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 4", "10, 4", "20, 4", "10, 0"})
+  void feedKeepsItsRateInEveryWindowWhileSearchesQueue(int requestsPerSecond, int usualWindowCount) {
+    long requestBytes = 150 << 10;
+    AtomicInteger pendingCount = new AtomicInteger();
+    for (int window = 0; window < 10; window++) {
+      searchLoad = window < usualWindowCount ? SearchLoad.SERVING : SearchLoad.CONGESTED;
+      sentBytes = 0;
+      for (int i = 0; i < 5 * requestsPerSecond; i++) {
+        if (pendingCount.get() < pacer.getMaxRequestCount()) {
+          pendingCount.incrementAndGet();
+          startRequest(requestBytes, pendingCount::decrementAndGet);
+        }
+        simulator.runFor(Duration.ofSeconds(1).dividedBy(requestsPerSecond));
+      }
+      if (window >= Math.max(1, usualWindowCount)) {
+        assertThat(sentBytes)
+            .as("window %d", window)
+            .isGreaterThan(5 * requestsPerSecond * requestBytes * 8 / 10);
+      }
+    }
+  }
+
   private long measureBytesPerSecond() {
     sentBytes = 0;
     simulator.runFor(Duration.ofSeconds(20));
@@ -83,7 +123,15 @@ final class BatchPacerTest {
 
   private void startRequest(long sizeBytes, Runnable endAction) {
     long pacingNanos = BatchPacer.computePacingNanos(WriteCoordinator.DEFAULT_TIMEOUT);
-    sendRemainder(sizeBytes, executor.getMonotonicNanos() + pacingNanos, endAction);
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    pacer.trackClientRequest(sizeBytes, end);
+    sendRemainder(
+        sizeBytes,
+        executor.getMonotonicNanos() + pacingNanos,
+        () -> {
+          end.complete(null);
+          endAction.run();
+        });
   }
 
   private void sendRemainder(long remainingBytes, long endNanos, Runnable endAction) {
