@@ -65,7 +65,6 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - The [storefront](storefront.md) was not compared with OpenSearch again after its searches began to use idle cores.
 - Sale bursts queue for up to 1.7 s. At ten times the peak, one node answers half of it, and three have a p99 of 2.1 s. Indexing lag has a write p99 of 62 ms.
 - Untried: 2% scans on a large shard, and a flood of single documents of up to 1 MB, which are ordinary writes.
-- When the host takes half of its CPU, a node alternates between slow and ready.
 - `WriteShedder` remains.
 
 ## Growth

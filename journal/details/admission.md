@@ -1,6 +1,6 @@
 # Thresholds of scheduling and admission
 
-As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+As of release 0.5.0. [The manual](../../docs/README.md) has the summary.
 
 Work has five classes. Idle capacity goes to any of them, and a refused request has changed nothing.
 See also the [memory of requests](memory.md#requests) and the [measurements](performance-runs.md#batch-writes-and-overload).
@@ -22,7 +22,7 @@ A node measures the mean CPU time of each *shape*: searches of one index whose b
 estimated costs are within a factor of four. That selects one of seven *cost levels*: under 0.6 ms, under 1.2 ms, and so on.
 An unmeasured shape counts as 2 ms or, after eight new shapes in a row, as their mean if that is more. How frequent a shape is has no effect.
 
-1. Workers run the oldest task for 2 ms. A task counts as younger by the CPU time that it has used. A search's later phases go first.
+1. Workers run the oldest task for 2 ms. A task counts as younger by the CPU time that it has used. A search's later phases go first, and so does its counting round if that averages under 0.2 ms.
 2. The cheapest level gets 90% of the time while the others hold 10 ms of work for each worker, or the oldest task has waited 250 ms or its level is overloaded.
    With a backlog of 250 ms it serves its newest tasks, which can still be in time.
 3. A task that has used four times its shape's mean, while its level waits 10 ms, moves to a last queue. It gets 429 if that is 250 ms behind.
@@ -32,16 +32,21 @@ An unmeasured shape counts as 2 ms or, after eight new shapes in a row, as their
 ## Overload
 
 A queue is **overloaded** once its expected delay has exceeded its target for 1 s, or at once at 70 ms (750 ms for writes) if its traffic
-is 1.7 times the usual or it has refused a request within 5 s. Requests that would exceed the target then get 429 with `Retry-After`, until a second passes without one.
-While the JIT compiler is busy, and for the first 8,192 tasks, reads tolerate 10 s in place of 1 s, and a surge's delay of 1 s.
+is 1.7 times the usual or it has refused a request within about 4 s. Requests that would exceed the target then get 429 with `Retry-After`, until 250 ms (1 s for writes) pass without one.
+With 128 queued searches, or 256 requests in an iteration of an event loop, it is also overloaded if its delay stays at twice the target for 200 ms without falling by a tenth.
+A cost level that misses its target also refuses searches while a cheaper one does.
+
+Code is *slow* for the first 8,192 tasks, and while the JIT compiler is busy and tasks take 1.75 times their usual CPU time, until their backlog is gone.
+Reads then tolerate 10 s in place of 1 s, and a delay over 1 s for 2.5 s unless traffic surges. A busy compiler suffices for that with under 128 queued searches.
 
 | Queue | Target | From a length of | Refuses |
 |---|---|---|---|
-| Each cost level | 20 ms; 250 ms for a [search over many shards](distributed-search.md) | 32 tasks | Its searches, including those that have waited 250 ms |
+| Each cost level | 20 ms; 250 ms for a [search over many shards](distributed-search.md) | 32 tasks, unless it is overloaded | Its searches, including those that have waited 50 ms, or 250 ms if other parts of them have run |
 | The sockets of an event loop | 10 ms | 64 requests | Reads |
 | The pending writes of a class | 250 ms | 128 requests | Its writes, [beyond eight that wait](partitions.md#writes) |
 
 While the cheapest level or the sockets are overloaded, ordinary writes keep 1.5 times their usual rate, or 256 KB a second for each core.
+While the cheapest level is overloaded, an event loop polls at most every 5 ms. Beyond 128 connections for each loop, a node uses one loop for each core in place of one for two, up to 16.
 
 | Fixed bound, then 429 | Limit |
 |---|---|
@@ -58,6 +63,8 @@ A replica must apply a committed entry before it answers, so the coordinator del
 they take turns to send chunks of 20 ms at a common rate. Every 100 ms that rate rises by 5%, or falls by a quarter if 5% of the node's searches waited 8 ms,
 or if all chunks took 12 ms longer than the fastest. It suffices to finish each request in 8 s, or a third of its timeout. So a loader gets slower
 responses, and 429 only beyond the [pending bytes](partitions.md#writes) of a node or 24 requests. One that has waited 1 s for a shard does not count.
+
+A feed that usually has at most three requests pending keeps 1.25 times its usual rate once it has more. With over 12 pending, the rate is at least 1.5 MB a second.
 
 ## I/O threads
 

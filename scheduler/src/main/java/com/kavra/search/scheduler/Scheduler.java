@@ -32,14 +32,14 @@ public interface Scheduler {
     return false;
   }
 
-  /** Returns whether the cheapest searches have been rejected within the last second. */
+  /** Returns whether the cheapest searches have just been rejected. */
   default boolean isSheddingLoad() {
     return false;
   }
 
   /**
-   * Returns whether the JIT compiler is busy. Code is then several times slower than it will be, so
-   * a queue will drain by itself.
+   * Returns whether code is slower than it will be once the JIT compiler has finished, so that a
+   * queue will drain by itself.
    */
   default boolean isWarmingUp() {
     return false;

@@ -59,6 +59,19 @@ public interface SearchTask {
     return false;
   }
 
+  /**
+   * Returns whether the search will queue again for its query. If such a task is nearly free, it
+   * goes before those of queries, so that the search waits only once.
+   */
+  default boolean precedesQuery() {
+    return false;
+  }
+
+  /** Returns whether the task should wait out an overload, since other nodes work on its search. */
+  default boolean toleratesQueueing() {
+    return false;
+  }
+
   /** Returns the account that {@link CurrentTask} charges, or null if the task reserves nothing. */
   default @Nullable MemoryAccount getMemoryAccount() {
     return null;

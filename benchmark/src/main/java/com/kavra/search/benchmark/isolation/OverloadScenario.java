@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark.isolation;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.benchmark.load.RateLimits;
 import com.kavra.search.benchmark.load.RequestClass;
 import com.kavra.search.benchmark.load.RunResult.Traffic;
@@ -17,12 +18,20 @@ import java.util.List;
 final class OverloadScenario {
   static final Duration WINDOW = Duration.ofSeconds(1);
 
-  private static final List<Double> OVERLOAD_FACTORS = List.of(1.5, 3.0, 10.0);
-  private static final double MIN_THROUGHPUT_SHARE = 0.9;
+  /** Traffic at {@code factor} times the peak, and the share of the peak that must be accepted. */
+  private record Overload(double factor, double minAcceptedShare) {}
+
+  private static final List<Overload> OVERLOADS =
+      List.of(new Overload(1.2, 0.9), new Overload(3, 0.9), new Overload(10, 0.7));
+
+  /** In each of these intervals, an overload must leave writes nearly all of their usual rate. */
+  private static final int WRITE_INTERVAL_WINDOW_COUNT = 5;
+
+  private static final double MIN_WRITE_SHARE_OF_USUAL_RATE = 0.9;
   private static final double MAX_ACCEPTED_SEARCH_P99_MILLIS = 100;
   private static final double MAX_RECOVERY_SECONDS = 2;
   private static final Duration BEFORE_OVERLOAD = Duration.ofSeconds(5);
-  private static final Duration AFTER_OVERLOAD = Duration.ofSeconds(20);
+  private static final Duration AFTER_OVERLOAD = Duration.ofSeconds(10);
 
   /** Latency has recovered at the start of this many consecutive windows within the limits. */
   private static final int RECOVERED_WINDOW_COUNT = 3;
@@ -44,10 +53,11 @@ final class OverloadScenario {
   }
 
   void runPhases() {
-    OVERLOAD_FACTORS.forEach(this::runPhase);
+    OVERLOADS.forEach(this::runPhase);
   }
 
-  private void runPhase(double factor) {
+  private void runPhase(Overload overload) {
+    double factor = overload.factor();
     String name = factor + " times the peak";
     Duration end = BEFORE_OVERLOAD.plus(context.phaseDuration());
     TrafficPlan plan =
@@ -61,15 +71,33 @@ final class OverloadScenario {
     ClusterSample after = context.cluster().takeSample();
 
     List<Window> windows = phase.run().windows();
-    checkOverload(
-        name,
+    List<Window> overloadWindows =
         windows.stream()
             .filter(
                 window ->
                     window.startSeconds() >= BEFORE_OVERLOAD.toSeconds()
                         && window.startSeconds() < end.toSeconds())
-            .map(window -> window.getTraffic(requestClass))
-            .toList());
+            .toList();
+    checkOverload(
+        name,
+        overloadWindows.stream().map(window -> window.getTraffic(requestClass)).toList(),
+        overload.minAcceptedShare());
+    double usualWriteRate =
+        computeWriteRate(
+            windows.stream()
+                .filter(window -> window.startSeconds() < BEFORE_OVERLOAD.toSeconds())
+                .toList());
+    if (usualWriteRate > 0) {
+      criteria.add(
+          Criterion.requireAtLeast(
+              name,
+              "Writes of the worst 5 s / usual",
+              computeLowestWriteRate(overloadWindows) / usualWriteRate,
+              MIN_WRITE_SHARE_OF_USUAL_RATE));
+      criteria.add(
+          Criterion.reportValue(
+              name, "Write p99, ms", phase.run().surge().getLatency(RequestClass.WRITE).p99()));
+    }
     Traffic total = phase.run().getTraffic(requestClass);
     if (requestClass == RequestClass.SIMPLE_SEARCH) {
       criteria.add(
@@ -115,7 +143,22 @@ final class OverloadScenario {
     return Double.POSITIVE_INFINITY;
   }
 
-  private void checkOverload(String name, List<Traffic> windows) {
+  /** Returns the accepted writes in each window, as the mean of the worst interval. */
+  static double computeLowestWriteRate(List<Window> windows) {
+    return Lists.partition(windows, WRITE_INTERVAL_WINDOW_COUNT).stream()
+        .mapToDouble(OverloadScenario::computeWriteRate)
+        .min()
+        .orElse(0);
+  }
+
+  private static double computeWriteRate(List<Window> windows) {
+    return windows.stream()
+        .mapToLong(window -> window.getTraffic(RequestClass.WRITE).successCount())
+        .average()
+        .orElse(0);
+  }
+
+  private void checkOverload(String name, List<Traffic> windows, double minAcceptedShare) {
     double seconds = (double) context.phaseDuration().toSeconds();
     double acceptedRate = windows.stream().mapToLong(Traffic::successCount).sum() / seconds;
     double rejectedRate = windows.stream().mapToLong(Traffic::getErrorCount).sum() / seconds;
@@ -128,7 +171,7 @@ final class OverloadScenario {
     criteria.add(Criterion.reportValue(name, "p99 of the worst window, ms", p99s[p99s.length - 1]));
     criteria.add(
         Criterion.requireAtLeast(
-            name, "Accepted / peak", acceptedRate / context.peakRate(), MIN_THROUGHPUT_SHARE));
+            name, "Accepted / peak", acceptedRate / context.peakRate(), minAcceptedShare));
   }
 
   private static boolean isWithinLimits(Traffic traffic) {

@@ -1,11 +1,11 @@
 package com.kavra.search.cluster.health;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import org.jspecify.annotations.Nullable;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link NodeCondition} of this node, and its effects. A node that is not healthy fails its

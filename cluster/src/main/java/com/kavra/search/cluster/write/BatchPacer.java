@@ -165,6 +165,9 @@ final class BatchPacer {
     for (Request request : requests) {
       requiredBytesPerSecond += request.computeRequiredBytesPerSecond(nowNanos);
     }
-    return Doubles.max(requiredBytesPerSecond, rate.getBytesPerSecond(nowNanos), feedRate.getGuaranteedBytesPerSecond());
+    return Doubles.max(
+        requiredBytesPerSecond,
+        rate.getBytesPerSecond(nowNanos),
+        feedRate.getGuaranteedBytesPerSecond());
   }
 }

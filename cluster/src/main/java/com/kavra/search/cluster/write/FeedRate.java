@@ -15,7 +15,9 @@ final class FeedRate {
   /** Lets the accumulated requests drain. */
   private static final double MULTIPLE_OF_USUAL_RATE = 1.25;
 
-  /** For a feed that has just begun. It is 5,000 small updates, as ordinary writes keep on 2 cores. */
+  /**
+   * For a feed that has just begun. It is 5,000 small updates, as ordinary writes keep on 2 cores.
+   */
   private static final double MIN_FULL_QUEUE_BYTES_PER_SECOND = 1536 << 10;
 
   private static final long BACKLOG_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();

@@ -41,7 +41,7 @@ final class WriteAdmission {
   /** Returns the 429 that a request would get now, or null. */
   @Nullable KavraException findRefusal(long nowNanos) {
     long delayNanos = pendingRequestCount.get() < MIN_OVERLOAD_REQUEST_COUNT ? 0 : lastLatencyNanos;
-    if (loadShedder.shouldReject(delayNanos, nowNanos)
+    if (loadShedder.shouldReject(delayNanos, LoadShedder.Tolerance.INTERVAL, nowNanos)
         || pendingRequestCount.get() >= maxRequestCount.getAsInt()) {
       return new KavraException(
           ErrorType.BUSY, "writes arrive faster than the cluster applies them");

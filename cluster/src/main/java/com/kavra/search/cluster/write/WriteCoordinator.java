@@ -207,25 +207,25 @@ public final class WriteCoordinator {
     if (isBatch) {
       bulk.enablePacing(sizeBytes);
     }
-    CompletableFuture<List<WriteOutcome>> outcomes = admitted
-        .handle(
-            (_, refusal) ->
-                refusal == null
-                    ? startBulk(pipeline, bulk).thenApply(refusedWrites::reviseOutcomes)
-                    : rejectWrites(requests.size(), KavraException.from(refusal)))
-        .thenCompose(Function.identity());
+    CompletableFuture<List<WriteOutcome>> outcomes =
+        admitted
+            .handle(
+                (_, refusal) ->
+                    refusal == null
+                        ? startBulk(pipeline, bulk).thenApply(refusedWrites::reviseOutcomes)
+                        : rejectWrites(requests.size(), KavraException.from(refusal)))
+            .thenCompose(Function.identity());
     if (isBatch && !isBatchWork) {
       pipeline.bulkContext().pacer().trackClientRequest(sizeBytes, outcomes);
     }
-    return outcomes
-        .whenComplete(
-            (_, _) -> {
-              reservation.close();
-              if (sourceAccount != null) {
-                sourceAccount.releaseBytes();
-              }
-              releaseAdmission.accept(executor.getMonotonicNanos() - startNanos);
-            });
+    return outcomes.whenComplete(
+        (_, _) -> {
+          reservation.close();
+          if (sourceAccount != null) {
+            sourceAccount.releaseBytes();
+          }
+          releaseAdmission.accept(executor.getMonotonicNanos() - startNanos);
+        });
   }
 
   /**

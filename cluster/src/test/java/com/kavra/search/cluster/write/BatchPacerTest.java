@@ -6,12 +6,12 @@ import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.CompletableFuture;
 
 /** Sends chunks to a simulated shard, which applies them in order at a fixed rate. */
 final class BatchPacerTest {
@@ -88,7 +88,8 @@ final class BatchPacerTest {
 
   @ParameterizedTest
   @CsvSource({"5, 4", "10, 4", "20, 4", "10, 0"})
-  void feedKeepsItsRateInEveryWindowWhileSearchesQueue(int requestsPerSecond, int usualWindowCount) {
+  void feedKeepsItsRateInEveryWindowWhileSearchesQueue(
+      int requestsPerSecond, int usualWindowCount) {
     long requestBytes = 150 << 10;
     AtomicInteger pendingCount = new AtomicInteger();
     for (int window = 0; window < 10; window++) {
@@ -104,7 +105,7 @@ final class BatchPacerTest {
       if (window >= Math.max(1, usualWindowCount)) {
         assertThat(sentBytes)
             .as("window %d", window)
-            .isGreaterThan(5 * requestsPerSecond * requestBytes * 8 / 10);
+            .isGreaterThan(5L * requestsPerSecond * requestBytes * 8 / 10);
       }
     }
   }

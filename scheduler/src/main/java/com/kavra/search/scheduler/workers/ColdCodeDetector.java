@@ -20,6 +20,16 @@ final class ColdCodeDetector {
 
   private static final int WARM_TASK_COUNT = 8192;
 
+  // The CPU time of a task, in millionths of the usual one.
+  private static final long USUAL_COST = 1_000_000;
+  private static final long SLOW_COST = 1_750_000;
+  private static final long MAX_COST_SAMPLE = 4_000_000;
+
+  private static final long SLOW_CODE_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final MovingAverage relativeCost = new MovingAverage(USUAL_COST, 64);
+  private volatile long slowCodeEndNanos;
+
   private final TaskClock clock;
   private final AtomicInteger taskCount = new AtomicInteger();
   private volatile long lastSampleNanos;
@@ -33,20 +43,47 @@ final class ColdCodeDetector {
   ColdCodeDetector(TaskClock clock) {
     this.clock = clock;
     lastSampleNanos = clock.getMonotonicNanos();
+    slowCodeEndNanos = lastSampleNanos;
     lastCompilationNanos = clock.getCompilationNanos();
   }
 
   void recordEndedTask() {
-    if (taskCount.get() < WARM_TASK_COUNT) {
+    if (isNewProcess()) {
       taskCount.incrementAndGet();
     }
+  }
+
+  /**
+   * Records the CPU time of a task, and the usual one of its shape. Code counts as slow until the
+   * backlog that it has left is gone.
+   */
+  void recordCost(long cpuNanos, long usualNanos, boolean hasBacklog, long nowNanos) {
+    relativeCost.addSample(
+        Math.min(USUAL_COST * cpuNanos / Math.max(1, usualNanos), MAX_COST_SAMPLE));
+    if (isNewProcess()
+        || relativeCost.getMean() > SLOW_COST
+        || (hasBacklog && isCodeSlow(nowNanos))) {
+      slowCodeEndNanos = nowNanos + SLOW_CODE_MEMORY_NANOS;
+    }
+  }
+
+  boolean isNewProcess() {
+    return taskCount.get() < WARM_TASK_COUNT;
+  }
+
+  /**
+   * Returns whether a warm-up has recently made searches slow. An overload keeps the compiler busy
+   * too, since it reaches new code, but does not raise the CPU time of a search.
+   */
+  boolean isCodeSlow(long nowNanos) {
+    return isWarmingUp(nowNanos) && (isNewProcess() || nowNanos - slowCodeEndNanos < 0);
   }
 
   boolean isWarmingUp(long nowNanos) {
     if (nowNanos - lastSampleNanos >= SAMPLE_INTERVAL_NANOS) {
       updateCredit(nowNanos);
     }
-    return creditNanos > MIN_CREDIT_NANOS || taskCount.get() < WARM_TASK_COUNT;
+    return creditNanos > MIN_CREDIT_NANOS || isNewProcess();
   }
 
   private synchronized void updateCredit(long nowNanos) {

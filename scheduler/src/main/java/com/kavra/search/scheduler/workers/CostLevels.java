@@ -95,6 +95,16 @@ final class CostLevels {
     return workNanos;
   }
 
+  /** Returns whether a level that is cheaper than that of {@code queue} refuses searches. */
+  boolean isCheaperLevelShedding(CostQueue queue, long nowNanos) {
+    for (int level = 0; !queues[level].equals(queue); level++) {
+      if (queues[level].isShedding(nowNanos)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   CostQueue getFirstQueue() {
     return queues[0];
   }

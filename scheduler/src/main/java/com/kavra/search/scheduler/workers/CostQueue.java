@@ -2,6 +2,7 @@ package com.kavra.search.scheduler.workers;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.scheduler.overload.LoadShedder;
+import com.kavra.search.scheduler.overload.LoadShedder.Tolerance;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.PriorityQueue;
@@ -22,6 +23,9 @@ final class CostQueue {
   /** No read is admitted to an overloaded queue for a longer wait. */
   private static final long LATE_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** Leaves an overloaded node time to answer a search within 100 ms. */
+  private static final long MAX_OVERLOAD_WAIT_NANOS = Duration.ofMillis(50).toNanos();
+
   /** Leaves a search time for its other phases within the default timeout. */
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -40,6 +44,7 @@ final class CostQueue {
   private final MovingAverage startIntervalNanos = new MovingAverage(0, 128);
 
   private volatile long lastStartNanos;
+  private volatile @Nullable Object lastStartedSearchKey;
 
   private final AtomicInteger size = new AtomicInteger();
   private final Deque<TaskEntry> newTasks = new ConcurrentLinkedDeque<>();
@@ -96,11 +101,11 @@ final class CostQueue {
    * Removes a task that has waited too long for its first slice, if there is one. The tasks of one
    * search are no overload for each other.
    */
-  @Nullable TaskEntry pollOverdue(boolean isNodeOverloaded, long nowNanos) {
-    boolean isOverloaded = isNodeOverloaded || isShedding(nowNanos);
-    TaskEntry oldest = findOldestWaitingOver(isOverloaded ? LATE_NANOS : MAX_WAIT_NANOS, nowNanos);
+  @Nullable TaskEntry pollOverdue(boolean isOverloaded, long nowNanos) {
+    TaskEntry oldest = newTasks.peekFirst();
     TaskEntry newest = newTasks.peekLast();
     return oldest != null
+            && nowNanos - oldest.getSubmitNanos() > computeMaxWaitNanos(oldest, isOverloaded)
             && newest != null
             && !newest.getSearchKey().equals(oldest.getSearchKey())
             && newTasks.remove(oldest)
@@ -119,11 +124,23 @@ final class CostQueue {
     return first != null && nowNanos - first.getRankNanos() > LATE_NANOS ? first : null;
   }
 
-  /** Counts the arrival of a search, and returns whether to reject it. */
-  boolean shouldReject(boolean isWarmingUp, long nowNanos) {
-    int taskCount = getSize();
-    long delayNanos = taskCount < MIN_SHEDDING_SIZE ? 0 : taskCount * startIntervalNanos.getMean();
-    return loadShedder.shouldReject(delayNanos, isWarmingUp, nowNanos);
+  /**
+   * Counts the arrival of a search, and returns whether to reject it.
+   *
+   * @param pendingCount the admitted searches that have not reached this queue yet
+   */
+  boolean shouldReject(int pendingCount, Tolerance tolerance, boolean isNewProcess, long nowNanos) {
+    long delayNanos = estimateDelayNanos(getSize() + pendingCount, nowNanos);
+    if (isNewProcess) {
+      // The intervals of interpreted code overstate the wait many times.
+      delayNanos = Math.min(delayNanos, LoadShedder.MAX_WARM_UP_DELAY.toNanos());
+    }
+    return loadShedder.shouldReject(delayNanos, tolerance, nowNanos);
+  }
+
+  /** Returns whether a task has waited for its first slice for longer than the target. */
+  boolean missesTarget(long nowNanos) {
+    return findOldestWaitingOver(TARGET_DELAY.toNanos(), nowNanos) != null;
   }
 
   boolean isShedding(long nowNanos) {
@@ -134,6 +151,7 @@ final class CostQueue {
   void recordStart(TaskEntry entry, long nowNanos) {
     long intervalNanos = Math.min(nowNanos - lastStartNanos, nowNanos - entry.getSubmitNanos());
     lastStartNanos = nowNanos;
+    lastStartedSearchKey = entry.getSearchKey();
     startIntervalNanos.addSample(Math.clamp(intervalNanos, 0, MAX_INTERVAL_SAMPLE_NANOS));
   }
 
@@ -143,6 +161,28 @@ final class CostQueue {
 
   boolean isFull() {
     return getSize() >= capacity;
+  }
+
+  private long estimateDelayNanos(int taskCount, long nowNanos) {
+    long delayNanos = taskCount * startIntervalNanos.getMean();
+    if (isShedding(nowNanos) || taskCount >= MIN_SHEDDING_SIZE) {
+      return delayNanos;
+    }
+    // An overload of costly searches returns with a queue that is late while it is still short.
+    TaskEntry oldest = loadShedder.hasRecentlyShed(nowNanos) ? newTasks.peekFirst() : null;
+    return oldest == null ? 0 : nowNanos - oldest.getSubmitNanos();
+  }
+
+  /**
+   * Refusing a part of a search that has started, here or on many nodes, wastes the other parts.
+   */
+  private long computeMaxWaitNanos(TaskEntry entry, boolean isOverloaded) {
+    if (!isOverloaded) {
+      return MAX_WAIT_NANOS;
+    }
+    return entry.toleratesQueueing() || entry.getSearchKey().equals(lastStartedSearchKey)
+        ? LATE_NANOS
+        : MAX_OVERLOAD_WAIT_NANOS;
   }
 
   private @Nullable TaskEntry findOldestWaitingOver(long waitNanos, long nowNanos) {

@@ -1,6 +1,7 @@
 package com.kavra.search.scheduler.workers;
 
 import com.kavra.search.scheduler.KernelPriority;
+import com.kavra.search.scheduler.overload.LoadShedder.Tolerance;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -35,6 +36,14 @@ final class SearchWorkers implements AutoCloseable {
   /** A longer step was paused or has lost its worker, and is charged for this long. */
   private static final long MAX_STEP_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** A queue with fewer searches may be that of a few clients on contended cores. */
+  private static final int MIN_BURST_SEARCH_COUNT = 128;
+
+  /** Little more than the I/O thread, which outranks the workers, has spent on the search. */
+  private static final long MAX_UNQUEUED_COST_NANOS = 200_000;
+
+  private static final long MILLION = 1_000_000;
+
   private static final String LEVEL_OVERLOAD_REASON =
       "the node has more searches of this cost than it can serve";
 
@@ -52,6 +61,11 @@ final class SearchWorkers implements AutoCloseable {
 
   /** The elapsed time for which a step occupies a worker, including preemption and delivery. */
   private final MovingAverage stepNanos = new MovingAverage(SLICE_NANOS / 2, 256);
+
+  /** Counts the changes of the search key, since a search submits its tasks one after another. */
+  private final MovingAverage searchesPerMillionTasks = new MovingAverage(MILLION, 256);
+
+  private volatile @Nullable Object lastSearchKey;
 
   /**
    * @param workDecorator may add other work to that of the workers
@@ -82,13 +96,16 @@ final class SearchWorkers implements AutoCloseable {
     if (levels.getQueue(entry).isFull()) {
       return false;
     }
+    Object searchKey = entry.getSearchKey();
+    searchesPerMillionTasks.addSample(searchKey.equals(lastSearchKey) ? 0 : MILLION);
+    lastSearchKey = searchKey;
     enqueueTask(entry);
     return true;
   }
 
   /** Queues a task that has been accepted before, such as one that has only its outcome left. */
   void enqueueTask(TaskEntry entry) {
-    if (entry.hasEnded() || entry.isExpensive() || (entry.isFollowUp() && !entry.hasStarted())) {
+    if (entry.hasEnded() || entry.isExpensive() || (!entry.hasStarted() && skipsQueue(entry))) {
       urgentCount.incrementAndGet();
       urgentTasks.add(entry);
     } else {
@@ -110,14 +127,35 @@ final class SearchWorkers implements AutoCloseable {
   boolean shouldShedLoad() {
     long nowNanos = clock.getMonotonicNanos();
     CostQueue queue = levels.getFirstQueue();
-    return queue.isShedding(nowNanos) && queue.shouldReject(/* isWarmingUp= */ false, nowNanos);
+    return queue.isShedding(nowNanos)
+        && queue.shouldReject(
+            urgentCount.get(), Tolerance.BURST, /* isNewProcess= */ false, nowNanos);
   }
 
   boolean shouldShedLoad(int shape) {
     long nowNanos = clock.getMonotonicNanos();
-    return levels
-        .getQueue(levels.getCost(shape))
-        .shouldReject(coldCode.isWarmingUp(nowNanos), nowNanos);
+    CostQueue queue = levels.getQueue(levels.getCost(shape));
+    return queue.shouldReject(
+            /* pendingCount= */ 0, selectTolerance(nowNanos), coldCode.isNewProcess(), nowNanos)
+        || (queue.missesTarget(nowNanos) && levels.isCheaperLevelShedding(queue, nowNanos));
+  }
+
+  private Tolerance selectTolerance(long nowNanos) {
+    if (hasManySearches() && !coldCode.isCodeSlow(nowNanos)) {
+      return Tolerance.BURST;
+    }
+    return coldCode.isWarmingUp(nowNanos) ? Tolerance.WARM_UP : Tolerance.INTERVAL;
+  }
+
+  private static boolean skipsQueue(TaskEntry entry) {
+    return entry.isFollowUp()
+        || (entry.precedesQuery()
+            && entry.getShapeCost().isReliable()
+            && entry.getShapeCost().getMeanNanos() < MAX_UNQUEUED_COST_NANOS);
+  }
+
+  private boolean hasManySearches() {
+    return getQueuedCount() * searchesPerMillionTasks.getMean() >= MIN_BURST_SEARCH_COUNT * MILLION;
   }
 
   boolean isSheddingLoad() {
@@ -125,7 +163,7 @@ final class SearchWorkers implements AutoCloseable {
   }
 
   boolean isWarmingUp() {
-    return coldCode.isWarmingUp(clock.getMonotonicNanos());
+    return coldCode.isCodeSlow(clock.getMonotonicNanos());
   }
 
   long estimateQueueDelayNanos() {
@@ -204,8 +242,7 @@ final class SearchWorkers implements AutoCloseable {
     }
 
     private void runCongestedStep(CostQueue oldestQueue, long nowNanos) {
-      TaskEntry overdue =
-          oldestQueue.pollOverdue(levels.getFirstQueue().isShedding(nowNanos), nowNanos);
+      TaskEntry overdue = oldestQueue.pollOverdue(isOverloaded(oldestQueue, nowNanos), nowNanos);
       CostQueue cheapestQueue = levels.findCheapestQueue();
       if (overdue != null) {
         overdue.rejectAsBusy(LEVEL_OVERLOAD_REASON);
@@ -222,8 +259,12 @@ final class SearchWorkers implements AutoCloseable {
       }
     }
 
+    private boolean isOverloaded(CostQueue queue, long nowNanos) {
+      return queue.isShedding(nowNanos) || levels.isCheaperLevelShedding(queue, nowNanos);
+    }
+
     private boolean isCongested(CostQueue oldestQueue, long nowNanos) {
-      return oldestQueue.isShedding(nowNanos)
+      return isOverloaded(oldestQueue, nowNanos)
           || levels.estimateExcessWorkNanos() > workerCount * MAX_COSTLY_WORK_NANOS
           || oldestQueue.findLateTask(nowNanos) != null;
     }
@@ -281,6 +322,7 @@ final class SearchWorkers implements AutoCloseable {
           sampleNanos = Math.min(sampleNanos, Math.max(SLICE_NANOS, cost.getOutlierNanos()));
         }
         levels.addSample(cost, sampleNanos, nowNanos);
+        coldCode.recordCost(sampleNanos, cost.getUsualNanos(), hasManySearches(), nowNanos);
       }
     }
 

@@ -19,6 +19,10 @@ final class ShapeCost {
 
   private static final int OUTLIER_MULTIPLE_OF_MEAN = 4;
 
+  private static final int USUAL_WINDOW_SIZE = 4096;
+
+  private volatile long usualNanos;
+  private volatile int usualSampleCount;
   private volatile long meanNanos;
   private volatile int sampleCount;
   private volatile long lastSampleNanos;
@@ -34,6 +38,10 @@ final class ShapeCost {
     lastSampleNanos = nowNanos;
     meanNanos = previousNanos + (cpuNanos - previousNanos) / count;
     sampleCount = count;
+    int usualCount = Math.min(usualSampleCount + 1, USUAL_WINDOW_SIZE);
+    long previousUsualNanos = usualNanos;
+    usualNanos = previousUsualNanos + (cpuNanos - previousUsualNanos) / usualCount;
+    usualSampleCount = usualCount;
   }
 
   boolean isMeasured() {
@@ -46,6 +54,11 @@ final class ShapeCost {
 
   long getMeanNanos() {
     return meanNanos;
+  }
+
+  /** Returns the mean over a window that is too long for a deoptimization to fill. */
+  long getUsualNanos() {
+    return usualNanos;
   }
 
   /** Returns the CPU time from which a task is untypical of the shape. */

@@ -253,6 +253,14 @@ final class TaskEntry implements TimeSlice {
     return task.getSearchKey();
   }
 
+  boolean precedesQuery() {
+    return task.precedesQuery();
+  }
+
+  boolean toleratesQueueing() {
+    return task.toleratesQueueing();
+  }
+
   boolean isFollowUp() {
     return task.isFollowUp();
   }

@@ -1,10 +1,14 @@
 package com.kavra.search.scheduler.overload;
 
+import static com.kavra.search.scheduler.overload.LoadShedder.Tolerance.BURST;
+import static com.kavra.search.scheduler.overload.LoadShedder.Tolerance.INTERVAL;
+import static com.kavra.search.scheduler.overload.LoadShedder.Tolerance.WARM_UP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadShedderTest {
   private static final long MILLISECOND = 1_000_000;
@@ -15,37 +19,54 @@ class LoadShedderTest {
   @Test
   void queuesBurstsThatDrain() {
     for (long millis = 0; millis < 10_000; millis++) {
-      long delay = millis % 900 == 0 ? 0 : LONG_DELAY;
-      assertThat(shedder.shouldReject(delay, millis * MILLISECOND)).isFalse();
+      // A pause of 500 ms in each second, at 60% of the capacity.
+      long delay = Math.max(0, 300 * MILLISECOND - millis % 1000 * 400_000);
+      assertThat(shedder.shouldReject(delay, BURST, millis * MILLISECOND)).isFalse();
     }
+  }
+
+  @Test
+  void queuesAFewClientsThatAreSlowForLessThanASecond() {
+    for (long millis = 0; millis < 10_000; millis++) {
+      long delay = millis % 900 == 0 ? 0 : LONG_DELAY;
+      assertThat(shedder.shouldReject(delay, INTERVAL, millis * MILLISECOND)).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.02, 1.05, 1.1, 1.2, 1.3})
+  void growingQueueIsShedBeforeItsDelayPasses100Milliseconds(double load) {
+    long nowNanos = 0;
+    while (!shedder.shouldReject((long) ((load - 1) * nowNanos), BURST, nowNanos)) {
+      nowNanos += MILLISECOND;
+    }
+    assertThat((long) ((load - 1) * nowNanos)).isLessThanOrEqualTo(LONG_DELAY + MILLISECOND);
   }
 
   @Test
   void rejectsASurgeAtOnceButQueuesTheBurstAfterAPause() {
     for (long millis = 0; millis < 5_000; millis++) {
-      shedder.shouldReject(0, millis * MILLISECOND);
+      shedder.shouldReject(0, BURST, millis * MILLISECOND);
     }
     for (int i = 0; i < 400; i++) {
-      assertThat(shedder.shouldReject(LONG_DELAY, 5_300 * MILLISECOND + i * MILLISECOND / 4))
+      assertThat(shedder.shouldReject(LONG_DELAY, BURST, 5_300 * MILLISECOND + i * MILLISECOND / 4))
           .isFalse();
     }
 
     for (int i = 0; i < 1000; i++) {
-      shedder.shouldReject(LONG_DELAY, 5_400 * MILLISECOND + i * MILLISECOND / 10);
+      shedder.shouldReject(LONG_DELAY, BURST, 5_400 * MILLISECOND + i * MILLISECOND / 10);
     }
 
-    assertThat(shedder.shouldReject(LONG_DELAY, 5_500 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 5_500 * MILLISECOND)).isTrue();
   }
 
   @Test
   void warmUpToleratesAQueueWithinTheOverloadLimitForTenSeconds() {
     for (long millis = 0; millis < 10_000; millis++) {
-      assertThat(shedder.shouldReject(LONG_DELAY, /* isWarmingUp= */ true, millis * MILLISECOND))
-          .isFalse();
+      assertThat(shedder.shouldReject(LONG_DELAY, WARM_UP, millis * MILLISECOND)).isFalse();
     }
 
-    assertThat(shedder.shouldReject(LONG_DELAY, /* isWarmingUp= */ true, 10_000 * MILLISECOND))
-        .isTrue();
+    assertThat(shedder.shouldReject(LONG_DELAY, WARM_UP, 10_000 * MILLISECOND)).isTrue();
   }
 
   @Test
@@ -54,43 +75,52 @@ class LoadShedderTest {
     for (;
         nowNanos < 5500 * MILLISECOND;
         nowNanos += nowNanos < 5000 * MILLISECOND ? MILLISECOND : MILLISECOND / 4) {
-      assertThat(shedder.shouldReject(LONG_DELAY, /* isWarmingUp= */ true, nowNanos)).isFalse();
+      assertThat(shedder.shouldReject(LONG_DELAY, WARM_UP, nowNanos)).isFalse();
     }
 
-    assertThat(shedder.shouldReject(11 * LONG_DELAY, /* isWarmingUp= */ true, nowNanos)).isTrue();
+    assertThat(shedder.shouldReject(11 * LONG_DELAY, WARM_UP, nowNanos)).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without a surge, a warm-up tolerates any delay for 10 s",
-      withExceptions = AssertionError.class)
   void warmUpRejectsARequestThatWouldQueueForTwoSeconds() {
     for (long millis = 0; millis < 3_000; millis++) {
-      shedder.shouldReject(20 * LONG_DELAY, /* isWarmingUp= */ true, millis * MILLISECOND);
+      shedder.shouldReject(20 * LONG_DELAY, WARM_UP, millis * MILLISECOND);
     }
 
-    assertThat(shedder.shouldReject(20 * LONG_DELAY, /* isWarmingUp= */ true, 3_000 * MILLISECOND))
-        .isTrue();
+    assertThat(shedder.shouldReject(20 * LONG_DELAY, WARM_UP, 3_000 * MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void ordinaryBurstsDoNotProlongAnOverload() {
+    for (long millis = 0; millis <= 300; millis++) {
+      shedder.shouldReject(LONG_DELAY, BURST, millis * MILLISECOND);
+    }
+    assertThat(shedder.isShedding(300 * MILLISECOND)).isTrue();
+
+    for (long millis = 301; millis < 5_000; millis++) {
+      long delay = millis % 700 == 0 ? 40 * MILLISECOND : 0;
+      assertThat(shedder.shouldReject(delay, BURST, millis * MILLISECOND)).isFalse();
+    }
   }
 
   @Test
   void doesNotJoinBurstsAcrossAnIdlePeriod() {
-    assertThat(shedder.shouldReject(LONG_DELAY, 0)).isFalse();
-    assertThat(shedder.shouldReject(LONG_DELAY, 5_000 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 0)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 5_000 * MILLISECOND)).isFalse();
   }
 
   @Test
   void holdsTheTargetDelayUnderOverloadAndThenRecovers() {
-    for (long millis = 0; millis < 1_000; millis++) {
-      assertThat(shedder.shouldReject(LONG_DELAY, millis * MILLISECOND)).isFalse();
+    for (long millis = 0; millis < 200; millis++) {
+      assertThat(shedder.shouldReject(LONG_DELAY, BURST, millis * MILLISECOND)).isFalse();
     }
-    assertThat(shedder.shouldReject(LONG_DELAY, 1_000 * MILLISECOND)).isTrue();
-    assertThat(shedder.shouldReject(20 * MILLISECOND, 1_001 * MILLISECOND)).isFalse();
-    assertThat(shedder.shouldReject(LONG_DELAY, 1_002 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 200 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(20 * MILLISECOND, BURST, 201 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 202 * MILLISECOND)).isTrue();
 
-    assertThat(shedder.shouldReject(0, 2_500 * MILLISECOND)).isFalse();
-    assertThat(shedder.shouldReject(50 * MILLISECOND, 2_501 * MILLISECOND)).isFalse();
-    assertThat(shedder.shouldReject(LONG_DELAY, 2_502 * MILLISECOND)).isTrue();
-    assertThat(shedder.shouldReject(LONG_DELAY, 7_600 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(0, BURST, 2_500 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(50 * MILLISECOND, BURST, 2_501 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 2_502 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 7_600 * MILLISECOND)).isFalse();
   }
 }

@@ -17,6 +17,7 @@ final class FakeTask implements SearchTask {
   volatile boolean cancelled;
   int shape;
   boolean isFollowUp;
+  boolean precedesQuery;
   Object searchKey = this;
 
   private final Predicate<TimeSlice> sliceBody;
@@ -73,6 +74,11 @@ final class FakeTask implements SearchTask {
   @Override
   public boolean isFollowUp() {
     return isFollowUp;
+  }
+
+  @Override
+  public boolean precedesQuery() {
+    return precedesQuery;
   }
 
   @Override

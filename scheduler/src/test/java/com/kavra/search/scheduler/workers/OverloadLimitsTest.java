@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Limits of latency that the search workers miss, in simulated time. See journal/admission.md. */
+/** The limits of latency under overload, in simulated time. See journal/admission.md. */
 final class OverloadLimitsTest {
   private static final Duration PHASE_DURATION = Duration.ofSeconds(8);
 
@@ -22,9 +24,6 @@ final class OverloadLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A busy compiler suspends shedding for 10 s, so searches queue for over a second",
-      withExceptions = AssertionError.class)
   void loadJustAboveThePeakIsShedWhileTheCompilerIsBusy() {
     workers.runTraffic(createLightTraffic(0.5), PHASE_DURATION);
     workers.setCompiling(true);
@@ -33,6 +32,61 @@ final class OverloadLimitsTest {
     workers.runTraffic(overload, PHASE_DURATION);
 
     assertThat(workers.computeP99Millis(overload)).isLessThanOrEqualTo(100);
+  }
+
+  @ParameterizedTest(name = "load {0}, compiling {1}")
+  @CsvSource({"1.05, false", "1.2, false", "1.2, true", "3, false", "3, true", "10, false"})
+  void overloadOfSeveralCostLevelsIsShedWithoutASurge(double load, boolean isCompiling) {
+    double availableShare = isCompiling ? 0.75 : 0.5;
+    workers.setCompiling(isCompiling);
+    workers.setAvailableCpuShare(availableShare);
+    workers.runTraffic(createMixedTraffic(0.9 * availableShare), PHASE_DURATION.multipliedBy(2));
+
+    List<Traffic> overload = createMixedTraffic(load * availableShare);
+    workers.runTraffic(overload, PHASE_DURATION.multipliedBy(2));
+
+    assertThat(workers.computeP99Millis(overload)).isLessThanOrEqualTo(100);
+    double servedSeconds =
+        overload.stream()
+            .mapToDouble(it -> workers.countCompletions(List.of(it)) * it.meanMillis() / 1000)
+            .sum();
+    assertThat(servedSeconds / (2 * availableShare * 2 * PHASE_DURATION.toSeconds()))
+        .as("the share of the capacity that is served")
+        .isGreaterThan(0.95);
+  }
+
+  @ParameterizedTest(name = "{0} ms")
+  @CsvSource({"0.05, true", "0.4, false"})
+  void onlyACheapCountingRoundSkipsTheQueue(double countingMillis, boolean isSkipExpected) {
+    List<Traffic> counting =
+        List.of(
+            new Traffic(
+                SimulatedWorkers.COUNTING_SHAPE,
+                countingMillis,
+                /* logDeviation= */ 0.1,
+                /* cpuShare= */ 0.1));
+    workers.runTraffic(
+        List.of(counting.getFirst(), createLightTraffic(0.5).getFirst()), PHASE_DURATION);
+    workers.clearResults();
+
+    workers.runTraffic(
+        List.of(counting.getFirst(), createLightTraffic(2).getFirst()), PHASE_DURATION);
+
+    assertThat(workers.computeP99Millis(counting) < 2).isEqualTo(isSkipExpected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A process needs about 30 s to compile its code, and has no warm peer to rely on",
+      withExceptions = AssertionError.class)
+  void coldProcessServesSixtyPercentOfItsPeak() {
+    List<Traffic> usual = createLightTraffic(0.6);
+    workers.setCompiling(true);
+    workers.setSlowdown(_ -> 2);
+
+    workers.runTraffic(usual, Duration.ofSeconds(30));
+
+    assertThat(workers.countRefusals(usual)).isZero();
   }
 
   @Test
@@ -49,6 +103,15 @@ final class OverloadLimitsTest {
 
     assertThat(workers.countRefusals(light)).isZero();
     assertThat(workers.computeP99Millis(light)).isLessThanOrEqualTo(50);
+  }
+
+  /** The shapes of a sale: keyword searches, filters, later pages and facets. */
+  private static List<Traffic> createMixedTraffic(double cpuShare) {
+    return List.of(
+        new Traffic(1, /* meanMillis= */ 0.25, /* logDeviation= */ 0.3, 0.5 * cpuShare),
+        new Traffic(2, /* meanMillis= */ 0.9, /* logDeviation= */ 0.3, 0.2 * cpuShare),
+        new Traffic(3, /* meanMillis= */ 1.8, /* logDeviation= */ 0.3, 0.2 * cpuShare),
+        new Traffic(4, /* meanMillis= */ 3.5, /* logDeviation= */ 0.3, 0.1 * cpuShare));
   }
 
   private static List<Traffic> createLightTraffic(double cpuShare) {

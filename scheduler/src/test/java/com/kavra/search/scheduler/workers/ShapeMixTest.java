@@ -176,7 +176,7 @@ final class ShapeMixTest {
   }
 
   @Test
-  void backlogOfTheFirstSecondOfAFloodIsRefused() {
+  void backlogOfTheStartOfAFloodIsRefused() {
     Traffic light =
         new Traffic(1, /* meanMillis= */ 0.2, /* logDeviation= */ 0.1, /* cpuShare= */ 0.5);
     Traffic costly =
@@ -186,7 +186,7 @@ final class ShapeMixTest {
       workers.runTraffic(List.of(light), PHASE_DURATION);
       workers.runTraffic(List.of(light, costly), Duration.ofSeconds(3));
 
-      assertThat(workers.getMaxQueuedCount()).isGreaterThan(2000);
+      assertThat(workers.getMaxQueuedCount()).isBetween(500, 1000);
       assertThat(workers.getQueuedCount()).isLessThan(100);
     }
   }

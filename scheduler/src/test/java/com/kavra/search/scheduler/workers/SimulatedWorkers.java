@@ -22,6 +22,9 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   /** Gives each search a shape of its own, as generated aggregation names do. */
   static final int UNIQUE_SHAPES = 0;
 
+  /** The shape of the tasks that count a search's terms before its query. */
+  static final int COUNTING_SHAPE = -1;
+
   /** A task checks its slice after this much work. */
   private static final long WORK_STEP_NANOS = 100_000;
 
@@ -256,6 +259,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
               return remainingNanos[0] <= 0;
             });
     task.shape = traffic.shape == UNIQUE_SHAPES ? random.nextInt() : traffic.shape;
+    task.precedesQuery = traffic.shape == COUNTING_SHAPE;
     task.searchKey = searchFailure;
     searchFailure.thenRun(() -> task.cancelled = true);
     long submitNanos = nowNanos;

@@ -18,8 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads from Linux's proc file system how much CPU time others take from this process: the time
  * that they use on its cores, but at most the time that its threads wait in a run queue, and at
- * least the time that the host of a virtual machine steals. Not
- * thread-safe.
+ * least the time that the host of a virtual machine steals. Not thread-safe.
  */
 final class CpuContention {
 
@@ -38,7 +37,9 @@ final class CpuContention {
   private static final int USER_TIME_FIELD = 11;
   private static final int SYSTEM_TIME_FIELD = 12;
 
-  /** The time of this process's cores, the part that is neither idle nor its own, and steal time. */
+  /**
+   * The time of this process's cores, the part that is neither idle nor its own, and steal time.
+   */
   private record Ticks(long total, long foreign, long stolen) {}
 
   private final Path procDirectory;

@@ -37,6 +37,11 @@ record CoordinatorTask<T>(ReadScope scope, ResumableTask<T> task, CompletableFut
   }
 
   @Override
+  public boolean toleratesQueueing() {
+    return scope.getRequestCount() > 0;
+  }
+
+  @Override
   public boolean isCancelled() {
     return scope.isClosed();
   }

@@ -50,7 +50,7 @@ public final class ActiveRead {
   private volatile long barrierNanos;
   private volatile int lastFinishedViewIndex;
   private volatile boolean hasFinishedPhase;
-  private final int shape;
+  private final TaskTraits traits;
   private final long deadlineNanos;
   private volatile long expiryNanos;
   private volatile boolean hasAllViews;
@@ -59,15 +59,18 @@ public final class ActiveRead {
   /** Keeps the snapshots for {@code lease} after the reply, for a follow-up that needs them. */
   record Pin(Duration lease, Object context) {}
 
+  /** What each {@link SearchTask} of the read tells the scheduler. */
+  record TaskTraits(int shape, boolean toleratesQueueing, boolean precedesQuery) {}
+
   ActiveRead(
       Scheduler scheduler,
       WorkerProgress workerProgress,
       SerialExecutor clock,
       long searchId,
       IndexId indexId,
-      int shape,
+      TaskTraits traits,
       long timeoutNanos) {
-    this.shape = shape;
+    this.traits = traits;
     this.clock = clock;
     this.arrivalNanos = clock.getMonotonicNanos();
     this.scheduler = scheduler;
@@ -264,7 +267,7 @@ public final class ActiveRead {
 
     @Override
     public int computeShape() {
-      return shape;
+      return traits.shape();
     }
 
     @Override
@@ -275,6 +278,16 @@ public final class ActiveRead {
     @Override
     public boolean isFollowUp() {
       return isFollowUp;
+    }
+
+    @Override
+    public boolean toleratesQueueing() {
+      return traits.toleratesQueueing();
+    }
+
+    @Override
+    public boolean precedesQuery() {
+      return traits.precedesQuery();
     }
 
     @Override

@@ -16,6 +16,11 @@ public interface ReadHandler<Q, R> {
     return true;
   }
 
+  /** See {@link com.kavra.search.scheduler.SearchTask#precedesQuery}. */
+  default boolean precedesQuery() {
+    return false;
+  }
+
   /**
    * Returns the {@linkplain com.kavra.search.scheduler.SearchTask#computeShape shape} of the read's
    * tasks.

@@ -228,7 +228,7 @@ public final class ReadServer {
             executor,
             request.searchId(),
             request.indexId(),
-            shape,
+            new ActiveRead.TaskTraits(shape, request.toleratesQueueing(), handler.precedesQuery()),
             TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()));
     ReadKey key = new ReadKey(sender, request.requestId());
     openSearchIds.add(request.searchId());

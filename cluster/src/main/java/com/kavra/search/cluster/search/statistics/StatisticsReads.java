@@ -153,9 +153,8 @@ final class StatisticsReads {
               CorpusState state =
                   CorpusState.of(
                       replies.stream().flatMap(reply -> reply.body().shards.stream()).toList());
-              return scope
-                  .submitTask(
-                      new TableSum(replies.stream().map(reply -> reply.body().table).toList()))
+              return TableSum.addTables(
+                      replies.stream().map(reply -> reply.body().table).toList(), scope::submitTask)
                   .thenCompose(table -> KeyLookup.lookUpValues(scope, keys, table::getValue))
                   .thenApply(values -> new CountedValues(values, state));
             });
@@ -176,7 +175,8 @@ final class StatisticsReads {
                 COUNT_KEYS, POINT_IN_TIME_COUNT_KEYS, ReadOperation.NO_AFFINITY, _ -> 0, _ -> keys))
         .thenCompose(
             replies ->
-                scope.submitTask(new TableSum(replies.stream().map(NodeReply::body).toList())));
+                TableSum.addTables(
+                    replies.stream().map(NodeReply::body).toList(), scope::submitTask));
   }
 
   /**
@@ -245,6 +245,11 @@ final class StatisticsReads {
 
   private final class CountKeysHandler implements ReadHandler<List<StatisticsKey>, CountTable> {
     @Override
+    public boolean precedesQuery() {
+      return true;
+    }
+
+    @Override
     public int computeShape(List<StatisticsKey> keys) {
       return keys.stream().mapToInt(key -> key.kind().name().hashCode()).sum();
     }
@@ -260,14 +265,22 @@ final class StatisticsReads {
               })
           .thenCompose(
               tables ->
-                  read.submitTask(
-                      read.getViews().getFirst(), SearchClass.SIMPLE, () -> new TableSum(tables)));
+                  TableSum.addTables(
+                      tables,
+                      sum ->
+                          read.submitTask(
+                              read.getViews().getFirst(), SearchClass.SIMPLE, () -> sum)));
     }
   }
 
   private final class CountWithProgressHandler
       implements ReadHandler<List<StatisticsKey>, CountReply> {
     private final CountKeysHandler countHandler = new CountKeysHandler();
+
+    @Override
+    public boolean precedesQuery() {
+      return true;
+    }
 
     @Override
     public int computeShape(List<StatisticsKey> keys) {

@@ -2,6 +2,7 @@ package com.kavra.search.server.http.admission;
 
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.overload.LoadShedder;
+import com.kavra.search.scheduler.overload.LoadShedder.Tolerance;
 import java.time.Duration;
 
 /**
@@ -15,11 +16,13 @@ final class EventLoopLoad {
   /** An iteration with fewer requests is slow for a reason that refusing them cannot cure. */
   static final int MIN_OVERLOAD_REQUEST_COUNT = 64;
 
-  private static final int MAX_BATCH_SIZE = 64;
+  private static final int MIN_BURST_REQUEST_COUNT = 256;
+  private static final int MAX_BATCH_SIZE = 128;
 
   private final Scheduler scheduler;
   private final LoadShedder loadShedder;
   private int requestCount;
+  private int previousRequestCount;
   private int admittedCount;
   private long firstRequestNanos;
   private long previousIterationNanos;
@@ -33,6 +36,7 @@ final class EventLoopLoad {
   void finishIteration(long nowNanos) {
     previousIterationNanos =
         requestCount < MIN_OVERLOAD_REQUEST_COUNT ? 0 : nowNanos - firstRequestNanos;
+    previousRequestCount = requestCount;
     requestCount = 0;
     admittedCount = 0;
   }
@@ -57,6 +61,15 @@ final class EventLoopLoad {
     long currentIterationNanos =
         requestCount < MIN_OVERLOAD_REQUEST_COUNT ? 0 : nowNanos - firstRequestNanos;
     long delayNanos = previousIterationNanos / 2 + currentIterationNanos;
-    return loadShedder.shouldReject(delayNanos, scheduler.isWarmingUp(), nowNanos);
+    return loadShedder.shouldReject(delayNanos, selectTolerance(), nowNanos);
+  }
+
+  private Tolerance selectTolerance() {
+    if (scheduler.isWarmingUp()) {
+      return Tolerance.WARM_UP;
+    }
+    return Math.max(requestCount, previousRequestCount) >= MIN_BURST_REQUEST_COUNT
+        ? Tolerance.BURST
+        : Tolerance.INTERVAL;
   }
 }

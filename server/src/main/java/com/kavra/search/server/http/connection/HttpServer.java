@@ -65,7 +65,8 @@ public final class HttpServer implements AutoCloseable {
   private HttpServer(
       HttpServerConfig config, Router router, Scheduler scheduler, ResponseCounts responseCounts)
       throws IOException {
-    int halfOfCores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int halfOfCores = Math.ceilDiv(coreCount, 2);
     IoHandlerFactory ioHandlerFactory =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     acceptor =
@@ -74,6 +75,8 @@ public final class HttpServer implements AutoCloseable {
     eventLoops =
         new BatchingEventLoopGroup(
             Math.min(halfOfCores, MAX_EVENT_LOOP_COUNT),
+            Math.min(coreCount, MAX_EVENT_LOOP_COUNT),
+            responseCounts::getOpenConnectionCount,
             new DefaultThreadFactory("http", /* daemon= */ true),
             ioHandlerFactory,
             scheduler);
