@@ -56,11 +56,19 @@ public final class JobWriteChecker implements ClusterObserver {
     }
   }
 
-  /** A failure may name a write whose outcome is unknown, and which can still apply. */
+  /**
+   * Returns whether the job has newly ended without a failure. A failure may name a write whose
+   * outcome is unknown, and which can still apply.
+   */
+  public boolean recordEnd(long increment, JobState state) {
+    return state.result().error() == null
+        && state.result().failures().isEmpty()
+        && endedIncrements.add(increment);
+  }
+
+  /** Like {@link #recordEnd(long, JobState)}, and checks the counts. */
   public void recordEnd(long increment, JobState state, int documentCount) {
-    if (state.result().error() != null
-        || !state.result().failures().isEmpty()
-        || !endedIncrements.add(increment)) {
+    if (!recordEnd(increment, state)) {
       return;
     }
     long updatedCount = state.progress().getCount(JobCounter.UPDATED);

@@ -18,7 +18,7 @@ final class JobSimulationTest {
   private static final long FIRST_SEED = Long.getLong("kavra.first.seed", 0);
   private static final long SEED_COUNT = Long.getLong("kavra.seed.count", 8);
 
-  private static final List<Edit> TINY_RETENTION =
+  static final List<Edit> TINY_RETENTION =
       List.of(
           new Edit("cluster.shard.state.JobTable", "MAX_JOB_COUNT = 256", "MAX_JOB_COUNT = 16"),
           // A shard's table must still exceed the jobs that can run.
@@ -28,12 +28,12 @@ final class JobSimulationTest {
           new Edit(
               "cluster.controller.JobPlanner", "MAX_ENDED_COUNT = 100", "MAX_ENDED_COUNT = 3"));
 
-  private static final Edit TRUST_AN_EVICTED_JOB =
+  static final Edit TRUST_AN_EVICTED_JOB =
       new Edit("cluster.job.JobAttempt", "? registration.isAcknowledged()", "? false");
 
   @Test
   void noJobWritesTwiceOrAfterItsEnd(@TempDir Path directory) throws Exception {
-    runSeeds(TINY_RETENTION, directory, SEED_COUNT);
+    runSeeds(JobRun.class, TINY_RETENTION, directory, SEED_COUNT);
   }
 
   @Test
@@ -41,12 +41,15 @@ final class JobSimulationTest {
     List<Edit> edits =
         Stream.concat(TINY_RETENTION.stream(), Stream.of(TRUST_AN_EVICTED_JOB)).toList();
 
-    assertThatThrownBy(() -> runSeeds(edits, directory, 40)).hasMessageContaining("after its end");
+    assertThatThrownBy(() -> runSeeds(JobRun.class, edits, directory, 40))
+        .hasMessageContaining("after its end");
   }
 
-  private static void runSeeds(List<Edit> edits, Path directory, long seedCount) throws Exception {
+  /** Calls the static {@code run} of {@code runClass} for each seed, on the edited classes. */
+  static void runSeeds(Class<?> runClass, List<Edit> edits, Path directory, long seedCount)
+      throws Exception {
     try (URLClassLoader loader = EditedClasses.compileAndLoad(edits, directory)) {
-      Method run = loader.loadClass(JobRun.class.getName()).getMethod("run", long.class);
+      Method run = loader.loadClass(runClass.getName()).getMethod("run", long.class);
       for (long seed = FIRST_SEED; seed < FIRST_SEED + seedCount; seed++) {
         try {
           run.invoke(null, seed);
