@@ -10,6 +10,7 @@
 
 **Cost.** One more round trip before a follower's catch-up. No message changed.
 
-**Not covered.** Each group has its own window of 8 MB, and the queue to a node holds 32 MB. More than four groups with a large backlog for one node can still fill it; that was read, and not run.
+**The same in many groups.** Each group had its own window of 8 MiB, and the queue to a node holds 32 MiB, so five backlogs could fill it. `SendWindows` now limits all groups to 16 MiB for each node.
+Beyond that a group sends 64 KiB, or one entry, at a time, so it needs no wake-up from another group. Groups whose follower hangs can so slow the others' catch-up on that node. `SharedWindowTest` shows it.
 
 **Test.** `SlowGroupTest.resendsABacklogOnceAlthoughEachAppendAfterAGapIsRejected`: 30 entries were sent as 840 to 900 before the fix, and may now be at most 90.

@@ -17,6 +17,7 @@ record RaftContext(
     Executor diskExecutor,
     RandomGenerator random,
     RaftSettings settings,
+    SendWindows sendWindows,
     FeatureVersion featureVersionAtOpening) {
 
   NodeId getLocalNode() {

@@ -73,6 +73,7 @@ public final class RaftLogFactory implements LogFactory {
   private final RaftSettings settings;
   private final SplittableRandom random;
   private final LogMemory memory;
+  private final SendWindows sendWindows = new SendWindows();
   private final Map<GroupId, RaftLog> logs = new ConcurrentHashMap<>();
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
 
@@ -125,6 +126,7 @@ public final class RaftLogFactory implements LogFactory {
             diskExecutor,
             splitRandom(),
             settings,
+            sendWindows,
             featureVersion);
     return CompletableFuture.supplyAsync(
         () -> {

@@ -27,9 +27,6 @@ import java.util.List;
  * <p>Guarded by the member's lock.
  */
 final class Replicator {
-  private static final int MAX_MESSAGE_BYTES = 1 << 20;
-  private static final long MAX_WINDOW_BYTES = 8L << 20;
-
   /** After this long without a response to entries or heartbeats, the link counts as broken. */
   private static final long MAX_KEEP_ALIVE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -42,12 +39,12 @@ final class Replicator {
   private final NodeId follower;
   private final boolean isLearner;
   private final long term;
-  private final Deque<SentRange> window = new ArrayDeque<>();
+  private final Deque<SentRange> sentRanges = new ArrayDeque<>();
+  private final SendWindows.Window window;
   private final LinkQuality linkQuality;
 
   private long nextIndex;
   private long matchIndex;
-  private long windowBytes;
   private long sentCommitIndex;
   private long sentRound;
   private long acknowledgedRound;
@@ -73,6 +70,7 @@ final class Replicator {
     this.store = member.getStore();
     this.metadata = store.getMetadata();
     this.follower = follower;
+    this.window = context.sendWindows().openWindow(follower);
     this.linkQuality = new LinkQuality(context.settings().heartbeatInterval());
     this.term = member.getTerm();
     this.nextIndex = getLastSendableIndex() + 1;
@@ -148,10 +146,11 @@ final class Replicator {
 
   void stop() {
     isStopped = true;
+    clearWindow();
   }
 
   void recordPeriodicHeartbeat(long round) {
-    linkQuality.recordHeartbeat(round, acknowledgedRound, windowBytes, context.getMonotonicNanos());
+    linkQuality.recordHeartbeat(round, acknowledgedRound, window.getBytes(), context.getMonotonicNanos());
   }
 
   /** Asks for a response that echoes {@code round}. */
@@ -169,17 +168,18 @@ final class Replicator {
   /** Sends the entries that the window allows, or else a commit index that is news. */
   void sendUpdates() {
     while (!isProbing
+        && !isStopped
         && !isPaused
         // A peer may have supplied the entries of a read that hangs.
         && (!isReadingDisk || nextIndex >= store.getFirstCachedIndex())
-        && windowBytes < MAX_WINDOW_BYTES
+        && window.getAvailableBytes() > 0
         && canCatchUpFromLog()
         && nextIndex <= getLastSendableIndex()) {
       if (nextIndex < store.getFirstCachedIndex()) {
         readFromDisk();
       } else {
         sendAppend(
-            store.readFromCache(nextIndex, getLastSendableIndex(), MAX_MESSAGE_BYTES), false);
+            store.readFromCache(nextIndex, getLastSendableIndex(), window.getAvailableBytes()), false);
       }
     }
     if (!isProbing && canCatchUpFromLog() && getKnownCommitIndex() > sentCommitIndex) {
@@ -198,8 +198,8 @@ final class Replicator {
         || response.matchTerm() == metadata.getTerm(response.matchIndex())) {
       matchIndex = Math.max(matchIndex, response.matchIndex());
     }
-    while (!window.isEmpty() && window.element().lastIndex <= matchIndex) {
-      windowBytes -= window.remove().sizeBytes;
+    while (!sentRanges.isEmpty() && sentRanges.element().lastIndex <= matchIndex) {
+      window.addBytes(-sentRanges.remove().sizeBytes);
     }
     long rejectedIndex = response.rejectedIndex();
     if (rejectedIndex == matchIndex) {
@@ -207,8 +207,7 @@ final class Replicator {
     }
     if (rejectedIndex > matchIndex && rejectedIndex < nextIndex) {
       isProbing = true;
-      window.clear();
-      windowBytes = 0;
+      clearWindow();
       nextIndex = Math.max(matchIndex + 1, Math.min(response.retryIndex(), rejectedIndex));
       sendHeartbeat(sentRound);
     }
@@ -234,8 +233,8 @@ final class Replicator {
     if (!entries.isEmpty()) {
       long sizeBytes = entries.stream().mapToLong(LogEntry::getSizeBytes).sum();
       nextIndex += entries.size();
-      window.add(new SentRange(nextIndex - 1, sizeBytes));
-      windowBytes += sizeBytes;
+      sentRanges.add(new SentRange(nextIndex - 1, sizeBytes));
+      window.addBytes(sizeBytes);
     }
     sentCommitIndex = getKnownCommitIndex();
     context.sendMessage(
@@ -259,6 +258,7 @@ final class Replicator {
   private void readFromDisk() {
     isReadingDisk = true;
     long firstIndex = nextIndex;
+    int maxBytes = Math.max(1, window.getAvailableBytes());
     long lastIndex = Math.min(store.getFirstCachedIndex() - 1, getLastSendableIndex());
     member
         .getCatchUpExecutor()
@@ -268,7 +268,7 @@ final class Replicator {
                 store.readWithinMemoryLimit(
                     firstIndex,
                     lastIndex,
-                    MAX_MESSAGE_BYTES,
+maxBytes,
                     entries -> member.runIfActive(() -> sendEntriesFromDisk(firstIndex, entries)));
               } catch (RuntimeException e) {
                 member.runIfActive(() -> member.onStorageFailure(e));
@@ -283,8 +283,23 @@ final class Replicator {
       return;
     }
     if (!isProbing && nextIndex == firstIndex && canCatchUpFromLog()) {
-      sendAppend(entries, false);
+      sendAppend(limitToWindow(entries), false);
     }
     sendUpdates();
+  }
+
+  /** Other groups may have filled the node's window during the read. Keeps the first entry. */
+  private List<LogEntry> limitToWindow(List<LogEntry> entries) {
+    long remainingBytes = window.getAvailableBytes() - entries.getFirst().getSizeBytes();
+    int count = 1;
+    while (count < entries.size() && entries.get(count).getSizeBytes() <= remainingBytes) {
+      remainingBytes -= entries.get(count++).getSizeBytes();
+    }
+    return entries.subList(0, count);
+  }
+
+  private void clearWindow() {
+    sentRanges.clear();
+    window.addBytes(-window.getBytes());
   }
 }
