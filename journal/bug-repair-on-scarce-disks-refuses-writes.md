@@ -11,23 +11,35 @@ On disks that were 55% full, the repair after a lost node left a node with 15 to
 An engine measured the free space only after its own flushes and merges, or if its last figure was already too small. The target of moves never flushes,
 so it merged its imports by a figure from before they arrived. Merges and downloads also reserved the same space independently.
 
-## Partial fix
+Exports reserved nothing and could take three quarters of the free space. A download counted the first 32 MiB of running merges as free.
 
-An engine measures after loading each import, and at each periodic check while it has several segments. The figure counts running downloads as complete,
-and the download of a move leaves the space of running merges. The copy of a checkpoint still ignores them, since a repair must not wait for a merge.
+## Fix
 
-## Still open
+- An engine measures after loading each import, and at each periodic check while it has several segments.
+- Merges, exports and downloads each add their reservation, then read the others', and then measure the disk. A merge does that on its own thread before it writes, and is planned again if its space is gone.
+- A merge leaves 16 MiB above the write reserve for the logs, a rewrite 2 MiB, and an export 32 MiB, as a download does.
+- An export takes the reserve only if the disk lacks it already, or after 16 failures while no other export of the shard is on disk. A nearly full shard can so still move.
+- `ScarceDisks`: a node that lacks the space for all that it is to receive gives up partitions first.
 
-The reproduction still fails. In one run each, the lowest free space was 27 MiB before the fix and 60 MiB after it, and one bulk got 503 in both.
-In the second, one of the two fullest nodes had an export of 32 MiB beside a rewrite of its source. `ExportWriter.checkFreeSpace` ignores what merges and
-downloads have reserved, and reserves nothing itself. A merge may also take all the space above the reserve, which leaves none for the logs.
-An export cannot simply require the reserve, because a full node must be able to drain. One account for all three is untried.
-`ScarceDiskMergeTest.exportWaitsForSpaceThatOtherWorkHasReserved` is expected to fail.
+## Failed attempts
+
+Each row is one or two runs of the reproduction, which observes 140 s.
+
+| State | Refused bulks | Lowest free space | Repair |
+|---|---|---|---|
+| Measuring after imports only | 1 | 8 to 60 MiB | not observed further |
+| One account, with a margin of 16 MiB for rewrites too | 0 | 64 MiB | stuck: the smallest rewrite no longer fitted what downloads leave |
+| Rewrites leave 2 MiB | 0 | 67 MiB | stuck: partitions of the intact shard had filled the two nodes of the degraded one |
+| Those wait only while the degraded shard changes voters | 0 | | stuck: the targets of its moves were still being created |
+| They wait for every outgoing move that can progress | 0 | 63 MiB | green after 66 s in one run. In the other, failed exports passed the leadership around, and the targets kept a download for each leader. |
+
+So the leadership now stays while an earlier export is on disk.
 
 ## Cost
 
-One `statvfs` for each such check. A move on a scarce disk can wait for a merge.
+One more `statvfs` for each merge. On a scarce disk, a move can wait for a merge, and a node receives one partition at a time while it also gives some up.
+The copy of a checkpoint still ignores running merges, since a repair must not wait for one.
 
 ## Test
 
-`ScarceDiskMergeTest.importsStartNoMergeInSpaceThatWasTakenSinceTheLastFlush`.
+`ScarceDiskMergeTest`, where `exportWaitsForSpaceThatOtherWorkHasReserved` passes with its body unchanged, and `MoveSchedulerTest.scarceNodeReceivesNoPartitionWhileItsOwnWaitToLeave`.

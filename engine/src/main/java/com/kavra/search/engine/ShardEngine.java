@@ -108,8 +108,8 @@ public interface ShardEngine extends AutoCloseable {
   }
 
   /**
-   * Returns the free disk space that the node's engines are using to merge, or to free dropped
-   * partitions.
+   * Returns the free disk space that the node's engines are using to merge, to export, or to free dropped
+   * partitions. Thread-safe.
    */
   default long getNodeReclaimingBytes() {
     return 0;
@@ -172,6 +172,11 @@ public interface ShardEngine extends AutoCloseable {
    * Like {@link #writeCheckpoint}, for each of some partitions. They share one pass over the data.
    */
   CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories);
+
+  /** Like {@link #exportPartitions}, but fails if the files would make the node refuse writes. */
+  default CompletableFuture<Void> exportLeavingReserve(Map<PartitionId, Path> directories) {
+    return exportPartitions(directories);
+  }
 
   /**
    * Exports the current documents of {@code partition} with its counter at {@code

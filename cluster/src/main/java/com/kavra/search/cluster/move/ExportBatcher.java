@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.move;
 
+import java.util.ArrayList;
+import com.kavra.search.engine.ShardEngine;
 import com.google.common.base.Throwables;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.model.NodeId;
@@ -37,9 +39,11 @@ final class ExportBatcher {
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
   private static final int MAX_PARTITION_COUNT = 24;
   private static final int MIN_FAILURES_BEFORE_TRANSFER = 4;
+  private static final int MIN_FAILURES_BEFORE_TAKING_RESERVE = 16;
 
   private final ShardReplica source;
   private final Queue<Participant> waiting = new ArrayDeque<>();
+  private final List<PartitionExport> exports = new ArrayList<>();
   private boolean isPassPending;
 
   /** The failed passes of one partition since the last success. */
@@ -70,9 +74,11 @@ final class ExportBatcher {
   private void startPass() {
     CompletableFuture<Void> filesWritten = new CompletableFuture<>();
     Map<PartitionId, Path> directories = new LinkedHashMap<>();
+    exports.removeIf(PartitionExport::isDiscarded);
     while (!waiting.isEmpty() && directories.size() < partitionLimit) {
       PartitionExport export = waiting.remove().joinPass(filesWritten);
       if (export != null) {
+        exports.add(export);
         directories.put(export.getPartition(), export.getDirectory());
       }
     }
@@ -84,7 +90,7 @@ final class ExportBatcher {
     }
     var _ =
         CompletableFuture.completedFuture(directories)
-            .thenCompose(source.getStateMachine().getEngine()::exportPartitions)
+            .thenCompose(this::exportPartitions)
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) {
@@ -107,8 +113,26 @@ final class ExportBatcher {
                 source.getWriterExecutor());
   }
 
-  /** A follower may have more disk space. The intervals double, in case none has enough. */
+  /**
+   * An export takes the write reserve only after merges and downloads have had time to end, and
+   * the other voters were asked to lead. Otherwise a nearly full shard could never be moved.
+   */
+  private CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories) {
+    ShardEngine engine = source.getStateMachine().getEngine();
+    return failureCount < MIN_FAILURES_BEFORE_TAKING_RESERVE
+        ? engine.exportLeavingReserve(directories)
+        : engine.exportPartitions(directories);
+  }
+
+  /**
+   * A follower may have more disk space. The intervals double, in case none has enough. Earlier
+   * exports are awaited first: they free their space, and a new leader would repeat them, while
+   * their targets must keep each download until the move ends.
+   */
   private void recordSinglePartitionFailure() {
+    if (exports.stream().anyMatch(PartitionExport::isOnDisk)) {
+      return;
+    }
     GroupStatus status = source.getGroup().getStatus();
     List<NodeId> voters = status.voters();
     if (++failureCount >= MIN_FAILURES_BEFORE_TRANSFER

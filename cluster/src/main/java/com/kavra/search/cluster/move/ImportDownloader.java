@@ -106,7 +106,7 @@ final class ImportDownloader {
     staging.isRunning = true;
     String shareName = StageMessage.getShareName(replica.getShardId(), request.export());
     ShardEngine engine = replica.getStateMachine().getEngine();
-    long pendingBytes = engine.getNodeUnflushedBytes() + engine.getNodeReclaimingBytes();
+    long unflushedBytes = engine.getNodeUnflushedBytes();
 
     var _ =
         imports
@@ -115,7 +115,7 @@ final class ImportDownloader {
                 directory -> {
                   FileDownload download =
                       fileTransfer.downloadLeavingReserve(
-                          source, shareName, directory, pendingBytes);
+                          source, shareName, directory, unflushedBytes, engine::getNodeReclaimingBytes);
                   staging.download = download;
                   return download.getCompletion();
                 })

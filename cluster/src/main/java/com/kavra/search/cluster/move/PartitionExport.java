@@ -69,6 +69,7 @@ final class PartitionExport {
 
   private boolean mayUpload;
   private boolean isDamaged;
+  private boolean isDiscarded;
   private boolean isWaitingForSpace;
   private long copyStartNanos;
   private long copiedBytes;
@@ -199,6 +200,15 @@ final class PartitionExport {
     return isDamaged;
   }
 
+  /** Returns whether the files are complete, and stay on the disk until their move continues. */
+  boolean isOnDisk() {
+    return !isDiscarded && filesShared.state() == CompletableFuture.State.SUCCESS;
+  }
+
+  boolean isDiscarded() {
+    return isDiscarded;
+  }
+
   long getTotalBytes() {
     return totalBytes;
   }
@@ -210,6 +220,7 @@ final class PartitionExport {
 
   /** Deletes the files, as soon as they are no longer written or read. */
   void discard() {
+    isDiscarded = true;
     releaseUploadPermit();
     var _ =
         filesShared.whenComplete(

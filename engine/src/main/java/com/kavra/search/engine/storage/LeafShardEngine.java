@@ -347,11 +347,20 @@ final class LeafShardEngine implements ShardEngine {
 
   @Override
   public CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories) {
+    return writeExports(createExportRequests(directories), /* keepsWriteReserve= */ false);
+  }
+
+  @Override
+  public CompletableFuture<Void> exportLeavingReserve(Map<PartitionId, Path> directories) {
+    return writeExports(createExportRequests(directories), /* keepsWriteReserve= */ true);
+  }
+
+  private List<ExportWriter.Request> createExportRequests(Map<PartitionId, Path> directories) {
     List<ExportWriter.Request> requests = new ArrayList<>();
     directories.forEach(
         (partition, path) ->
             requests.add(new ExportWriter.Request(copyCountersForExport(partition), path)));
-    return writeExports(requests);
+    return requests;
   }
 
   @Override
@@ -359,17 +368,17 @@ final class LeafShardEngine implements ShardEngine {
       PartitionId partition, long nextSequenceNumber, Path directory) {
     PartitionCounters counters =
         copyCountersForExport(partition).withNextSequenceNumber(nextSequenceNumber);
-    return writeExports(List.of(new ExportWriter.Request(counters, directory)));
+    return writeExports(List.of(new ExportWriter.Request(counters, directory)), /* keepsWriteReserve= */ false);
   }
 
   private PartitionCounters copyCountersForExport(PartitionId partition) {
     return totals.getOrCreate(partition.toOrdinal()).copyForExport(store.getMapping());
   }
 
-  private CompletableFuture<Void> writeExports(List<ExportWriter.Request> requests) {
+  private CompletableFuture<Void> writeExports(List<ExportWriter.Request> requests, boolean keepsWriteReserve) {
     CompletableFuture<Void> completion =
         write(
-            new ExportWriter(context, requests, mergeScheduler.findSharedDictionary()),
+            new ExportWriter(context, requests, mergeScheduler.findSharedDictionary(), keepsWriteReserve),
             createSnapshot());
     mergeScheduler.getWorkloadDetector().recordExport(completion);
     return completion;

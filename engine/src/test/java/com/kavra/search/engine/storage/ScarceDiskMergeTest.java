@@ -1,5 +1,7 @@
 package com.kavra.search.engine.storage;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dead documents are removed from a segment whose copy does not fit the free disk space. */
 final class ScarceDiskMergeTest {
@@ -139,7 +140,6 @@ final class ScarceDiskMergeTest {
   }
 
   @Test
-  @ExpectedToFail("an export ignores the disk space that merges and downloads have reserved")
   void exportWaitsForSpaceThatOtherWorkHasReserved(@TempDir Path directory) throws IOException {
     try (EngineHarness harness =
         new EngineHarness(
@@ -150,6 +150,39 @@ final class ScarceDiskMergeTest {
 
       assertThatThrownBy(() -> harness.export(EngineHarness.PARTITION))
           .hasMessageContaining("the export needs");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1024, true", "96, false", "63, true"})
+  void exportTakesTheWriteReserveOnlyFromADiskThatLacksIt(
+      long freeMebibytes, boolean isExported, @TempDir Path directory) throws IOException {
+    try (EngineHarness harness = openWithTenPartitions(directory)) {
+      freeDiskBytes = freeMebibytes << 20;
+      Map<PartitionId, Path> directories =
+          Map.of(new PartitionId(0, 1), harness.createDirectoryName());
+
+      CompletableFuture<Void> export = harness.getEngine().exportLeavingReserve(directories);
+      harness.await(export.exceptionally(_ -> null));
+
+      assertThat(export.isCompletedExceptionally()).isEqualTo(!isExported);
+      assertThat(harness.getEngine().getNodeReclaimingBytes()).isZero();
+      assertThat(harness.export(new PartitionId(0, 2))).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void mergeIsPlannedAgainIfItsSpaceIsTakenBeforeItStarts(@TempDir Path directory)
+      throws IOException {
+    try (EngineHarness harness = openWithThreeImports(directory, /* remainingBytes= */ 100 << 20)) {
+      assertThat(harness.indexingTasks).isNotEmpty();
+      freeDiskBytes = 65 << 20;
+      harness.runAllTasks();
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(3);
+
+      freeDiskBytes = 100 << 20;
+      runMergesAndGetDiskBytes(harness);
+      assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(1);
     }
   }
 

@@ -1,5 +1,6 @@
 package com.kavra.search.replication.files;
 
+import java.util.function.LongSupplier;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -35,7 +36,7 @@ final class DownloadDirectory {
   private final Path directory;
   private final RelayedFiles relayedFiles;
   private final SpaceReservations reservations;
-  private final long minFreeBytes;
+  private final LongSupplier minFreeBytes;
   private final Map<String, Long> initialSizesByFileName = new ConcurrentHashMap<>();
   private final Map<String, Long> sizesByFileName = new ConcurrentHashMap<>();
   private final Queue<FileRange> cachedIntervalEnds = new ConcurrentLinkedQueue<>();
@@ -44,7 +45,7 @@ final class DownloadDirectory {
       Path directory,
       RelayedFiles relayedFiles,
       SpaceReservations reservations,
-      long minFreeBytes) {
+      LongSupplier minFreeBytes) {
     this.directory = directory.toAbsolutePath().normalize();
     this.relayedFiles = relayedFiles;
     this.reservations = reservations;

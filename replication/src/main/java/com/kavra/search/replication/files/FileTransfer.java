@@ -1,5 +1,6 @@
 package com.kavra.search.replication.files;
 
+import java.util.function.LongSupplier;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.FileMessages.Chunk;
@@ -111,23 +112,25 @@ public final class FileTransfer {
    * name}. Existing files are modified in place, and files outside the set are deleted.
    */
   public FileDownload download(NodeId source, String name, Path directory) {
-    return startDownload(source, name, directory, /* minFreeBytes= */ 0);
+    return startDownload(source, name, directory, /* minFreeBytes= */ () -> 0);
   }
 
   /**
    * Like {@link #download}, but fails with {@link InsufficientSpaceException} unless the logs can
    * afterwards accept writes of half of the disk reserve.
    *
-   * @param pendingBytes the disk space that flushes, checkpoints and merges are about to need
+   * @param unflushedBytes the disk space that flushes and checkpoints are about to need
+   * @param reservedBytes supplies the disk space that merges and exports have reserved, on any
+   *     thread
    */
   public FileDownload downloadLeavingReserve(
-      NodeId source, String name, Path directory, long pendingBytes) {
-    long writeLimitBytes = Math.max(diskReserveBytes, pendingBytes + diskReserveBytes / 2);
-    return startDownload(source, name, directory, writeLimitBytes + diskReserveBytes / 2);
+      NodeId source, String name, Path directory, long unflushedBytes, LongSupplier reservedBytes) {
+    long writeLimitBytes = Math.max(diskReserveBytes, unflushedBytes + diskReserveBytes / 2);
+    return startDownload(source, name, directory, () -> reservedBytes.getAsLong() + writeLimitBytes + diskReserveBytes / 2);
   }
 
   private FileDownload startDownload(
-      NodeId source, String name, Path directory, long minFreeBytes) {
+      NodeId source, String name, Path directory, LongSupplier minFreeBytes) {
     DownloadKey key = new DownloadKey(source, name);
     RelayedFiles relayedFiles = new RelayedFiles(timerExecutor, fileExecutor);
     relayedDownloads.put(key, relayedFiles);

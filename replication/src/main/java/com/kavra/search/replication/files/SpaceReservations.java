@@ -1,5 +1,6 @@
 package com.kavra.search.replication.files;
 
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,10 +21,10 @@ final class SpaceReservations {
    * reserve can still be repaired. Any copy that adds bytes leaves {@code minFreeBytes}.
    */
   synchronized void reserveSpace(
-      DownloadDirectory copy, Path directory, long sizeBytes, long minFreeBytes)
+      DownloadDirectory copy, Path directory, long sizeBytes, LongSupplier minFreeBytes)
       throws IOException {
     long marginBytes = Math.max(sizeBytes / 10, Math.min(sizeBytes, DISK_RESERVE_BYTES));
-    long requiredBytes = sizeBytes == 0 ? 0 : sizeBytes + Math.max(marginBytes, minFreeBytes);
+    long requiredBytes = sizeBytes == 0 ? 0 : sizeBytes + Math.max(marginBytes, minFreeBytes.getAsLong());
     long reservedBytes = getRemainingBytes();
     long freeBytes = Math.max(0, Files.getFileStore(directory).getUsableSpace() - reservedBytes);
     if (requiredBytes > freeBytes) {

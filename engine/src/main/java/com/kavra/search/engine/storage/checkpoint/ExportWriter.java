@@ -1,5 +1,11 @@
 package com.kavra.search.engine.storage.checkpoint;
 
+import com.kavra.search.engine.permutation.DocumentPermutation;
+import com.kavra.search.engine.leaf.LeafContent;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
+import com.kavra.search.engine.storage.state.MergeBudget;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import static java.util.Objects.requireNonNull;
 
@@ -44,17 +50,29 @@ public final class ExportWriter implements SnapshotWriter {
   /** Several partitions can be exported again in smaller passes. */
   private static final double MAX_BATCH_FREE_SPACE_SHARE = 0.5;
 
+  /** What an export leaves above the write reserve, as a download does, for logs and rewrites. */
+  private static final long MOVE_MARGIN_BYTES = 32 << 20;
+
   private final EngineContext context;
   private final StepRunner runner;
   private final List<Request> requests;
   private final List<CheckpointDirectory> directories;
   private final @Nullable SourceDictionary dictionary;
 
+  private final boolean keepsWriteReserve;
+  private long reservedBytes;
+
   /** The documents in leaves that are not linked. It has an output for each request. */
   private @Nullable DocumentSelection selection;
 
+  /**
+   * Creates the writer.
+   *
+   * @param keepsWriteReserve whether the export fails rather than make the node refuse writes
+   */
   public ExportWriter(
-      EngineContext context, List<Request> requests, @Nullable SourceDictionary dictionary) {
+      EngineContext context, List<Request> requests, @Nullable SourceDictionary dictionary, boolean keepsWriteReserve) {
+    this.keepsWriteReserve = keepsWriteReserve;
     this.context = context;
     this.runner = StepRunner.createSerial(context::checkNotClosed);
     this.requests = requests;
@@ -67,9 +85,18 @@ public final class ExportWriter implements SnapshotWriter {
   }
 
   @Override
+  public void writeSnapshot(LeafSnapshot snapshot) throws IOException {
+    try {
+      SnapshotWriter.super.writeSnapshot(snapshot);
+    } finally {
+      context.memory().getMergeBudget().addExportBytes(-reservedBytes);
+    }
+  }
+
+  @Override
   public void writeColumns(LeafSnapshot snapshot) throws IOException {
     selection = selectDocuments(snapshot);
-    checkFreeSpace(selection);
+    reserveDiskSpace(selection);
     for (int index = 0; index < requests.size(); index++) {
       context.checkNotClosed();
       CheckpointDirectory directory = directories.get(index);
@@ -148,20 +175,41 @@ public final class ExportWriter implements SnapshotWriter {
         DocumentOrder.CONCATENATED);
   }
 
-  private void checkFreeSpace(DocumentSelection documents) throws IOException {
+  private void reserveDiskSpace(DocumentSelection documents) throws IOException {
     List<DocumentSelection.Input> inputs = documents.getInputs();
-    long inputBytes = inputs.stream().mapToLong(input -> input.content().getDiskBytes()).sum();
-    long inputCount = inputs.stream().mapToLong(DocumentSelection.Input::documentCount).sum();
     long estimatedBytes =
-        inputBytes / Math.max(1, inputCount) * documents.getPermutation().getDocumentCount();
-    long freeBytes = context.workingDirectory().readFreeBytes();
+        IntStream.range(0, inputs.size())
+            .mapToLong(
+                index ->
+                    estimateBytes(inputs.get(index), documents.getPermutation().getNewNumbers(index)))
+            .sum();
+    MergeBudget budget = context.memory().getMergeBudget();
+    reservedBytes = estimatedBytes;
+    long otherBytes = budget.addExportBytes(estimatedBytes) + budget.getIncomingBytes();
+    long measuredBytes = context.workingDirectory().readFreeBytes();
+    long freeBytes = Math.max(0, measuredBytes - otherBytes);
     double maxShare = requests.size() == 1 ? MAX_FREE_SPACE_SHARE : MAX_BATCH_FREE_SPACE_SHARE;
-    if (estimatedBytes > (long) (maxShare * (double) freeBytes)) {
-      context.memory().getMergeBudget().requestDiskSpace();
-      throw new IOException(
-          "the export needs about %d bytes, and the disk has only %d free"
-              .formatted(estimatedBytes, freeBytes));
+    long availableBytes = (long) (maxShare * (double) freeBytes);
+    long spareBytes = FreeDisk.of(measuredBytes, context.memory().getUnflushedBytes()).spareBytes();
+    // A node that already refuses writes must be able to drain.
+    if (keepsWriteReserve && spareBytes >= 0) {
+      availableBytes = Math.clamp(spareBytes - otherBytes - MOVE_MARGIN_BYTES, 0, availableBytes);
     }
+    if (estimatedBytes > availableBytes) {
+      budget.requestDiskSpace();
+      throw new IOException(
+          "the export needs about %d bytes, and the disk has only %d free, of which it may take %d"
+              .formatted(estimatedBytes, measuredBytes, availableBytes));
+    }
+  }
+
+  /** Each leaf has its own mean size, because a buffer of small updates may hold most documents. */
+  private static long estimateBytes(DocumentSelection.Input input, int[] newNumbers) {
+    LeafContent content = input.content();
+    long leafBytes = content instanceof Segment ? content.getDiskBytes() : content.getMemoryBytes();
+    return leafBytes
+        / Math.max(1, input.documentCount())
+        * Arrays.stream(newNumbers).filter(number -> number != DocumentPermutation.SKIPPED).count();
   }
 
   private static List<LeafView> listLinkedViews(LeafSnapshot snapshot, Request request) {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.merge;
 
+import com.kavra.search.engine.storage.state.MergeBudget;
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
@@ -15,10 +16,11 @@ import java.util.concurrent.Future;
 final class FreeDiskMonitor {
   private record Measurement(long freeBytes, long unflushedBytes) {}
 
-  /**
-   * A log refuses writes with less free space, or if the unflushed bytes would leave under half.
-   */
-  private static final long WRITE_RESERVE_BYTES = 64 << 20;
+  /** What a merge leaves above the write reserve, for the logs that grow meanwhile. */
+  private static final long MERGE_MARGIN_BYTES = 16 << 20;
+
+  /** Smaller, because a rewrite must fit the 32 MiB that moves leave above the write reserve. */
+  private static final long REWRITE_MARGIN_BYTES = 2 << 20;
 
   private final EngineContext context;
   private final LeafSet leaves;
@@ -51,13 +53,25 @@ final class FreeDiskMonitor {
     return measurement.freeBytes;
   }
 
+  private FreeDisk getFreeDisk() {
+    Measurement current = measurement;
+    return FreeDisk.of(current.freeBytes, current.unflushedBytes);
+  }
+
   /** Leaves out the space for the next checkpoints, which are what frees a merge's inputs. */
   FreeDisk getMergeSpace() {
-    Measurement current = measurement;
-    return new FreeDisk(
-        Math.max(0, current.freeBytes - current.unflushedBytes),
-        current.freeBytes
-            - Math.max(WRITE_RESERVE_BYTES, current.unflushedBytes + WRITE_RESERVE_BYTES / 2));
+    return getFreeDisk().subtractMargin(MERGE_MARGIN_BYTES);
+  }
+
+  /**
+   * Measures again, and returns whether a merge that has reserved {@code diskBytes} still leaves the
+   * write reserve. Other engines and downloads may have taken space since it was planned. Blocks.
+   * Thread-safe.
+   */
+  boolean confirmReservation(long diskBytes) {
+    long totalBytes = context.memory().getMergeBudget().getReservedDiskBytes();
+    measure();
+    return MergeBudget.leavesWriteReserve(diskBytes, totalBytes, getFreeDisk());
   }
 
   /**
@@ -74,7 +88,7 @@ final class FreeDiskMonitor {
                   / leaf.getContent().getDocumentCount()
                   * leaf.getCurrentCount();
     }
-    FreeDisk disk = getMergeSpace();
+    FreeDisk disk = getFreeDisk().subtractMargin(REWRITE_MARGIN_BYTES);
     return new FreeDisk(
         Math.max(disk.usableBytes(), getMeasuredBytes() - checkpointBytes), disk.spareBytes());
   }

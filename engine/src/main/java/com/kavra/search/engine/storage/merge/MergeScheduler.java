@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.merge;
 
+import java.util.concurrent.CancellationException;
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.source.SourceDictionary;
@@ -261,10 +262,12 @@ public final class MergeScheduler {
   }
 
   private void startTask(SegmentTask task, Cost reservedCost) {
+    // A merge that is planned on a disk without the write reserve is what frees that.
+    boolean keepsWriteReserve = !task.isFlush() && disk.getMergeSpace().spareBytes() >= 0;
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
-            new FutureTask<@Nullable Exception>(() -> tryBuildSegment(task, reservedCost)));
+            new FutureTask<@Nullable Exception>(() -> tryBuildSegment(task, reservedCost, keepsWriteReserve)));
     unfinishedTasks.add(started);
     if (task.isFlush()) {
       unfinishedFlushes.add(started);
@@ -324,9 +327,12 @@ public final class MergeScheduler {
     };
   }
 
-  private @Nullable Exception tryBuildSegment(SegmentTask task, Cost reservedCost) {
+  private @Nullable Exception tryBuildSegment(SegmentTask task, Cost reservedCost, boolean keepsWriteReserve) {
     try {
       try {
+        if (keepsWriteReserve && !disk.confirmReservation(reservedCost.diskBytes())) {
+          return new CancellationException("the disk space of the merge was taken");
+        }
         HeapAccounts.getCurrent().trimCache();
         task.buildSegment(() -> createPacer(task.isFlush()));
       } finally {
@@ -356,7 +362,7 @@ public final class MergeScheduler {
     } else {
       mergeCount--;
     }
-    if (task.isObsolete()) {
+    if (task.isObsolete() || failure instanceof CancellationException) {
       task.abort();
     } else if (failure == null) {
       task.install(leaves);

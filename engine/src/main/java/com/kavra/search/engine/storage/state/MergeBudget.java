@@ -7,7 +7,13 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
-/** The disk space and heap that the running merges of a node's engines reserve. Thread-safe. */
+/**
+ * The disk space and heap that the running merges and exports of a node's engines reserve.
+ *
+ * <p>Downloads reserve in another account. Each merge, export and download first adds its own
+ * reservation, then reads the others, and then measures the disk. So of two that start together, at
+ * least one counts the other. Thread-safe.
+ */
 public final class MergeBudget {
   /** What a merge takes while it runs. */
   public record Cost(long diskBytes, long heapBytes) {
@@ -30,10 +36,26 @@ public final class MergeBudget {
    *     refuses them.
    */
   public record FreeDisk(long usableBytes, long spareBytes) {
+    public static FreeDisk of(long freeBytes, long unflushedBytes) {
+      return new FreeDisk(
+          Math.max(0, freeBytes - unflushedBytes),
+          freeBytes - Math.max(WRITE_RESERVE_BYTES, unflushedBytes + WRITE_RESERVE_BYTES / 2));
+    }
+
+    /** Takes {@code marginBytes} from the spare space, or half of it if that is less. */
+    public FreeDisk subtractMargin(long marginBytes) {
+      return new FreeDisk(usableBytes, spareBytes - Math.clamp(spareBytes / 2, 0, marginBytes));
+    }
+
     public FreeDisk addBytes(long byteCount) {
       return new FreeDisk(usableBytes + byteCount, spareBytes + byteCount);
     }
   }
+
+  /**
+   * A log refuses writes with less free space, or if the unflushed bytes would leave under half.
+   */
+  private static final long WRITE_RESERVE_BYTES = 64 << 20;
 
   /** What the log and the flushes of a node may need during a long merge, at least. */
   private static final long MIN_HEADROOM_BYTES = 4L << 30;
@@ -81,7 +103,7 @@ public final class MergeBudget {
     return mergeCount;
   }
 
-  /** Returns the disk space that the running merges may take. */
+  /** Returns the disk space that the running merges and exports may take. */
   public long getReservedDiskBytes() {
     return reserved.diskBytes;
   }
@@ -156,6 +178,23 @@ public final class MergeBudget {
       account.addBytes(cost.heapBytes);
     }
     return isAvailable;
+  }
+
+  /**
+   * Returns whether a merge that has reserved {@code diskBytes} leaves the write reserve, beside the {@code totalBytes} that all merges and exports have reserved.
+   */
+  public static boolean leavesWriteReserve(long diskBytes, long totalBytes, FreeDisk disk) {
+    return totalBytes <= disk.spareBytes || diskBytes <= Math.max(0, disk.spareBytes) / SMALL_MERGE_DIVISOR;
+  }
+
+  /**
+   * Changes the disk space that exports reserve by {@code byteCount}. Returns what merges and
+   * exports had reserved before.
+   */
+  public synchronized long addExportBytes(long byteCount) {
+    long previousBytes = reserved.diskBytes;
+    reserved = reserved.add(new Cost(byteCount, 0));
+    return previousBytes;
   }
 
   public synchronized void release(Cost cost) {
