@@ -8,6 +8,6 @@
 
 **Fix.** It does not count itself for a shard with a voter whose answer it awaits.
 
-**Not covered.** Its peers still count it, because a ping does not carry the abstention. They answer 200.
+From feature version 5 on, it also answers the pings of its peers with false, and they do not count it for a shard with a silent voter.
 
 **Test.** `RollbackScenarioTest.rebootedVoterIsNotReadyWhileItWithholdsItsVote`.

@@ -14,9 +14,8 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends two of them, or each coordinator that a client tries.
 - Token streams, fuzzy indexes, send queues, Kuromoji and idle connections with a key are in no account. `AllAccountsIT` passed once, and needs five runs. Thousands of created and deleted indices were not run.
 - Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
-- Exports reserve no disk space. The windows of over four groups can fill the send queue to one node.
-- `TightPlacementTest` runs on the planner's model, without disk fill. Growth from 6 to 12 nodes at 70% of the column limit has not run on processes.
-- `/_ready`: the peers of a node that withholds its vote answer 200, and a joiner that the column limit refuses may never be ready.
+- A target keeps every download of a move until that ends, so each change of the source's leader takes more of its disk and heap. The copy of a checkpoint ignores running merges.
+- Growth from 6 to 12 nodes at 70% of the column limit has not run on processes.
 - Shedding, floods and cold nodes were not tuned; they need idle cores. The starved feed of updates, ten times the peak, large requests and indexing lag have no test. The counting round of a search precedes its admission.
 - Histories that missed the two minutes of progress were not rerun on idle cores, with a timer that starts when the faults end.
 

@@ -58,7 +58,7 @@ One or two nodes left over join the last group, which then has four or five smal
 | Health | Meaning |
 |---|---|
 | green | The metadata group, and every shard that owns or receives a partition, has all its copies and voters. Each is up to date and in contact with its leader. |
-| yellow | Some copy is missing, is recovering, is on a cold, slow or stopping node, has a stalled or failing disk, is cut off from its leader, or lags by more than 5 to 10 s. Or an index is being created or restored, a change of one has been pending for 25 s, a move reports a `failure`, or a recovery is unfinished. Or a voter is at its column limit, a repair or move waits for column memory, or a group lacks its planned spread over zones. |
+| yellow | Some copy is missing, is recovering, is on a cold, slow or stopping node, has a stalled or failing disk, is cut off from its leader, or lags by more than 5 to 10 s. Or an index is being created or restored, a change of one has been pending for 25 s, a move reports a `failure`, or a recovery is unfinished. Or a voter is at its column limit, a node with a copy lacks its disk reserve, a repair or move waits for column memory, or a group lacks its planned spread over zones. |
 | red | Some shard that holds a partition has no leader or no majority, or the controller reaches none of its nodes. |
 
 The health of named indices covers only their shards.

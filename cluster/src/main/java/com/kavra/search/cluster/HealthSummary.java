@@ -16,7 +16,9 @@ import java.util.List;
  *     version 4
  * @param degradedNodes those that are warming up, slow or stopping; absent before feature version 4
  * @param uncomparedShards those whose comparisons stay incomplete; absent before feature version 5
- * @param placementProblems what lacks memory or zones; absent before feature version 5
+ * @param placementProblems what lacks memory, disk space or zones; absent before feature version 5
+ * @param refusedJoiners the nodes that cannot take a copy that is planned on them; absent before
+ *     feature version 5
  */
 public record HealthSummary(
     Health health,
@@ -28,7 +30,9 @@ public record HealthSummary(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<ShardId> uncomparedShards,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> placementProblems) {
+        List<String> placementProblems,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<NodeId> refusedJoiners) {
   /** Fails with a 503 unless the receiver is the controller and has polled every node. */
   public static final MessageType<Boolean, HealthSummary> REQUEST =
       MessageType.ofRecords("controller.health", Boolean.class, HealthSummary.class);

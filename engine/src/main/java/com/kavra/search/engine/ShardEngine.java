@@ -108,8 +108,8 @@ public interface ShardEngine extends AutoCloseable {
   }
 
   /**
-   * Returns the free disk space that the node's engines are using to merge, to export, or to free dropped
-   * partitions. Thread-safe.
+   * Returns the free disk space that the node's engines are using to merge, to export, or to free
+   * dropped partitions. Thread-safe.
    */
   default long getNodeReclaimingBytes() {
     return 0;

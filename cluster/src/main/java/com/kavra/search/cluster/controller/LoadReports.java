@@ -12,6 +12,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
@@ -131,6 +132,11 @@ final class LoadReports implements ReplicaStates {
   ReplicaStates prepareStates(ClusterMap map) {
     memoryReports.setMap(map);
     return this;
+  }
+
+  @Override
+  public List<MoveInfo> listUnreportedMoves() {
+    return memoryReports.listUnreportedMoves();
   }
 
   void recordBlockedMove(BlockedMove move) {
@@ -257,6 +263,11 @@ final class LoadReports implements ReplicaStates {
   }
 
   @Override
+  public boolean lacksMemoryFor(NodeId nodeId, GroupId groupId) {
+    return memoryReports.lacksRoomFor(nodeId, groupId);
+  }
+
+  @Override
   public boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId) {
     return fullDiskIntervalCounts.containsKey(nodeId)
         || memoryReports.lacksRoomFor(nodeId, groupId)
@@ -331,12 +342,19 @@ final class LoadReports implements ReplicaStates {
         .anyMatch(ReplicaReport::degraded);
   }
 
+  /** Returns whether a log of the node has too little disk space to accept writes. */
+  boolean lacksDiskReserve(NodeId nodeId) {
+    return reportsByNode.getOrDefault(nodeId, Map.of()).values().stream()
+        .anyMatch(ReplicaReport::lacksSpaceToJoin);
+  }
+
   /** Returns whether a replica gives no reason for yellow health. */
   boolean isHealthy(NodeId nodeId, GroupId groupId) {
     ReplicaReport report = findReport(nodeId, groupId);
     return report != null
         && isIntact(nodeId, report)
         && !report.degraded()
+        && !report.lacksSpaceToJoin()
         && hasReached(report, catchUpIndexesByNode.getOrDefault(nodeId, Map.of()))
         && !isCutFromLeader(nodeId, groupId);
   }

@@ -9,10 +9,13 @@ import com.kavra.search.cluster.planner.ColumnUsage;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,10 @@ final class MemoryReports {
   private final Map<NodeId, Integer> fullIntervalCounts = new HashMap<>();
 
   private final Map<BlockedMove, Blockage> blockages = new HashMap<>();
+
+  /** For each move that has just ended, the poll interval in which it did. */
+  private final Map<MoveInfo, Long> completionIntervals = new LinkedHashMap<>();
+
   private long intervalNumber;
 
   /** The poll intervals in which the planner first and last found a move blocked. */
@@ -58,6 +65,8 @@ final class MemoryReports {
   void startPollInterval() {
     fullIntervalCounts.replaceAll((_, intervalCount) -> intervalCount + 1);
     intervalNumber++;
+    // A poll that started before the move ended may be answered in the next interval.
+    completionIntervals.values().removeIf(interval -> intervalNumber - interval > 1);
     blockages
         .values()
         .removeIf(it -> intervalNumber - it.lastInterval() > BLOCKAGE_RETENTION_INTERVALS);
@@ -65,6 +74,9 @@ final class MemoryReports {
 
   void setMap(ClusterMap newMap) {
     if (!newMap.equals(map)) {
+      map.getMoves().stream()
+          .filter(move -> newMap.findMove(move.id()) == null)
+          .forEach(move -> completionIntervals.put(move, intervalNumber));
       map = newMap;
       usage = null;
     }
@@ -77,7 +89,21 @@ final class MemoryReports {
     return usage;
   }
 
+  List<MoveInfo> listUnreportedMoves() {
+    return List.copyOf(completionIntervals.keySet());
+  }
+
+  /**
+   * Also renews the blockages of the target's former voters. They would otherwise get its copy
+   * back, block the same moves, and give it up again.
+   */
   void recordBlockedMove(BlockedMove move) {
+    List<NodeId> voters = map.getShard(move.target()).getVoters();
+    blockages.replaceAll(
+        (other, blockage) ->
+            other.target().equals(move.target()) && !voters.contains(other.voter())
+                ? new Blockage(blockage.firstInterval(), intervalNumber)
+                : blockage);
     blockages.merge(
         move,
         new Blockage(intervalNumber, intervalNumber),

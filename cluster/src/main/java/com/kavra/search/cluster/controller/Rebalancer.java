@@ -7,6 +7,7 @@ import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.LeaderBalancer;
 import com.kavra.search.cluster.planner.MoveScheduler;
 import com.kavra.search.cluster.planner.PartitionBalancer;
+import com.kavra.search.cluster.planner.PlacementProblems;
 import com.kavra.search.cluster.planner.PlannedMove;
 import com.kavra.search.cluster.planner.ReplicaStates;
 import com.kavra.search.cluster.planner.SearchReplicaPlanner;
@@ -174,7 +175,10 @@ final class Rebalancer {
             .anyMatch(
                 shard ->
                     shard.state() != ShardState.ACTIVE
-                        || !shard.hasPlannedVoters()
+                        || (!shard.hasPlannedVoters()
+                            && PlacementProblems.listSubstitutedVoters(
+                                    map, shard, context.reports().prepareStates(map))
+                                .isEmpty())
                         || !shard.hasPlannedSearchReplicas())
         || map.getIndices().stream()
             .filter(IndexMetadata::open)

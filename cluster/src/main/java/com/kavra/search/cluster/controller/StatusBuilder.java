@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.controller;
 
+import com.google.common.collect.Streams;
 import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.ClusterStatus.GenerationStatus;
 import com.kavra.search.cluster.ClusterStatus.MoveProgress;
@@ -10,6 +11,7 @@ import com.kavra.search.cluster.membership.ReplicaReport;
 import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.planner.PlacementProblems;
+import com.kavra.search.cluster.planner.ReplicaStates;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.FeatureVersion;
@@ -113,22 +115,49 @@ final class StatusBuilder {
             .filter(context.reports()::isComparisonIncomplete)
             .map(ShardInfo::id)
             .toList();
-    List<String> placementProblems =
-        map.getFeatureVersion().isAtLeast(FeatureVersion.V5)
-            ? map.getShards().stream()
-                .filter(shard -> shard.state() == ShardState.ACTIVE || map.isInUse(shard))
-                .flatMap(shard -> listPlacementProblems(map, shard).stream())
-                .distinct()
-                .limit(MAX_PLACEMENT_PROBLEM_COUNT)
-                .toList()
-            : List.of();
+    boolean isVersion5 = map.getFeatureVersion().isAtLeast(FeatureVersion.V5);
     return new HealthSummary(
         health,
         unavailableShards,
         divergentShards,
         degradedNodes,
         uncomparedShards,
-        placementProblems);
+        isVersion5 ? describePlacement(map) : List.of(),
+        isVersion5 ? listRefusedJoiners(map) : List.of());
+  }
+
+  /**
+   * Lists the causes of yellow health before the missing voters, whose substitutes leave it green.
+   */
+  private List<String> describePlacement(ClusterMap map) {
+    ReplicaStates states = context.reports().prepareStates(map);
+    List<ShardInfo> shards =
+        map.getShards().stream()
+            .filter(shard -> shard.state() == ShardState.ACTIVE || map.isInUse(shard))
+            .toList();
+    return Streams.concat(
+            map.getNodes().stream()
+                .map(NodeInfo::id)
+                .filter(context.reports()::lacksDiskReserve)
+                .map(nodeId -> PlacementProblems.describeFullDisk(map, nodeId)),
+            shards.stream().flatMap(shard -> listPlacementProblems(map, shard).stream()),
+            map.getMoves().stream()
+                .filter(move -> move.failure() != null)
+                .map(move -> PlacementProblems.describeFailingMove(map, move)),
+            shards.stream()
+                .flatMap(
+                    shard -> PlacementProblems.describeMissingVoters(map, shard, states).stream()))
+        .distinct()
+        .limit(MAX_PLACEMENT_PROBLEM_COUNT)
+        .toList();
+  }
+
+  private List<NodeId> listRefusedJoiners(ClusterMap map) {
+    ReplicaStates states = context.reports().prepareStates(map);
+    return map.getShards().stream()
+        .flatMap(shard -> PlacementProblems.listRefusedJoiners(map, shard, states).stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the part of the cluster's health that belongs to no shard. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.transport.MessageType;
@@ -29,8 +30,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class HealthMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
+
+  /** From feature version 5 on, the answer is false while the node withholds a vote. */
   private static final MessageType<Boolean, Boolean> PING =
       MessageType.ofRecords("health.ping", Boolean.class, Boolean.class);
+
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -59,13 +63,18 @@ public final class HealthMonitor {
       ClusterMapSource mapSource,
       Supplier<List<NodeId>> listAwaitedVoters) {
     HealthMonitor monitor = new HealthMonitor(environment, mapSource, listAwaitedVoters);
-    environment.transport().register(PING, (_, _) -> completedFuture(true));
+    environment.transport().register(PING, (_, _) -> completedFuture(!monitor.isAbstaining()));
     environment.executor().execute(monitor::runCheck);
     return monitor;
   }
 
   public HealthView getView() {
     return view;
+  }
+
+  private boolean isAbstaining() {
+    return mapSource.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)
+        && !listAwaitedVoters.get().isEmpty();
   }
 
   private void runCheck() {
@@ -90,6 +99,7 @@ public final class HealthMonitor {
               map,
               summary,
               map::isReachable,
+              /* isAbstaining= */ _ -> false,
               environment.getLocalNodeId(),
               listAwaitedVoters.get()));
     }
@@ -108,6 +118,9 @@ public final class HealthMonitor {
                         map,
                         null,
                         answers::containsKey,
+                        node ->
+                            !node.equals(environment.getLocalNodeId())
+                                && !answers.getOrDefault(node, true),
                         environment.getLocalNodeId(),
                         listAwaitedVoters.get())));
   }

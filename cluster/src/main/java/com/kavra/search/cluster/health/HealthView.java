@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unavailableShards those that hold a partition and have no majority
  * @param problems one sentence for each fault, which stays the same while it lasts
  * @param canServe whether a request is as likely to succeed through this node as through any
+ * @param isRefusedACopy whether this node lacks the room for a copy that is planned on it
  */
 public record HealthView(
     Health health,
@@ -26,12 +27,14 @@ public record HealthView(
     int unreachableNodeCount,
     List<ShardId> unavailableShards,
     List<String> problems,
-    boolean canServe) {
+    boolean canServe,
+    boolean isRefusedACopy) {
   static final HealthView STARTING =
-      new HealthView(Health.RED, false, 0, List.of(), List.of(), false);
+      new HealthView(Health.RED, false, 0, List.of(), List.of(), false, false);
 
   /**
    * @param summary null if no controller answers
+   * @param isAbstaining accepts the peers that withhold a vote until a silent voter answers
    * @param localNode the node whose view this is
    * @param awaitedVoters the silent voters for which this node withholds a vote
    */
@@ -39,11 +42,18 @@ public record HealthView(
       ClusterMap map,
       @Nullable HealthSummary summary,
       Predicate<NodeId> isReachable,
+      Predicate<NodeId> isAbstaining,
       NodeId localNode,
       List<NodeId> awaitedVoters) {
     if (map.getVersion() == 0) {
       return new HealthView(
-          Health.RED, false, 0, List.of(), List.of("This node has not joined a cluster"), false);
+          Health.RED,
+          false,
+          0,
+          List.of(),
+          List.of("This node has not joined a cluster"),
+          false,
+          false);
     }
     List<ShardInfo> shardsInUse =
         map.getShards().stream()
@@ -56,7 +66,8 @@ public record HealthView(
             .filter(
                 shard ->
                     summary == null
-                        ? lacksMajority(shard, isReachable)
+                        ? !shard.getVoters().stream().allMatch(isReachable)
+                            && lacksMajority(shard, isReachable.and(isAbstaining.negate()))
                         : summary.unavailableShards().contains(shard.id()))
             .toList();
     List<NodeInfo> unreachableNodes =
@@ -126,7 +137,8 @@ public record HealthView(
         unreachableNodes.size(),
         unavailableShards.stream().map(ShardInfo::id).toList(),
         problems,
-        canServe);
+        canServe,
+        summary != null && summary.refusedJoiners().contains(localNode));
   }
 
   private static boolean lacksMajority(ShardInfo shard, Predicate<NodeId> isVoting) {

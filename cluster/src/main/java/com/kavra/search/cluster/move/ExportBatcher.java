@@ -1,15 +1,15 @@
 package com.kavra.search.cluster.move;
 
-import java.util.ArrayList;
-import com.kavra.search.engine.ShardEngine;
 import com.google.common.base.Throwables;
 import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.replication.GroupStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,8 +114,8 @@ final class ExportBatcher {
   }
 
   /**
-   * An export takes the write reserve only after merges and downloads have had time to end, and
-   * the other voters were asked to lead. Otherwise a nearly full shard could never be moved.
+   * An export takes the write reserve only after merges and downloads have had time to end, and the
+   * other voters were asked to lead. Otherwise a nearly full shard could never be moved.
    */
   private CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories) {
     ShardEngine engine = source.getStateMachine().getEngine();

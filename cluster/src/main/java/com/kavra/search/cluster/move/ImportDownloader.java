@@ -115,7 +115,11 @@ final class ImportDownloader {
                 directory -> {
                   FileDownload download =
                       fileTransfer.downloadLeavingReserve(
-                          source, shareName, directory, unflushedBytes, engine::getNodeReclaimingBytes);
+                          source,
+                          shareName,
+                          directory,
+                          unflushedBytes,
+                          engine::getNodeReclaimingBytes);
                   staging.download = download;
                   return download.getCompletion();
                 })

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.node;
 
+import com.kavra.search.cluster.health.HealthView;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.cluster.shard.ShardService;
@@ -19,8 +20,9 @@ public final class MissingCopies {
   /**
    * Returns whether the node is copying a group in which it votes, or a group lacks a voter that
    * the node is to replace. A group without a majority does not count, since it cannot be copied.
+   * Nor does a copy that the node never had, once {@code view} says that it lacks the room.
    */
-  public static boolean isAnyCopyMissing(ClusterNode node) {
+  public static boolean isAnyCopyMissing(ClusterNode node, HealthView view) {
     ClusterMap map = node.getMapSource().getMap();
     return isCopyMissing(
             node,
@@ -37,7 +39,9 @@ public final class MissingCopies {
                         map,
                         ShardService.toGroupId(shard.id()),
                         shard.membership(),
-                        shard.plannedVoters()));
+                        view.isRefusedACopy()
+                            ? shard.membership().nextVoters()
+                            : shard.plannedVoters()));
   }
 
   private static boolean isCopyMissing(

@@ -78,10 +78,7 @@ public final class MoveScheduler {
     this.limits = limits;
     // A move that waits for a majority uses no capacity, and may wait indefinitely.
     map.getMoves().stream()
-        .filter(
-            move ->
-                Stream.of(move.source(), move.target())
-                    .allMatch(shardId -> VoterPlanner.canMakeProgress(map, map.getShard(shardId))))
+        .filter(move -> canMakeProgress(move.source(), move.target()))
         .forEach(this::addMove);
   }
 
@@ -101,13 +98,35 @@ public final class MoveScheduler {
     }
     MoveScheduler scheduler = new MoveScheduler(map, sizes, limits);
     MoveMemory memory = new MoveMemory(map, states.getColumnUsage(), sizes, plannedMoves);
+    states.listUnreportedMoves().stream()
+        .filter(
+            move -> map.findShard(move.source()) != null && map.findShard(move.target()) != null)
+        .map(move -> new PlannedMove(List.of(move.partition()), move.source(), move.target()))
+        .forEach(memory::addRunningMove);
     List<MapChange> changes = new ArrayList<>();
     List<PlannedMove> movesWithoutRoom = new ArrayList<>();
+    ScarceDisks scarceDisks = new ScarceDisks(map, states, sizes, plannedMoves);
+    // These give up partitions before they receive any. The moves that fill no scarce disk come
+    // first.
+    Set<NodeId> sourceNodes = new HashSet<>();
     // The balancer deals slots to the targets in turn, so a batch spreads over them.
     for (PlannedMove planned :
-        plannedMoves.stream().sorted(comparing(move -> move.partitions().getFirst())).toList()) {
+        plannedMoves.stream()
+            .sorted(
+                comparing((PlannedMove move) -> !scarceDisks.listFilledNodes(move).isEmpty())
+                    .thenComparing(move -> move.partitions().getFirst()))
+            .toList()) {
+      List<NodeId> filledNodes = scarceDisks.listFilledNodes(planned);
+      if (filledNodes.isEmpty()
+          && scheduler.canMakeProgress(planned.source(), planned.target())
+          && memory.listFullVoters(planned).isEmpty()) {
+        sourceNodes.addAll(scarceDisks.listSourceNodes(planned));
+      }
       if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis), states)
-          || !scheduler.keepsUsableCopies(planned, states)) {
+          || !scheduler.keepsUsableCopies(planned, states)
+          || !scheduler.keepsZones(planned, states)
+          || filledNodes.stream()
+              .anyMatch(node -> sourceNodes.contains(node) || scheduler.isMoving(node))) {
         continue;
       }
       if (memory.listFullVoters(planned).isEmpty()) {
@@ -119,6 +138,7 @@ public final class MoveScheduler {
     }
     // Nodes that all wait for each other's memory can only continue with one move at a time.
     if (scheduler.nodesWithProgress.isEmpty()
+        && states.listUnreportedMoves().isEmpty()
         && map.getShards().stream().noneMatch(scheduler::isChangingVoters)) {
       movesWithoutRoom.stream()
           .filter(planned -> memory.listBlockingVoters(planned).isEmpty())
@@ -203,11 +223,13 @@ public final class MoveScheduler {
       long addedBytes = Collections.frequency(copyingNodes, nodeId) * moveBytes;
       long movingBytes = movingBytesByNode.getOrDefault(nodeId, 0L);
       long spareBytes = Math.max(0, states.getSpareDiskBytes(nodeId));
-      // Moves that all fail may be waiting for the space that this one frees.
+      // Moves that all fail may be waiting for the space that this one frees. Its export would stay
+      // on the disk, unless its files fit the receivers.
       boolean lacksSpace =
           nodesWithProgress.contains(nodeId)
               ? movingBytes + addedBytes > spareBytes / SPARE_DISK_DIVISOR
-              : receivers.contains(nodeId) && addedBytes > spareBytes;
+              : receivers.contains(nodeId)
+                  && ScarceDisks.DISK_BYTES_PER_SOURCE_BYTE * addedBytes > spareBytes;
       if (movingBytes > 0 && lacksSpace) {
         return true;
       }
@@ -230,6 +252,37 @@ public final class MoveScheduler {
         >= Math.min(
             SearchReplicaPlanner.omitFullHosts(map, target, states).getPlannedHosts().size(),
             countUsableCopies(map.getShard(move.source()), states));
+  }
+
+  /**
+   * Returns whether the partitions would be in as many zones as now, or as planned. A voter that
+   * stops writes does not count for its zone.
+   */
+  private boolean keepsZones(PlannedMove move, ReplicaStates states) {
+    GroupId sourceGroup = ShardService.toGroupId(move.source());
+    ShardInfo target = map.getShard(move.target());
+    List<NodeId> usableVoters =
+        map.getShard(move.source()).getVoters().stream()
+            .filter(
+                voter ->
+                    states.isUsable(voter, sourceGroup)
+                        && !states.hasReachedColumnLimit(voter)
+                        && !states.hasLastingFullDisk(voter))
+            .toList();
+    return target.hasPlannedVoters()
+        || !ZoneCoverage.compute(map, target.getVoters())
+            .isWorseThan(
+                ZoneCoverage.compute(map, usableVoters),
+                ZoneCoverage.compute(map, target.plannedVoters()));
+  }
+
+  private boolean isMoving(NodeId nodeId) {
+    return batchesByNode.containsKey(nodeId) || movingBytesByNode.containsKey(nodeId);
+  }
+
+  private boolean canMakeProgress(ShardId source, ShardId target) {
+    return Stream.of(source, target)
+        .allMatch(shardId -> VoterPlanner.canMakeProgress(map, map.getShard(shardId)));
   }
 
   private static long countUsableCopies(ShardInfo shard, ReplicaStates states) {

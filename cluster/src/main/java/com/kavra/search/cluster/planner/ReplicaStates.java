@@ -2,8 +2,10 @@ package com.kavra.search.cluster.planner;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
+import java.util.List;
 
 /** What the nodes last reported about their replicas. */
 public interface ReplicaStates {
@@ -35,6 +37,11 @@ public interface ReplicaStates {
 
   ColumnUsage getColumnUsage();
 
+  /** Returns the moves that have ended so recently that {@link #getColumnUsage} may lack them. */
+  default List<MoveInfo> listUnreportedMoves() {
+    return List.of();
+  }
+
   /** Returns whether the shards in which the node votes refuse new documents. */
   boolean hasReachedColumnLimit(NodeId nodeId);
 
@@ -53,6 +60,11 @@ public interface ReplicaStates {
    */
   boolean hasFailedToJoin(NodeId nodeId, GroupId groupId);
 
-  /** Returns whether that was in the last few seconds, or the node lacks either. */
+  /** Returns whether the memory is what {@link #hasFailedToJoin} finds lacking. */
+  default boolean lacksMemoryFor(NodeId nodeId, GroupId groupId) {
+    return getColumnUsage().lacksRoomFor(nodeId, groupId);
+  }
+
+  /** Like {@link #hasFailedToJoin}, for an attempt of the last few seconds. */
   boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId);
 }

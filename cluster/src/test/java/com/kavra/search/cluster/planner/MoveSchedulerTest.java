@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +33,53 @@ final class MoveSchedulerTest {
     assertThat(model.planMoveStarts(limits)).hasSize(1);
     model.apply(model.planMoveStarts(limits));
     assertThat(model.planMoveStarts(limits)).isEmpty();
+  }
+
+  @Test
+  void scarceNodeReceivesNoPartitionWhileItsOwnWaitToLeave() {
+    PlacementModel model = new PlacementModel(1);
+    model.addNodes(6, 1);
+    model.createIndex("{\"number_of_shards\": 2}", 1);
+    ClusterMap map = model.getMap();
+    ShardInfo first = map.getShards(model.getIndex().id()).getFirst();
+    ShardInfo second = map.getShards(model.getIndex().id()).getLast();
+    ShardInfo active = createShard(100, first, ShardState.ACTIVE);
+    ShardInfo creating = createShard(101, first, ShardState.CREATING);
+    model.apply(List.of(new MapChange.PutShard(active), new MapChange.PutShard(creating)));
+    Map<ShardId, List<PartitionId>> owned = map.getRouting(first.indexId()).getPartitionsByShard();
+    List<PlannedMove> planned =
+        List.of(
+            new PlannedMove(owned.get(second.id()).subList(0, 1), second.id(), active.id()),
+            new PlannedMove(owned.get(first.id()).subList(0, 1), first.id(), creating.id()));
+    Supplier<List<ShardId>> listStartedSources =
+        () ->
+            MoveScheduler.startMoves(
+                    model.getMap(),
+                    planned,
+                    model,
+                    PlacementModel.EQUAL_SIZES,
+                    new MoveScheduler.Limits(2, 2),
+                    0)
+                .stream()
+                .map(change -> ((MapChange.PutMove) change).move().source())
+                .toList();
+    assertThat(listStartedSources.get()).containsExactly(second.id());
+
+    // The nodes of the first shard have room for only one of the two moves of 1 MiB.
+    model.spareDiskBytes = 3 << 20;
+    assertThat(listStartedSources.get()).isEmpty();
+
+    model.apply(List.of(new MapChange.PutShard(creating.withState(ShardState.ACTIVE))));
+    assertThat(listStartedSources.get()).containsExactly(first.id());
+  }
+
+  private static ShardInfo createShard(int id, ShardInfo neighbor, ShardState state) {
+    return new ShardInfo(
+        new ShardId(id),
+        neighbor.indexId(),
+        state,
+        neighbor.membership(),
+        neighbor.plannedVoters());
   }
 
   @Test

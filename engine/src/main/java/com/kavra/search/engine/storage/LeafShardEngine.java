@@ -368,17 +368,20 @@ final class LeafShardEngine implements ShardEngine {
       PartitionId partition, long nextSequenceNumber, Path directory) {
     PartitionCounters counters =
         copyCountersForExport(partition).withNextSequenceNumber(nextSequenceNumber);
-    return writeExports(List.of(new ExportWriter.Request(counters, directory)), /* keepsWriteReserve= */ false);
+    return writeExports(
+        List.of(new ExportWriter.Request(counters, directory)), /* keepsWriteReserve= */ false);
   }
 
   private PartitionCounters copyCountersForExport(PartitionId partition) {
     return totals.getOrCreate(partition.toOrdinal()).copyForExport(store.getMapping());
   }
 
-  private CompletableFuture<Void> writeExports(List<ExportWriter.Request> requests, boolean keepsWriteReserve) {
+  private CompletableFuture<Void> writeExports(
+      List<ExportWriter.Request> requests, boolean keepsWriteReserve) {
     CompletableFuture<Void> completion =
         write(
-            new ExportWriter(context, requests, mergeScheduler.findSharedDictionary(), keepsWriteReserve),
+            new ExportWriter(
+                context, requests, mergeScheduler.findSharedDictionary(), keepsWriteReserve),
             createSnapshot());
     mergeScheduler.getWorkloadDetector().recordExport(completion);
     return completion;

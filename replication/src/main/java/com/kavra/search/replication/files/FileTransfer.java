@@ -1,6 +1,5 @@
 package com.kavra.search.replication.files;
 
-import java.util.function.LongSupplier;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.files.FileMessages.Chunk;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -126,7 +126,11 @@ public final class FileTransfer {
   public FileDownload downloadLeavingReserve(
       NodeId source, String name, Path directory, long unflushedBytes, LongSupplier reservedBytes) {
     long writeLimitBytes = Math.max(diskReserveBytes, unflushedBytes + diskReserveBytes / 2);
-    return startDownload(source, name, directory, () -> reservedBytes.getAsLong() + writeLimitBytes + diskReserveBytes / 2);
+    return startDownload(
+        source,
+        name,
+        directory,
+        () -> reservedBytes.getAsLong() + writeLimitBytes + diskReserveBytes / 2);
   }
 
   private FileDownload startDownload(

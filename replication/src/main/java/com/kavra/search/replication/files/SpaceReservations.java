@@ -1,11 +1,11 @@
 package com.kavra.search.replication.files;
 
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** The disk space that the running copies of a node have yet to fill. Thread-safe. */
 final class SpaceReservations {
@@ -24,7 +24,8 @@ final class SpaceReservations {
       DownloadDirectory copy, Path directory, long sizeBytes, LongSupplier minFreeBytes)
       throws IOException {
     long marginBytes = Math.max(sizeBytes / 10, Math.min(sizeBytes, DISK_RESERVE_BYTES));
-    long requiredBytes = sizeBytes == 0 ? 0 : sizeBytes + Math.max(marginBytes, minFreeBytes.getAsLong());
+    long requiredBytes =
+        sizeBytes == 0 ? 0 : sizeBytes + Math.max(marginBytes, minFreeBytes.getAsLong());
     long reservedBytes = getRemainingBytes();
     long freeBytes = Math.max(0, Files.getFileStore(directory).getUsableSpace() - reservedBytes);
     if (requiredBytes > freeBytes) {

@@ -150,7 +150,8 @@ final class Replicator {
   }
 
   void recordPeriodicHeartbeat(long round) {
-    linkQuality.recordHeartbeat(round, acknowledgedRound, window.getBytes(), context.getMonotonicNanos());
+    linkQuality.recordHeartbeat(
+        round, acknowledgedRound, window.getBytes(), context.getMonotonicNanos());
   }
 
   /** Asks for a response that echoes {@code round}. */
@@ -179,7 +180,8 @@ final class Replicator {
         readFromDisk();
       } else {
         sendAppend(
-            store.readFromCache(nextIndex, getLastSendableIndex(), window.getAvailableBytes()), false);
+            store.readFromCache(nextIndex, getLastSendableIndex(), window.getAvailableBytes()),
+            false);
       }
     }
     if (!isProbing && canCatchUpFromLog() && getKnownCommitIndex() > sentCommitIndex) {
@@ -268,7 +270,7 @@ final class Replicator {
                 store.readWithinMemoryLimit(
                     firstIndex,
                     lastIndex,
-maxBytes,
+                    maxBytes,
                     entries -> member.runIfActive(() -> sendEntriesFromDisk(firstIndex, entries)));
               } catch (RuntimeException e) {
                 member.runIfActive(() -> member.onStorageFailure(e));
@@ -290,7 +292,7 @@ maxBytes,
 
   /** Other groups may have filled the node's window during the read. Keeps the first entry. */
   private List<LogEntry> limitToWindow(List<LogEntry> entries) {
-    long remainingBytes = window.getAvailableBytes() - entries.getFirst().getSizeBytes();
+    long remainingBytes = (long) window.getAvailableBytes() - entries.getFirst().getSizeBytes();
     int count = 1;
     while (count < entries.size() && entries.get(count).getSizeBytes() <= remainingBytes) {
       remainingBytes -= entries.get(count++).getSizeBytes();

@@ -1,17 +1,17 @@
 package com.kavra.search.replication.group;
 
-import com.kavra.search.scheduler.memory.HeapAccounts;
-import com.kavra.search.replication.ReplicationSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
-import com.kavra.search.model.NodeId;
-import com.kavra.search.replication.simulated.SimulatedProcess;
+import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.SimulatedMachine;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,8 @@ final class SharedWindowTest {
 
   @Test
   void backlogsOfSixGroupsTakeHalfOfTheQueueAndAllArrive() {
-    List<List<ReplicatedGroup<Integer>>> groupsByNode = nodes.stream().map(this::startNode).toList();
+    List<List<ReplicatedGroup<Integer>>> groupsByNode =
+        nodes.stream().map(this::startNode).toList();
     List<ReplicatedGroup<Integer>> leaders = groupsByNode.getFirst();
     simulator.runFor(Duration.ofSeconds(5));
     groupsByNode.stream()
@@ -73,7 +74,8 @@ final class SharedWindowTest {
     SimulatedMachine.Boot boot = machine.boot(id);
     SimulatedProcess process = boot.process();
     nodes.forEach(
-        node -> boot.transport().setAddress(node, SimulatedNetwork.getAddress("host-" + node.value())));
+        node ->
+            boot.transport().setAddress(node, SimulatedNetwork.getAddress("host-" + node.value())));
     ReplicationService service =
         new ReplicationService(
             boot.transport(),
@@ -98,7 +100,8 @@ final class SharedWindowTest {
               machine.getDataDirectory().resolve(groupId.name()),
               nodes,
               state.getRecoveredGroupState());
-      groups.add(simulator.waitFor(service.openGroup(config, state, process.createSerialExecutor())));
+      groups.add(
+          simulator.waitFor(service.openGroup(config, state, process.createSerialExecutor())));
     }
     return groups;
   }

@@ -92,8 +92,15 @@ public final class SimulatedMachine {
     hasDiskBeenFull = true;
     try {
       Files.deleteIfExists(fillerFile);
-      long usableBytes = Files.getFileStore(fillerFile.getRoot()).getUsableSpace();
-      Files.write(fillerFile, new byte[(int) Math.max(0, usableBytes - freeBytes)]);
+      Files.write(fillerFile, new byte[(int) Math.max(0, measureFreeBytes() - freeBytes)]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public long measureFreeBytes() {
+    try {
+      return Files.getFileStore(fillerFile.getRoot()).getUsableSpace();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

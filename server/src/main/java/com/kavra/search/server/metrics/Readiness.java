@@ -52,7 +52,7 @@ public record Readiness(
       return State.UNAVAILABLE;
     }
     // Only once, so that later repairs and rebalancing take no node out of service.
-    if (!hadAllCopies.get() && MissingCopies.isAnyCopyMissing(node)) {
+    if (!hadAllCopies.get() && MissingCopies.isAnyCopyMissing(node, healthMonitor.getView())) {
       return State.JOINING;
     }
     hadAllCopies.set(true);

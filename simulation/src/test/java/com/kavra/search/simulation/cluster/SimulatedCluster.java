@@ -104,7 +104,11 @@ public final class SimulatedCluster {
 
   /** Starts another node. The first one founds the cluster. */
   public SimulatedNode addNode() {
-    SimulatedNode node = new SimulatedNode(this, getNodeName(nodes.size()));
+    return addNode("default");
+  }
+
+  public SimulatedNode addNode(String zone) {
+    SimulatedNode node = new SimulatedNode(this, getNodeName(nodes.size()), zone);
     nodes.add(node);
     node.start(nodes.size() == 1);
     return node;

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -45,9 +46,11 @@ public final class SimulatedNode {
   private NodeId id;
   private boolean isStopping;
   private BooleanSupplier dropsSearchTask = () -> false;
+  private MemoryEngineFactory engines;
+  private OptionalLong columnLimit = OptionalLong.empty();
   private List<InetSocketAddress> seeds;
 
-  SimulatedNode(SimulatedCluster cluster, String name) {
+  SimulatedNode(SimulatedCluster cluster, String name, String zone) {
     this.cluster = cluster;
     this.seeds = cluster.getSeeds();
     this.machine =
@@ -58,7 +61,7 @@ public final class SimulatedNode {
             cluster.getSettings().diskBytes(),
             cluster.getSettings().canDisksFail());
     int port = SimulatedNetwork.getAddress(name).getPort();
-    this.description = new NodeDescription(name, "default", name, port - 100, port);
+    this.description = new NodeDescription(name, zone, name, port - 100, port);
   }
 
   /** Returns the node's name, which is also its host name. */
@@ -126,6 +129,16 @@ public final class SimulatedNode {
         .getPartitions()
         .getState(partition)
         .phase();
+  }
+
+  /** See {@link MemoryEngineFactory#setColumnLimit}. The limit outlives the process. */
+  public void setColumnLimit(long documentCount) {
+    columnLimit = OptionalLong.of(documentCount);
+    engines.setColumnLimit(documentCount);
+  }
+
+  public MemoryEngineFactory getEngines() {
+    return engines;
   }
 
   /** Sets {@code cluster.seeds} for the next start. */
@@ -231,13 +244,14 @@ public final class SimulatedNode {
           }
         };
     LogFactory observedLogs = new ObservedLogFactory(boot.logFactory(), this, cluster);
-    MemoryEngineFactory engines =
+    engines =
         new MemoryEngineFactory(
             boot.process().getFileExecutor(),
             (shard, partition, previous, current) ->
                 cluster
                     .getObservers()
                     .forEach(it -> it.onWriteApplied(this, shard, partition, previous, current)));
+    columnLimit.ifPresent(engines::setColumnLimit);
     return new NodeResources(
         boot.transport(),
         executors,

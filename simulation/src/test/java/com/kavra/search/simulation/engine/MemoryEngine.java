@@ -56,6 +56,9 @@ public final class MemoryEngine implements ShardEngine {
     public void discard() {}
   }
 
+  /** An id of this length gives its document a size on disk, and counts in its statistics. */
+  public static final int MIN_PADDED_ID_LENGTH = 200;
+
   private final ShardId shard;
   private final MemoryEngineFactory.NodeColumns columns;
   private final Executor fileExecutor;
@@ -110,6 +113,12 @@ public final class MemoryEngine implements ShardEngine {
           return new OperationOutcome.Failure(new KavraException(ErrorType.BUSY, "at a limit"));
         }
         WriteOperation operation = operations.get(index);
+        if (columns.isEnforced
+            && budget.heapState().reachedColumnLimitBytes() > 0
+            && findHolder(operation.id(), partition::equals) == null) {
+          return new OperationOutcome.Failure(
+              new KavraException(ErrorType.BUSY, "a voter is at its column limit"));
+        }
         OperationOutcome outcome = applyWrite(partition, operation, timestampMillis);
         if (operation.action().defersLaterWrites() && outcome instanceof OperationOutcome.Success) {
           deferredIds.add(operation.id());
@@ -240,7 +249,13 @@ public final class MemoryEngine implements ShardEngine {
     var states = getPartition(partition).states().values();
     long tombstoneCount = states.stream().filter(DocumentState::isTombstone).count();
     long documentCount = states.size() - tombstoneCount;
-    return new PartitionStatistics(documentCount, tombstoneCount, documentCount * 16);
+    long paddingBytes =
+        states.stream()
+            .filter(state -> !state.isTombstone() && state.id().length() >= MIN_PADDED_ID_LENGTH)
+            .mapToLong(state -> state.id().length())
+            .sum();
+    return new PartitionStatistics(
+        documentCount, tombstoneCount, documentCount * 16 + paddingBytes);
   }
 
   @Override
@@ -296,7 +311,16 @@ public final class MemoryEngine implements ShardEngine {
 
   @Override
   public long getReachedColumnLimitBytes() {
-    return isColumnLimitOverrun() ? 1 : 0;
+    return isColumnLimitOverrun()
+            || (columns.isEnforced && columns.getUsedBytes() >= columns.limitBytes)
+        ? 1
+        : 0;
+  }
+
+  /** A checkpoint links no file, so each one needs the size of the documents again. */
+  @Override
+  public long getNodeUnflushedBytes() {
+    return columns.getCheckpointBytes();
   }
 
   @Override

@@ -18,6 +18,9 @@ import java.util.concurrent.Executor;
 
 /** Opens {@link MemoryEngine}s, and reads and writes their one kind of file. */
 public final class MemoryEngineFactory implements EngineFactory {
+  /** The size in a checkpoint of a document with a padded id. */
+  public static final int PADDED_DOCUMENT_BYTES = MemoryEngine.MIN_PADDED_ID_LENGTH + 24;
+
   private static final String FILE_NAME = "content";
   private static final String SHARD_DIRECTORY_PREFIX = "shard-";
 
@@ -53,6 +56,17 @@ public final class MemoryEngineFactory implements EngineFactory {
   static final class NodeColumns {
     final List<MemoryEngine> openEngines = new ArrayList<>();
     long limitBytes = Long.MAX_VALUE;
+
+    /** Whether new documents are refused at the limit, and not only past that of one engine. */
+    boolean isEnforced;
+
+    long getCheckpointBytes() {
+      return isEnforced ? getUsedBytes() * PADDED_DOCUMENT_BYTES : 0;
+    }
+
+    long getUsedBytes() {
+      return openEngines.stream().mapToLong(engine -> engine.getStatistics().columnBytes()).sum();
+    }
   }
 
   private final Executor fileExecutor;
@@ -71,9 +85,16 @@ public final class MemoryEngineFactory implements EngineFactory {
 
   @Override
   public long getLimitedColumnBytes() {
-    return columns.openEngines.stream()
-        .mapToLong(engine -> engine.getStatistics().columnBytes())
-        .sum();
+    return columns.getUsedBytes();
+  }
+
+  /**
+   * Makes the engines refuse new documents while they hold {@code documentCount} together, and
+   * report the disk space of their checkpoints. Their documents must have padded ids.
+   */
+  public void setColumnLimit(long documentCount) {
+    columns.limitBytes = documentCount;
+    columns.isEnforced = true;
   }
 
   @Override

@@ -190,7 +190,13 @@ final class ComparisonScenarioTest {
     assertThat(fetchHealthSummary())
         .isEqualTo(
             new HealthSummary(
-                Health.YELLOW, List.of(), List.of(), List.of(), List.of(shardId), List.of()));
+                Health.YELLOW,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(shardId),
+                List.of(),
+                List.of()));
     hold.release();
     assertReplicasConverge();
   }
@@ -285,7 +291,13 @@ final class ComparisonScenarioTest {
     assertThat(fetchHealthSummary())
         .isEqualTo(
             new HealthSummary(
-                Health.YELLOW, List.of(), List.of(shardId), List.of(), List.of(), List.of()));
+                Health.YELLOW,
+                List.of(),
+                List.of(shardId),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of()));
 
     changeDocument(nodes.get(1), 0);
     assertReplicasConverge();

@@ -201,19 +201,22 @@ final class RollbackScenarioTest {
             node.getEnvironment(),
             node.getMapSource(),
             node.getReplicationService()::listAwaitedVoters);
-    HealthMonitor.start(
-        outdated.getClusterNode().getEnvironment(),
-        outdated.getClusterNode().getMapSource(),
-        List::of);
+    HealthMonitor peerMonitor =
+        HealthMonitor.start(
+            outdated.getClusterNode().getEnvironment(),
+            outdated.getClusterNode().getMapSource(),
+            List::of);
     simulator.runFor(Duration.ofSeconds(15));
     assertThat(canServeReads(restored)).isFalse();
     assertThat(monitor.getView().unreachableNodeCount()).isEqualTo(1);
 
     assertThat(monitor.getView().canServe()).isFalse();
+    assertThat(peerMonitor.getView().canServe()).isFalse();
 
     intact.ensureRunning();
     simulator.runFor(Duration.ofSeconds(15));
     assertThat(monitor.getView().canServe()).isTrue();
+    assertThat(peerMonitor.getView().canServe()).isTrue();
   }
 
   @Test

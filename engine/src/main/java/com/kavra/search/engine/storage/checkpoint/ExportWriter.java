@@ -1,17 +1,13 @@
 package com.kavra.search.engine.storage.checkpoint;
 
-import com.kavra.search.engine.permutation.DocumentPermutation;
-import com.kavra.search.engine.leaf.LeafContent;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
-import com.kavra.search.engine.storage.state.MergeBudget;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentOrder;
+import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.segment.DocumentSelection;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.segment.SegmentWriter;
@@ -20,6 +16,8 @@ import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSnapshot;
 import com.kavra.search.engine.storage.state.LeafView;
+import com.kavra.search.engine.storage.state.MergeBudget;
+import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
 import com.kavra.search.model.PartitionId;
@@ -27,8 +25,10 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.Directory;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,10 @@ public final class ExportWriter implements SnapshotWriter {
    * @param keepsWriteReserve whether the export fails rather than make the node refuse writes
    */
   public ExportWriter(
-      EngineContext context, List<Request> requests, @Nullable SourceDictionary dictionary, boolean keepsWriteReserve) {
+      EngineContext context,
+      List<Request> requests,
+      @Nullable SourceDictionary dictionary,
+      boolean keepsWriteReserve) {
     this.keepsWriteReserve = keepsWriteReserve;
     this.context = context;
     this.runner = StepRunner.createSerial(context::checkNotClosed);
@@ -181,7 +184,8 @@ public final class ExportWriter implements SnapshotWriter {
         IntStream.range(0, inputs.size())
             .mapToLong(
                 index ->
-                    estimateBytes(inputs.get(index), documents.getPermutation().getNewNumbers(index)))
+                    estimateBytes(
+                        inputs.get(index), documents.getPermutation().getNewNumbers(index)))
             .sum();
     MergeBudget budget = context.memory().getMergeBudget();
     reservedBytes = estimatedBytes;

@@ -1,9 +1,9 @@
 package com.kavra.search.engine.storage.merge;
 
-import com.kavra.search.engine.storage.state.MergeBudget;
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
+import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import java.util.concurrent.CompletableFuture;
@@ -64,9 +64,9 @@ final class FreeDiskMonitor {
   }
 
   /**
-   * Measures again, and returns whether a merge that has reserved {@code diskBytes} still leaves the
-   * write reserve. Other engines and downloads may have taken space since it was planned. Blocks.
-   * Thread-safe.
+   * Measures again, and returns whether a merge that has reserved {@code diskBytes} still leaves
+   * the write reserve. Other engines and downloads may have taken space since it was planned.
+   * Blocks. Thread-safe.
    */
   boolean confirmReservation(long diskBytes) {
     long totalBytes = context.memory().getMergeBudget().getReservedDiskBytes();

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.storage.merge;
 
-import java.util.concurrent.CancellationException;
 import com.google.common.util.concurrent.Futures;
 import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.source.SourceDictionary;
@@ -19,6 +18,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -267,7 +267,8 @@ public final class MergeScheduler {
     StartedTask started =
         new StartedTask(
             new AtomicReference<>(task),
-            new FutureTask<@Nullable Exception>(() -> tryBuildSegment(task, reservedCost, keepsWriteReserve)));
+            new FutureTask<@Nullable Exception>(
+                () -> tryBuildSegment(task, reservedCost, keepsWriteReserve)));
     unfinishedTasks.add(started);
     if (task.isFlush()) {
       unfinishedFlushes.add(started);
@@ -327,7 +328,8 @@ public final class MergeScheduler {
     };
   }
 
-  private @Nullable Exception tryBuildSegment(SegmentTask task, Cost reservedCost, boolean keepsWriteReserve) {
+  private @Nullable Exception tryBuildSegment(
+      SegmentTask task, Cost reservedCost, boolean keepsWriteReserve) {
     try {
       try {
         if (keepsWriteReserve && !disk.confirmReservation(reservedCost.diskBytes())) {

@@ -181,10 +181,12 @@ public final class MergeBudget {
   }
 
   /**
-   * Returns whether a merge that has reserved {@code diskBytes} leaves the write reserve, beside the {@code totalBytes} that all merges and exports have reserved.
+   * Returns whether a merge that has reserved {@code diskBytes} leaves the write reserve, beside
+   * the {@code totalBytes} that all merges and exports have reserved.
    */
   public static boolean leavesWriteReserve(long diskBytes, long totalBytes, FreeDisk disk) {
-    return totalBytes <= disk.spareBytes || diskBytes <= Math.max(0, disk.spareBytes) / SMALL_MERGE_DIVISOR;
+    return totalBytes <= disk.spareBytes
+        || diskBytes <= Math.max(0, disk.spareBytes) / SMALL_MERGE_DIVISOR;
   }
 
   /**
