@@ -12,7 +12,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 ## Crashes, stalls and health
 
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends two of them, or each coordinator that a client tries.
-- Token streams, fuzzy indexes, send queues, Kuromoji and idle connections with a key are in no account. `AllAccountsIT` passed once, and needs five runs. Thousands of created and deleted indices were not run.
+- `RequestLimitsIT` and `RetainedHeapIT` have one node, so they miss the replies of other nodes. `AllAccountsIT` needs five runs.
 - Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
 - A target keeps every download of a move until that ends, so each change of the source's leader takes more of its disk and heap. The copy of a checkpoint ignores running merges.
 - Growth from 6 to 12 nodes at 70% of the column limit has not run on processes.

@@ -24,7 +24,16 @@ Allocated bytes were no measure of work, because scoring allocates nothing. CPU 
 | Request | Violation | Fix |
 |---|---|---|
 | `more_like_this` of a long document | Up to 55 MB retained, with 11 MB reserved | `TextAnalyzer` reserves every list of tokens, for all of its callers. |
+| A long text through 100 `shingle` filters | 35 MB retained, with 4 MB reserved | `ExpansionMeter` reserves the longest token of each stage. |
 | Nested `bool` or `function_score`, and 1,000 scored clauses | One batch of documents without a poll | Each scorer and union polls for each clause. |
 | A component template, and an index from one | [Long steps and unreserved buffers](bug-templates-block-control-thread.md) | |
 
 A poll in `Scratch`, which every batch uses, would be one place. But shared indexes are built with it under a lock, and must not fail halfway.
+
+## Without earlier fixes
+
+| Removed fix | The default run reports |
+|---|---|
+| [Nested `min_score`](bug-nested-min-score-exhausts-heap.md) | The search still runs three minutes after its client has left. |
+| [`percentiles`](bug-percentiles-exhaust-heap.md) | The heap grew by 35 MB, and the accounts by 4 MB. |
+| [Named filters in `_analyze`](bug-analyze-rebuilds-named-filters.md) | The heap grew by 20 MB, and the accounts by less than 1 MB. |

@@ -18,6 +18,7 @@ voter refuses writes only through numbers that the leader puts into the entry.
 | `definitions`* | H/16, up to 24 MB | H/4 | On the controller, a change gets 400. |
 | `term_statistics`* | H/16, up to 24 MB | H/16 | Cached counts are evicted at a quarter of the limit. Before feature version 5, the builder of a version keeps fewer terms. |
 | `points_in_time`* | H/128, up to 3 MB | H/32 | 429 |
+| `connections`, once they have shown a key | 0 | H/3 | Beyond 8 MB, new connections are closed. |
 | `write_queues` | H/32 | H/8 | 429 |
 | `log`, `parsing` | H/64 | H/8 | Entries are evicted, or wait. |
 | `applied_entries`; `prepared_documents` | H/102; 0 | H/12.8; H/32 | Entries wait. |
@@ -28,6 +29,15 @@ voter refuses writes only through numbers that the leader puts into the entry.
 | `search_cache` | 0 | [All that is unused](search.md#caches) | Evicted before any refusal |
 
 † Eight times as much while only `engines` is full.
+
+These are in no account, and have a bound for the node:
+
+| Holder | Bound |
+|---|---|
+| Token streams; clustering models; fuzzy indexes of term statistics | H/64; H/32; H/32. The fuzzy indexes of segments are in the search cache. |
+| Compiled expressions; fuzzy automata | 8 MB each |
+| Kuromoji's dictionary, from its first use | 5.5 MB |
+| Send queues | H/4 to 3H/8, in direct memory |
 
 ## Requests
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.LongConsumer;
 
 /**
  * Bounds the memory of the connections to one port whose peers have shown no credential yet (I12).
@@ -47,9 +48,15 @@ public final class UnauthenticatedConnections {
 
   /** Counts {@code channel}, which has its TLS handler if it uses one. Call on its event loop. */
   public Registration registerChannel(Channel channel) {
+    return registerChannel(channel, _ -> {});
+  }
+
+  /** Passes the size of the idle connection to {@code authenticationListener} once it has a key. */
+  public Registration registerChannel(Channel channel, LongConsumer authenticationListener) {
     Registration registration =
         new Registration(
-            channel.pipeline().get(SslHandler.class) == null ? PLAIN_BASE_BYTES : TLS_BASE_BYTES);
+            channel.pipeline().get(SslHandler.class) == null ? PLAIN_BASE_BYTES : TLS_BASE_BYTES,
+            authenticationListener);
     channel.pipeline().addFirst(registration);
     channel.closeFuture().addListener(_ -> removeConnection(registration));
     return registration;
@@ -89,6 +96,7 @@ public final class UnauthenticatedConnections {
   /** The first handler of a counted connection. Its methods run on the channel's event loop. */
   public final class Registration extends ChannelInboundHandlerAdapter {
     private final long baseBytes;
+    private final LongConsumer authenticationListener;
 
     /** Guarded by the enclosing instance. */
     private long sizeBytes;
@@ -100,7 +108,8 @@ public final class UnauthenticatedConnections {
     @SuppressWarnings("NullAway.Init") // Set before the connection has a size to be evicted for.
     private volatile ChannelHandlerContext context;
 
-    private Registration(long baseBytes) {
+    private Registration(long baseBytes, LongConsumer authenticationListener) {
+      this.authenticationListener = authenticationListener;
       this.baseBytes = baseBytes;
     }
 
@@ -109,6 +118,7 @@ public final class UnauthenticatedConnections {
       if (!isAuthenticated) {
         isAuthenticated = true;
         removeConnection(this);
+        authenticationListener.accept(baseBytes);
         if (!context.isRemoved()) {
           context.pipeline().remove(this);
         }

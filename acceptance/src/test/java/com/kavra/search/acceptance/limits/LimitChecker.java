@@ -44,15 +44,13 @@ final class LimitChecker {
   private final List<String> violations = new ArrayList<>();
   private final Set<String> coveredSubjects = new TreeSet<>();
 
-  /** A read that has done this much work loses its client. */
-  private final long disconnectUnits;
-
+  private final boolean isLongRun;
   private final int concurrencyPeriod;
   private int largeRequestCount;
 
   LimitChecker(MeteredNode node, boolean isLongRun) {
     this.node = node;
-    disconnectUnits = isLongRun ? 60_000_000 : 6_000_000;
+    this.isLongRun = isLongRun;
     concurrencyPeriod = isLongRun ? 1 : SHORT_RUN_CONCURRENCY_PERIOD;
   }
 
@@ -77,7 +75,8 @@ final class LimitChecker {
           && largeRequestCount++ % concurrencyPeriod == 0) {
         sendCopies(request, request.path(), CONCURRENT_COPY_COUNT);
       }
-      if (reading.searchUnits() >= disconnectUnits && request.path().endsWith("/_search")) {
+      if (reading.searchUnits() >= getDisconnectUnits(request)
+          && request.path().endsWith("/_search")) {
         sendCopies(request, request.path() + "?timeout=30ms", 1);
       }
     } catch (UncheckedIOException e) {
@@ -85,6 +84,11 @@ final class LimitChecker {
       node.assertRunning(request);
       throw e;
     }
+  }
+
+  /** Returns the work after which a read loses its client. Analyzers take long to grow. */
+  private long getDisconnectUnits(LimitRequest request) {
+    return isLongRun || request.path().equals("/words/_analyze") ? 60_000_000 : 6_000_000;
   }
 
   private Reading sendCopies(LimitRequest request, String path, int copyCount) {
@@ -103,7 +107,7 @@ final class LimitChecker {
             () ->
                 allResponses.isDone()
                     || (request.isRepeatable()
-                        && node.readMeasurement().searchUnits() >= disconnectUnits));
+                        && node.readMeasurement().searchUnits() >= getDisconnectUnits(request)));
     List<String> outcomes =
         responses.stream().map(response -> checkResponse(request, response)).toList();
     Reading reading =

@@ -8,6 +8,7 @@ import com.kavra.search.acceptance.limits.NodeMeter.Endpoint;
 import com.kavra.search.acceptance.limits.NodeMeter.Reading;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.scheduler.memory.AccountTotals;
 import com.kavra.search.server.node.KavraNode;
 import com.kavra.search.server.node.NodeConfig;
 import com.sun.net.httpserver.HttpServer;
@@ -87,6 +88,11 @@ final class MeteredNode implements AutoCloseable {
     return callMeter("/live", Long.class);
   }
 
+  /** Returns the live heap that no account counts. */
+  long measureUncountedBytes() {
+    return callMeter("/uncounted", Long.class);
+  }
+
   /** Returns the classes that take most of the heap. */
   String describeHeap() {
     return callMeter("/histogram", String.class);
@@ -144,6 +150,8 @@ final class MeteredNode implements AutoCloseable {
       serveValue(server, "/endpoints", NodeMeter::listEndpoints);
       serveValue(server, "/reading", NodeMeter::readMeasurement);
       serveValue(server, "/live", NodeMeter::measureLiveBytes);
+      serveValue(
+          server, "/uncounted", () -> NodeMeter.measureLiveBytes() - AccountTotals.getUsedBytes());
       serveValue(server, "/histogram", NodeMeter::describeHeap);
       serveValue(
           server,

@@ -179,7 +179,7 @@ public final class NodeMeter {
                   "gcClassHistogram",
                   new Object[] {new String[0]},
                   new String[] {String[].class.getName()});
-      return histogram.toString().lines().limit(12).collect(joining("\n"));
+      return histogram.toString().lines().limit(20).collect(joining("\n"));
     } catch (JMException e) {
       throw new IllegalStateException(e);
     }

@@ -41,6 +41,10 @@ final class ExpansionMeter {
   private static final int CREDIT_PER_RESULT_CHAR = 16;
 
   private static final int BYTES_PER_HELD_CHAR = 64;
+
+  /** Each stage keeps buffers for its longest token. */
+  private static final int BYTES_PER_BUFFERED_CHAR = 8;
+
   private static final int RESERVATION_STEP_BYTES = 64 << 10;
 
   private final char[] readBuffer = new char[1024];
@@ -49,6 +53,7 @@ final class ExpansionMeter {
   private long intermediateCharCount;
   private long filteredCharCount;
   private long retainedCharCount;
+  private long bufferedCharCount;
   private long reservedBytes;
   private int maxTokenLength;
 
@@ -76,6 +81,7 @@ final class ExpansionMeter {
     intermediateCharCount = 0;
     filteredCharCount = 0;
     retainedCharCount = 0;
+    bufferedCharCount = 0;
     reservedBytes = 0;
     return new FilterReader(Reader.of(copy)) {
       @Override
@@ -182,7 +188,8 @@ final class ExpansionMeter {
   /** Charges a search for what the filters hold, with {@code pendingCharCount} more. */
   private void reserveMemory(long pendingCharCount) {
     long byteCount =
-        BYTES_PER_HELD_CHAR * (filteredCharCount + retainedCharCount + pendingCharCount);
+        BYTES_PER_HELD_CHAR * (filteredCharCount + retainedCharCount + pendingCharCount)
+            + BYTES_PER_BUFFERED_CHAR * bufferedCharCount;
     if (byteCount > reservedBytes + RESERVATION_STEP_BYTES) {
       CurrentTask.reserveMemory(byteCount - reservedBytes);
       reservedBytes = byteCount;
@@ -201,6 +208,7 @@ final class ExpansionMeter {
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
     private final ExpansionMeter meter = getCurrent();
     private final ObjIntConsumer<ExpansionMeter> lengthConsumer;
+    private int maxLength;
 
     MeteringFilter(TokenStream input, ObjIntConsumer<ExpansionMeter> lengthConsumer) {
       super(input);
@@ -213,7 +221,12 @@ final class ExpansionMeter {
         return false;
       }
       meter.checkTokenLength(term.length());
-      meter.maxTokenLength = Math.max(meter.maxTokenLength, term.length());
+      if (term.length() > maxLength) {
+        meter.bufferedCharCount += term.length() - maxLength;
+        maxLength = term.length();
+        meter.maxTokenLength = Math.max(meter.maxTokenLength, maxLength);
+        meter.reserveMemory(0);
+      }
       lengthConsumer.accept(meter, term.length());
       return true;
     }
@@ -221,6 +234,7 @@ final class ExpansionMeter {
     @Override
     public void close() throws IOException {
       super.close();
+      maxLength = 0;
       if (meter.reservedBytes > 0) {
         CurrentTask.releaseMemory(meter.reservedBytes);
         meter.reservedBytes = 0;

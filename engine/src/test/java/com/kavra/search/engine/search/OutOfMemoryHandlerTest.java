@@ -15,9 +15,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An allocation that no account foresaw fails its request, or else ends the process. */
 final class OutOfMemoryHandlerTest {
@@ -53,6 +55,12 @@ final class OutOfMemoryHandlerTest {
     assertThatThrownBy(() -> runScenario(collector, scenario))
         .hasMessageContaining("exited with status 3")
         .hasMessageContaining("OutOfMemoryError");
+  }
+
+  @Test
+  @ExpectedToFail("small objects from a loop without a poll fill the heap for every thread")
+  void stepWithoutPollsCannotFillTheHeap() throws Exception {
+    runScenario("G1GC", "full heap in a request");
   }
 
   private static void runScenario(String collector, String scenario) throws Exception {

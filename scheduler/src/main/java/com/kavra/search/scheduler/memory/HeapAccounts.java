@@ -48,6 +48,7 @@ public final class HeapAccounts {
   public final HeapAccount definitions;
   public final HeapAccount termStatistics;
   public final HeapAccount pointsInTime;
+  public final HeapAccount connections;
   public final HeapAccount writeQueues;
   public final HeapAccount log;
   public final HeapAccount appliedEntries;
@@ -93,6 +94,7 @@ public final class HeapAccounts {
     termStatistics = root.addChild("term_statistics", STORED, new Share(metadataBytes, heap / 16));
     pointsInTime = root.addChild("points_in_time", STORED, new Share(metadataBytes / 8, heap / 32));
 
+    connections = root.addChild("connections", TRANSIENT, new Share(0, heap / 3));
     writeQueues = root.addChild("write_queues", TRANSIENT, new Share(heap / 32, heap / 8));
     log = root.addChild("log", TRANSIENT, new Share(heap / 64, heap / 8));
     appliedEntries =

@@ -58,6 +58,7 @@ public final class HttpServer implements AutoCloseable {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-admin", /* daemon= */ true));
   private final UnauthenticatedConnections unauthenticatedConnections =
       new UnauthenticatedConnections(Runtime.getRuntime().maxMemory() / 16);
+  private final ConnectionMemory connectionMemory;
   private final ServerContext context;
   private final ChannelGroup connections;
   private final Channel listener;
@@ -93,6 +94,7 @@ public final class HttpServer implements AutoCloseable {
             new RequestAdmission(scheduler, writeExecutors, responseCounts),
             new AtomicBoolean(),
             responseCounts);
+    connectionMemory = new ConnectionMemory(scheduler.getHeapAccounts().connections);
     connections = new DefaultChannelGroup(eventLoops.next());
     listener = bind(config.address());
   }
@@ -166,7 +168,8 @@ public final class HttpServer implements AutoCloseable {
 
   private void initializeConnection(Channel channel) {
     connections.add(channel);
-    if (connections.size() > context.config().limits().maxConnectionCount()) {
+    if (connections.size() > context.config().limits().maxConnectionCount()
+        || connectionMemory.isFull()) {
       channel.close();
       return;
     }
@@ -175,7 +178,8 @@ public final class HttpServer implements AutoCloseable {
       channel.pipeline().addLast(tls.getContext().newHandler(channel.alloc()));
     }
     UnauthenticatedConnections.Registration registration =
-        unauthenticatedConnections.registerChannel(channel);
+        unauthenticatedConnections.registerChannel(
+            channel, byteCount -> connectionMemory.addConnection(channel, byteCount));
     if (tls == null && context.config().access().apiKeys() == null) {
       registration.markAuthenticated();
     }
