@@ -7,6 +7,7 @@ import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,54 @@ class ConnectorRequestsIT {
   }
 
   /** The requests of {@code elasticdump --type=analyzer}. */
+  @Test
+  void acceptsUnsetSnapshotOptionsOfHighLevelClient() {
+    sendRequest("PUT /saved/_doc/1", "{}").requireSuccess();
+    sendRequest(
+            "PUT /_snapshot/unset",
+            "{'name': 'unset', 'type': 'fs', 'settings': {'location': 'unset'}, 'verify': true}")
+        .requireSuccess();
+    sendRequest(
+            "PUT /_snapshot/unset/one?wait_for_completion=true",
+            """
+            {'repository': 'unset', 'snapshot': 'one', 'indices': ['saved'], 'partial': false, 'settings': {},
+             'include_global_state': true, 'expand_wildcards': ['open', 'hidden'], 'ignore_unavailable': false,
+             'allow_no_indices': true, 'ignore_throttled': false, 'metadata': null}""")
+        .requireSuccess();
+    String restore = "POST /_snapshot/unset/one/_restore?wait_for_completion=true";
+    sendRequest(
+            restore,
+            """
+            {'indices': [], 'expand_wildcards': ['open'], 'ignore_unavailable': false, 'allow_no_indices': true,
+             'ignore_throttled': false, 'rename_pattern': 'saved', 'rename_replacement': 'restored',
+             'include_global_state': false, 'partial': false, 'include_aliases': true, 'index_settings': {},
+             'ignore_index_settings': [], 'storage_type': 'local', 'alias_write_index_policy': 'preserve'}""")
+        .requireSuccess();
+
+    assertThat(sendRequest("GET /restored/_doc/1", "").status()).isEqualTo(200);
+    Map.of(
+            "expand_wildcards", "['closed']",
+            "allow_no_indices", "false",
+            "storage_type", "'remote_snapshot'",
+            "alias_write_index_policy", "'strip_write_index'")
+        .forEach(
+            (name, value) ->
+                assertThat(
+                        sendRequest(restore, "{'%s': %s}".formatted(name, value)).getErrorReason())
+                    .contains(name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POST /_reindex/node:1/_rethrottle?requests_per_second=1&group_by=none",
+    "POST /_tasks/_cancel?task_id=node:1"
+  })
+  void taskRequestOfHighLevelClientNamesOneTask(String request) {
+    RestResponse response = sendRequest(request, "");
+
+    assertThat(response.status()).as(response.body()).isEqualTo(404);
+  }
+
   @Test
   void setsAnalyzersOfNewIndexBetweenCloseAndOpen() {
     sendRequest("PUT /analyzed", "").requireSuccess();

@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.job;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code _tasks} and {@code _rethrottle}. Tasks are the jobs in the cluster map, so any node
@@ -60,7 +62,7 @@ public final class TaskEndpoints {
         this::getTask);
     router.register(
         Route.of(Role.WRITE, "POST", "/_tasks/_cancel", "/_tasks/{task_id}/_cancel")
-            .withParameters("actions", "nodes", "wait_for_completion"),
+            .withParameters("task_id", "actions", "nodes", "wait_for_completion"),
         this::cancelTasks);
     router.register(
         Route.of(
@@ -69,7 +71,7 @@ public final class TaskEndpoints {
                 "/_update_by_query/{task_id}/_rethrottle",
                 "/_delete_by_query/{task_id}/_rethrottle",
                 "/_reindex/{task_id}/_rethrottle")
-            .withParameters("requests_per_second"),
+            .withParameters("requests_per_second", "group_by"),
         this::rethrottleTask);
   }
 
@@ -83,7 +85,7 @@ public final class TaskEndpoints {
   }
 
   private CompletableFuture<RestResponse> listTasks(RestRequest request) {
-    Parameters.checkChoice(request, "group_by", "nodes", "parents", "none");
+    checkGrouping(request);
     return mapSource
         .confirmLatestMap()
         .thenCompose(map -> answerWithList(request, selectJobs(request, map)));
@@ -91,7 +93,7 @@ public final class TaskEndpoints {
 
   private CompletableFuture<RestResponse> cancelTasks(RestRequest request) {
     var _ = request.getBoolean("wait_for_completion", false);
-    if (request.findPathVariable("task_id") != null) {
+    if (findTaskId(request) != null) {
       return changeTask(request, JobChange.Cancel::new);
     }
     return mapSource
@@ -117,6 +119,7 @@ public final class TaskEndpoints {
   }
 
   private CompletableFuture<RestResponse> rethrottleTask(RestRequest request) {
+    checkGrouping(request);
     var _ =
         JsonCursor.require(
             request.findParameter("requests_per_second"), "rethrottle", "requests_per_second");
@@ -193,6 +196,10 @@ public final class TaskEndpoints {
     }
   }
 
+  private static void checkGrouping(RestRequest request) {
+    Parameters.checkChoice(request, "group_by", "nodes", "parents", "none");
+  }
+
   private static List<Job> selectJobs(RestRequest request, ClusterMap map) {
     return map.getJobs().stream()
         .filter(Job::isActive)
@@ -214,8 +221,14 @@ public final class TaskEndpoints {
                 pattern -> Stream.of(names).anyMatch(name -> NamePatterns.matches(pattern, name)));
   }
 
+  /** The Java high-level client names the task to cancel in a URL parameter. */
+  private static @Nullable String findTaskId(RestRequest request) {
+    String taskId = request.findPathVariable("task_id");
+    return taskId != null ? taskId : request.findParameter("task_id");
+  }
+
   private static long parseJobId(RestRequest request) {
-    String taskId = request.getPathVariable("task_id");
+    String taskId = requireNonNull(findTaskId(request));
     int colonIndex = taskId.indexOf(':');
     Long jobId = colonIndex < 0 ? null : Longs.tryParse(taskId.substring(colonIndex + 1));
     if (jobId == null) {

@@ -78,6 +78,9 @@ public record RepositoryEndpoints(ClusterMapSource mapSource, RepositoryAdmin ad
     for (String field = json.firstField(); field != null; field = json.nextField()) {
       switch (field) {
         case "type" -> type = json.readString();
+        // The Java high-level client repeats the path's name and the URL's parameter.
+        case "name" -> json.readString();
+        case "verify" -> json.readBoolean();
         case "settings" -> {
           for (String key = json.firstField(); key != null; key = json.nextField()) {
             settings.put(key, json.readString());

@@ -26,18 +26,29 @@ final class SnapshotBodies {
     IndexSelector indices = new IndexSelector("_all", false);
     String metadata = null;
     for (String field = json.firstField(); field != null; field = json.nextField()) {
-      if (field.equals("metadata")) {
-        byte[] object = json.readRawObject();
-        if (object.length > MAX_METADATA_BYTES) {
-          throw ErrorType.VALIDATION.createException(
-              "[metadata] may have at most %d bytes, got %d", MAX_METADATA_BYTES, object.length);
+      switch (field) {
+        case "metadata" -> metadata = json.isNull() ? null : readMetadata(json);
+        // The Java high-level client repeats the path's names.
+        case "repository", "snapshot" -> json.readString();
+        case "settings" -> {
+          String key = json.firstField();
+          if (key != null) {
+            throw JsonCursor.rejectField("settings", key);
+          }
         }
-        metadata = Json.MAPPER.readTree(object).toString();
-      } else {
-        indices = readCommonField(json, "create snapshot", field, indices);
+        default -> indices = readCommonField(json, "create snapshot", field, indices);
       }
     }
     return new Creation(indices, metadata);
+  }
+
+  private static String readMetadata(JsonCursor json) {
+    byte[] object = json.readRawObject();
+    if (object.length > MAX_METADATA_BYTES) {
+      throw ErrorType.VALIDATION.createException(
+          "[metadata] may have at most %d bytes, got %d", MAX_METADATA_BYTES, object.length);
+    }
+    return Json.MAPPER.readTree(object).toString();
   }
 
   static RestoreOptions readRestore(JsonCursor json) {
@@ -54,6 +65,8 @@ final class SnapshotBodies {
             "rename_alias_replacement" ->
             renames.put(field, json.readString());
         case "include_aliases" -> includeAliases = json.readBoolean();
+        case "storage_type" -> json.readConstant("local");
+        case "alias_write_index_policy" -> json.readConstant("preserve");
         case "index_settings" ->
             overrides = IndexSettings.parse(Json.MAPPER.readTree(json.readRawObject()));
         case "ignore_index_settings" ->
@@ -78,7 +91,8 @@ final class SnapshotBodies {
   }
 
   /**
-   * There is no global state, and a snapshot is never partial, so those two fields change nothing.
+   * There is no global state and no throttled index, and a snapshot is never partial, so those
+   * fields change nothing.
    */
   private static IndexSelector readCommonField(
       JsonCursor json, String context, String field, IndexSelector indices) {
@@ -89,7 +103,17 @@ final class SnapshotBodies {
             expression.isEmpty() ? "_all" : expression, indices.ignoreUnavailable());
       }
       case "ignore_unavailable" -> new IndexSelector(indices.expression(), json.readBoolean());
-      case "include_global_state", "partial" -> {
+      case "allow_no_indices" -> {
+        json.readConstant("true");
+        yield indices;
+      }
+      case "expand_wildcards" -> {
+        if (!IndexSelector.includesOpenIndices(readCommaList(json))) {
+          throw JsonCursor.createError("[expand_wildcards] of [%s] must include [open]", context);
+        }
+        yield indices;
+      }
+      case "include_global_state", "partial", "ignore_throttled" -> {
         json.readBoolean();
         yield indices;
       }
