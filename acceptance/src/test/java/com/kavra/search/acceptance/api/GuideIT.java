@@ -17,6 +17,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,12 +25,14 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Sends the requests in the {@code http} blocks of each page of the guide, after those of the quick
- * start. A {@code json} block is a part of the response to the request before it.
+ * start, and of all pages in the manual's order. A {@code json} block is a part of the response to
+ * the request before it.
  */
 final class GuideIT {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```(http|json)\\n(.*?)^```");
   private static final Pattern REQUEST = Pattern.compile("(?s)(\\w+) (\\S+)\\n?(.*)");
   private static final Pattern IMPORT_COMMAND = Pattern.compile("kavra import --index (\\S+)");
+  private static final Pattern PAGE_LINK = Pattern.compile("\\(guide/([\\w-]+\\.md)\\)");
   private static final String FIRST_PAGE = "quick-start.md";
 
   private static ApiTarget target;
@@ -62,16 +65,37 @@ final class GuideIT {
     target.deleteAllIndices();
     createImportedIndex();
     for (String name : ImmutableSet.of(FIRST_PAGE, page)) {
-      JsonNode response = Json.MAPPER.missingNode();
-      for (MatchResult block :
-          BLOCK.matcher(Files.readString(getGuideDirectory().resolve(name))).results().toList()) {
-        if (block.group(1).equals("json")) {
-          assertContains(response, Json.MAPPER.readTree(block.group(2)), name + ": " + response);
-          continue;
-        }
-        for (String request : Splitter.on("\n\n").trimResults().split(block.group(2))) {
-          response = sendRequest(request);
-        }
+      runExamples(name);
+    }
+  }
+
+  @Test
+  void examplesGiveTheResponsesShownInReadingOrder() throws IOException {
+    List<String> pages =
+        PAGE_LINK
+            .matcher(Files.readString(getGuideDirectory().resolveSibling("README.md")))
+            .results()
+            .map(link -> link.group(1))
+            .filter(listPages()::contains)
+            .toList();
+    assertThat(pages).startsWith(FIRST_PAGE).containsExactlyInAnyOrderElementsOf(listPages());
+    target.deleteAllIndices();
+    createImportedIndex();
+    for (String page : pages) {
+      runExamples(page);
+    }
+  }
+
+  private void runExamples(String name) throws IOException {
+    JsonNode response = Json.MAPPER.missingNode();
+    for (MatchResult block :
+        BLOCK.matcher(Files.readString(getGuideDirectory().resolve(name))).results().toList()) {
+      if (block.group(1).equals("json")) {
+        assertContains(response, Json.MAPPER.readTree(block.group(2)), name + ": " + response);
+        continue;
+      }
+      for (String request : Splitter.on("\n\n").trimResults().split(block.group(2))) {
+        response = sendRequest(request);
       }
     }
   }
