@@ -19,4 +19,4 @@ Points in time can keep more heap, which lowers the limit of the write buffer me
 
 ## Test
 
-`PointInTimeLimitsTest` and `WidenedColumnTest`.
+`PointInTimeLimitsTest` and `WidenedColumnTest`. On node processes, the long test `PointInTimeIT.pagesStayTheSameThroughFlushesAMergeAndAWidening`.

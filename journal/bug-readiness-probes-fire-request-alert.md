@@ -6,4 +6,4 @@
 - **Fix:** `HttpConnection` counts no response of that route. `kavra_node_ready` has the state.
 - **Cost:** None.
 - **Test:** `MonitoringIT.explainsSearchesAndShowsAnOutageOnTheLastNode`. It had used the probe to get a counted 503, and now uses a search.
-  `AlertsIT` probes a drained node.
+  `FalseAlertsIT` probes a drained node.

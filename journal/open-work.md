@@ -24,7 +24,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - **Scored searches cost [20 to 26% more CPU](cost-of-fixes.md#release-050),** and the main job misses 50 ms at 18,000 a second. [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) has only a unit test, and no fix was built.
 - Add the fixtures of format 5, once no format changes any more.
-- Not run on this code: the long fault tests, the power losses, `ToolsIT`, `AlertsIT`, the roll from 0.3.0 or from an unfinalized 0.4.0, and `RollingUpgradeIT` 20 times in a row.
+- Not run on this code: the long fault tests, the power losses, the roll from 0.3.0 or from an unfinalized 0.4.0, and `RollingUpgradeIT` 20 times in a row.
 - The simulation's jobs, live reindexes and recoveries are separate runs, and none has a differing copy.
 - Weaker tests: `StoredFormatGeneratorIT` omits the `_primary_term` of a restored index, and only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 

@@ -55,7 +55,7 @@ import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBui
 
 /** Runs every supported call through the official Java client, which checks response shapes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class JavaClientIT implements JavaClientSearchCases, JavaClientTransferCases {
+class JavaClientIT implements JavaClientSearchCases, JavaClientOfferCases, JavaClientTransferCases {
   public record Listing(String title, String brand, Double price, Integer stock) {}
 
   private static final String INDEX = "listings";

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +112,51 @@ final class PointInTimeIT {
     assertThat(readPages(createPointInTime("listings"), "'sort':'_shard_doc'", 10_000).size())
         .isGreaterThan(DOCUMENT_COUNT + 1);
     client.delete("/listings").requireSuccess();
+  }
+
+  @Test
+  @Tag("long")
+  void pagesStayTheSameThroughFlushesAMergeAndAWidening() {
+    putJson("/listings", "{'settings':{'number_of_shards':1,'number_of_replicas':0}}");
+    Random random = new Random(3);
+    writeListings(random, IntStream.range(0, DOCUMENT_COUNT), /* isUpdate= */ false);
+    int documentCount = DOCUMENT_COUNT;
+    while (getSegmentCount() == 0) {
+      documentCount = addListings(random, documentCount);
+    }
+    String id = createPointInTime("listings");
+    String search = "'sort':['price','_shard_doc'],'query':{'match':{'title':'oak'}}";
+    List<JsonNode> expectedHits = readPages(id, search, 10_000);
+    assertThat(expectedHits).hasSizeGreaterThan(1000);
+
+    writeListings(random, random.ints(1000, 0, documentCount), /* isUpdate= */ true);
+    putJson("/listings/_doc/widening", "{'price':0.5}");
+    // A flush raises the segment count, and only a merge lowers it.
+    int maxSegmentCount = 0;
+    for (int count = getSegmentCount(); count >= maxSegmentCount; count = getSegmentCount()) {
+      assertThat(documentCount).as("documents written without a merge").isLessThan(2_000_000);
+      maxSegmentCount = count;
+      documentCount = addListings(random, documentCount);
+    }
+
+    assertThat(readPages(id, search, 10_000)).isEqualTo(expectedHits);
+    client.delete("/listings").requireSuccess();
+  }
+
+  /** Returns the new document count. */
+  private static int addListings(Random random, int documentCount) {
+    int newCount = documentCount + DOCUMENT_COUNT;
+    writeListings(random, IntStream.range(documentCount, newCount), /* isUpdate= */ false);
+    return newCount;
+  }
+
+  private static int getSegmentCount() {
+    return IntStream.range(0, NODE_COUNT)
+        .mapToObj(nodeIndex -> cluster.getClient(nodeIndex).get("/metrics").body())
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith("kavra_replica_segments{index=\"listings\""))
+        .mapToInt(line -> (int) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
   }
 
   @Test

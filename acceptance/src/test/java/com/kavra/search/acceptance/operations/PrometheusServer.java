@@ -1,11 +1,13 @@
 package com.kavra.search.acceptance.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +54,15 @@ final class PrometheusServer implements AutoCloseable {
   /** Returns the alerts whose condition is true, whether or not their {@code for} has elapsed. */
   List<String> fetchActiveAlertNames() {
     return client.get("/api/v1/alerts").requireSuccess().findValuesAsString("alertname");
+  }
+
+  /** Returns the alerts that have fired at any evaluation of the last hour. */
+  List<String> fetchFiredAlertNames() {
+    String query = URLEncoder.encode("max_over_time(ALERTS{alertstate='firing'}[1h])", UTF_8);
+    return client
+        .get("/api/v1/query?query=" + query)
+        .requireSuccess()
+        .findValuesAsString("alertname");
   }
 
   int fetchScrapedNodeCount() {

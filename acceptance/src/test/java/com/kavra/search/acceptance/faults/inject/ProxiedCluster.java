@@ -104,6 +104,12 @@ public final class ProxiedCluster implements AutoCloseable {
     network.setDelay(delay);
   }
 
+  /** Blocks both directions between two nodes. */
+  public void cutLink(int nodeIndex, int otherNodeIndex) {
+    var link = new ProxyNetwork.Link(nodeIndex, otherNodeIndex);
+    network.block(List.of(link, link.reverse()));
+  }
+
   /** Fails if a node has exited by itself. */
   public void assertNoNodeExited() {
     processes.forEach(
@@ -122,7 +128,7 @@ public final class ProxiedCluster implements AutoCloseable {
     network.close();
   }
 
-  List<LocalNode> getNodes() {
+  public List<LocalNode> getNodes() {
     return nodes;
   }
 
