@@ -46,6 +46,8 @@ final class AnalysisPatternTest {
         "(?si:[À-ん])",
         "(?i)\\x{1c88}",
         "(?i)ᲀ",
+        "(?i)(?-i:a)(b)|[)[:alpha:]À-ん]",
+        "(?i)\\Qᲀ",
         "(?i)[\\t-\\x{ffff}]"
       })
   void expressionOnWhichOlderNodesHangNeedsVersion5(String expression) {
@@ -58,7 +60,19 @@ final class AnalysisPatternTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"(?i)[а-яぁ-ん]", "(?i)[\\x00-\\x{10FFFF}]", "(?i)[a\\-ん]", "[À-ん]", "(?i)\\p{L}"})
+      strings = {
+        "(?i)[а-яぁ-ん]",
+        "(?i)[\\x00-\\x{10FFFF}]",
+        "(?i)[a\\-ん]",
+        "[À-ん]",
+        "(?i)\\p{L}",
+        "(?i:[)a])[À-ん]",
+        "((?i)a\\))[À-ん]",
+        "(?i)a(?-i)[À-ん]",
+        "[À-ん](?i)a",
+        "(?i)[a]À-ん",
+        "(?i)\\Q[À-ん]\\E"
+      })
   void version4AcceptsOtherExpressions(String expression) {
     for (IndexSchema schema : createSchemas(expression)) {
       assertThatCode(() -> checkSchema(schema, FeatureVersion.V4)).doesNotThrowAnyException();

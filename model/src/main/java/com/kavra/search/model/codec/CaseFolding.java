@@ -1,7 +1,10 @@
 package com.kavra.search.model.codec;
 
+import com.google.common.base.Strings;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Corrects the case folding of RE2/J 1.8. It follows a letter's other cases until it returns to
@@ -15,7 +18,12 @@ final class CaseFolding {
   /** RE2/J does not fold a range that reaches from {@code A} to this code point. */
   private static final int MAX_FOLDED_CODE_POINT = 0x1044F;
 
-  private static final Pattern FLAG = Pattern.compile("\\(\\?[msU]*i");
+  /** A quotation, a class, a change of flags, an escape or a character. */
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "(?s)\\\\Q.*?(?:\\\\E|$)|\\[\\^?]?(?:\\[:\\^?[a-z]+:]|\\\\.|[^]])*]"
+              + "|\\(\\?([imsU]*)(?:-([imsU]*))?[:)]|\\\\x\\{\\w*}|\\\\.|.");
+
   private static final Pattern ESCAPE =
       Pattern.compile("(?s)\\\\(?:x\\{0*([0-9a-fA-F]{1,6})}|x([0-9a-fA-F]{2})|[0-7]{1,3}|.)");
 
@@ -35,17 +43,36 @@ final class CaseFolding {
     }
   }
 
-  /** Returns true for each expression that needs {@link #completeTable}, and for few others. */
+  /** Returns whether {@code expression} compiles only after {@link #completeTable}. */
   static boolean needsCompleteTable(String expression) {
-    if (!FLAG.matcher(expression).find()) {
-      return false;
+    Deque<Boolean> outerFlags = new ArrayDeque<>();
+    boolean ignoresCase = false;
+    for (Matcher matcher = TOKEN.matcher(expression); matcher.find(); ) {
+      String token = matcher.group();
+      if (token.startsWith("(") && !token.endsWith(")")) {
+        outerFlags.push(ignoresCase);
+      }
+      if (matcher.group(1) != null) {
+        ignoresCase =
+            (ignoresCase || matcher.group(1).contains("i"))
+                && !Strings.nullToEmpty(matcher.group(2)).contains("i");
+      } else if (token.equals(")") && !outerFlags.isEmpty()) {
+        ignoresCase = outerFlags.pop();
+      } else if (ignoresCase && includesVariant(token)) {
+        return true;
+      }
     }
-    int[] codePoints = decodeEscapes(expression).codePoints().toArray();
-    boolean hasClass = expression.contains("[");
+    return false;
+  }
+
+  private static boolean includesVariant(String token) {
+    int[] codePoints =
+        (token.startsWith("\\Q") ? token : decodeEscapes(token)).codePoints().toArray();
+    boolean isClass = token.startsWith("[");
     for (int i = 0; i < codePoints.length; i++) {
       int first = codePoints[i];
       int last =
-          hasClass && i + 2 < codePoints.length && codePoints[i + 1] == '-'
+          isClass && i + 2 < codePoints.length && codePoints[i + 1] == '-'
               ? Math.max(first, codePoints[i + 2])
               : first;
       if (first <= LAST_VARIANT
