@@ -50,8 +50,7 @@ final class IndexHistory {
     CORRECT_TYPOS,
     DELETE,
     MOVE,
-    ROLLOVER,
-    EDIT_DURING_PAUSE,
+    ROLLOVER, RETIREMENT, EDIT_DURING_PAUSE,
     RESTART
   }
 
@@ -95,12 +94,14 @@ final class IndexHistory {
         SplittableRandom moveRandom = random.split();
         await().atMost(TIMEOUT).until(() -> cluster.tryStartRandomMove(INDEX, moveRandom));
       }
-      case ROLLOVER ->
-          await()
-              .atMost(TIMEOUT)
-              .until(
-                  () ->
-                      cluster.getClient(0).post("/_kavra/" + INDEX + "/rollover", "").isSuccess());
+      case ROLLOVER -> rollOver();
+      case RETIREMENT -> {
+        // The generation between the two has no document.
+        rollOver();
+        int emptyNumber = listGenerationNumbers().getLast();
+        rollOver();
+        await().atMost(TIMEOUT).until(() -> !listGenerationNumbers().contains(emptyNumber));
+      }
       case EDIT_DURING_PAUSE -> {
         cluster.sendSignal(nodeCount - 1, "STOP");
         try {
@@ -141,6 +142,19 @@ final class IndexHistory {
     response.at("/hits/hits").forEach(hit -> results.add(hit.get("_id") + " " + hit.get("_score")));
     response.at("/suggest/spelling").forEach(entry -> results.add(entry.toString()));
     return results;
+  }
+
+  private void rollOver() {
+    await().atMost(TIMEOUT).until(() -> cluster.getClient(0).post("/_kavra/" + INDEX + "/rollover", "").isSuccess());
+  }
+
+  private List<Integer> listGenerationNumbers() {
+    return cluster.getClient(0).get("/_kavra/cluster").requireSuccess().path("indices").valueStream()
+        .filter(index -> index.path("name").asString().equals(INDEX))
+        .flatMap(index -> index.path("generations").valueStream())
+        .map(generation -> generation.get("number").asInt())
+        .sorted()
+        .toList();
   }
 
   private void loadDocuments(int count) {
