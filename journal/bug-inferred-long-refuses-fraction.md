@@ -45,6 +45,5 @@ and [changed values](bug-widened-field-changes-integers.md).
 - A new field that has a fraction in its first request is an ordinary `double`, as before, and rounds large integers.
 - An inferred `float` is not widened, because its column has lost digits that a `double` would need.
 - A refusal holds for the rest of its bulk, and is decided before the earlier items have applied. An exact order needs a search after each of them.
-- `ignore_malformed` cannot ignore a fraction whose widening was refused, because a replica does not know the result of the search.
 
 **Test.** `WideningIT`, `WidenedColumnTest`, `WideningScenarioTest` and `InferenceContextTest.fieldOfAStoredIntegerAcceptsTheFractionOfAnotherStoredDocument`.

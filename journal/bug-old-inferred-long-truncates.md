@@ -21,4 +21,4 @@ from feature version 4 on. The field records that it once coerced, or a move wou
 Stored values are repaired by copying the documents into an index that maps the field as `double`.
 
 **Test.** `MappingTest.longThatVersion1InferredRefusesAFractionOnceCoerceIsFalse` replaces the test that expected a refusal without any request, which the above
-excludes. `WideningIT.truncatingLongIsCountedAndCanBeMadeToRefuseFractions`.
+excludes. `WideningIT.truncatingLongIsCountedAndCanBeMadeToRefuseFractions`. `MappingTest.longThatVersion1InferredDoesNotTruncateAFraction` is expected to fail.

@@ -27,15 +27,15 @@ As of release 0.5.0. [The manual](../../docs/README.md) has the summary.
 | `histogram` of a `scaled_float` | Bounds are rounded as in `range`, unless the interval is under one unit of the field. With an interval of 0.05, OpenSearch counts 0.15 in bucket 0.1. |
 | Inferred dates | A month such as `2026-01` gives a date only in the years 1900 to 2099. OpenSearch also infers one from the part number `1001-12`, and then refuses `1001-14`. |
 | Named date formats | A year has four digits. OpenSearch also reads `0`, `26` or `12026` as a year under `date`, before it tries an epoch format, and reads 30 February. `date_time` also accepts a missing time, fraction or zone, and so a year. Of the week, time-only and ordinal formats, only `ordinal_date`, `hour_minute` and `hour_minute_second` exist. The others, and the prefix `8` before a name, get 400. |
-| Time zones of aggregations | An epoch time is an instant in every zone; OpenSearch shifts it. A repeated local time is its first occurrence; OpenSearch takes the second if that is at UTC, as in London. OpenSearch prints `basic_date` in UTC, and a zone's name in `date_time_no_millis`. |
+| Time zones of aggregations | An epoch time is an instant in every zone; OpenSearch shifts it. A repeated local time is its first occurrence; OpenSearch takes the second if that is at UTC, as in London. OpenSearch reads and prints `basic_date` in UTC, and a zone's name in `date_time_no_millis`. |
 | `upsert` | Validated, and its new fields mapped, even if the document exists. |
 | `dynamic_templates` | If a template disables an object, a dotted name below it adds no field either. OpenSearch lists a field that later documents do not fill, or refuses it under `strict_allow_templates`. |
 | Phrases | The gap of a stop word inside a synonym or a split word stays where it is. OpenSearch moves it, so that `3-in-1 printer` can miss its own text. |
 | `synonyms` as one string | Each line is a rule. OpenSearch also splits at commas, so that `tv, television` does nothing. |
 | `_analyze` | The filter names `edge_ngram` and `common_grams` have the defaults of their types. In OpenSearch that depends on whether the path has an index. |
 | Default analyzers | `default_search` and `default_search_quoted` do not replace a field's own analyzer. In OpenSearch they do, so a stemmed field misses its own words. |
-| `pattern*,-alias` | Excludes the alias's indices. OpenSearch ignores the exclusion, also when it deletes by query. If the alias and all selected names of an index are filtered aliases, only that alias is excluded. |
-| Index expressions that select nothing | A read may exclude a name that does not exist, so lists that spare OpenSearch's own indices work; a change gets 404, as every request does in OpenSearch. A change of mappings, settings or aliases accepts a pattern without a match beside other names. `HEAD`, `_block` and a point in time get 404 if nothing is selected. `_cluster/state` leaves out unknown names, and gets 404 for `a,-a`. |
+| `pattern*,-alias` | Excludes the alias's indices. OpenSearch ignores the exclusion, also when it deletes by query. If the alias and all selected names of an index are filtered aliases, only that alias is excluded. After `filtered,index*,-index`, the filter applies; OpenSearch returns the whole index. |
+| Index expressions that select nothing | A read may exclude a name that does not exist, so lists that spare OpenSearch's own indices work; a change gets 404, as every request does in OpenSearch. A change of mappings, settings or aliases accepts a pattern without a match beside other names. `HEAD`, a point in time and changes get 404 if nothing is selected. `a,-a` gets 404 even with `ignore_unavailable`. `_cluster/state` leaves out unknown names. |
 | `query_string` | `_id:(1 2)` finds both ids. OpenSearch searches for the id `1 2`. It also skips a keyword with `index: false` for `*oak*`, though not for `oak*`. |
 | `search_after` | A number is not rounded to the field's type, and a `float` is compared with another type by the digits shown. OpenSearch skips documents if indices map the field differently. |
 | `date_histogram` | A date in a `format` with `YYYY` but no week gets 400. OpenSearch ignores its month and day. In an empty parent bucket, OpenSearch applies `offset` to `extended_bounds` twice. |

@@ -364,4 +364,17 @@ class ConnectorRequestsIT {
     sendRequest(request + "?ignore_unavailable=true", body).requireSuccess();
     sendRequest("DELETE /spared", "").requireSuccess();
   }
+
+  @Test
+  void aliasIsNotAddedToTheIndicesOfAnExcludedAlias() {
+    sendRequest("PUT /part-1", "{'aliases': {'retired': {}}}").requireSuccess();
+    sendRequest("PUT /part-2", "").requireSuccess();
+
+    assertThat(sendRequest("PUT /part-*,-retird/_alias/parts", "").status()).isEqualTo(404);
+    sendRequest("PUT /part-*,-retired/_alias/parts", "").requireSuccess();
+
+    assertThat(sendRequest("GET /_alias/parts", "").requireSuccess().propertyNames())
+        .containsExactly("part-2");
+    sendRequest("DELETE /part-1,part-2", "").requireSuccess();
+  }
 }

@@ -298,8 +298,16 @@ final class ScriptedUpdateIT {
 
   /** An even seed sends some items through an alias. */
   @ParameterizedTest
-  @CsvSource({"1, false_allow_templates, 30", "2, false_allow_templates, 30", "3, strict_allow_templates, 30", "4, strict_allow_templates, 30",
-    "5, false_allow_templates, 2", "9, false_allow_templates, 7", "7, strict_allow_templates, 7", "11, strict_allow_templates, 2"})
+  @CsvSource({
+    "1, false_allow_templates, 30",
+    "2, false_allow_templates, 30",
+    "3, strict_allow_templates, 30",
+    "4, strict_allow_templates, 30",
+    "5, false_allow_templates, 2",
+    "9, false_allow_templates, 7",
+    "7, strict_allow_templates, 7",
+    "11, strict_allow_templates, 2"
+  })
   void bulkWithScriptsHasTheOutcomesOfSingleRequests(int seed, String dynamic, int idCount) {
     Random random = new Random(seed);
     String definition =
@@ -314,7 +322,7 @@ final class ScriptedUpdateIT {
     List<String> expectedStatuses = new ArrayList<>();
     StringBuilder body = new StringBuilder();
     for (int itemIndex = 0; itemIndex < 30; itemIndex++) {
- int id = itemIndex % idCount;
+      int id = itemIndex % idCount;
       String field = "f" + random.nextInt(8);
       String value = List.of("42", "'M'", "'7'", "[1,'M']").get(random.nextInt(4));
       String source = "{'%s':%s}".formatted(field, value);

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A fraction changes an inferred long to a double. JSON arguments use single quotes. */
@@ -212,14 +211,20 @@ final class WideningIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a refused widening fails the write",
-      withExceptions = AssertionError.class)
   void fractionThatCannotWidenIsIgnoredAsMalformed() {
     createWithTemplate("vases", "code", "{'ignore_malformed':true}");
     indexDocuments("vases", 0, "{'code':9007199254740993}");
 
     assertThat(indexDocuments("vases", 1, "{'code':1.5}")).containsExactly(201);
+    assertThat(indexDocuments("vases", 2, "{'code':[2.5,7]}", "{'code':9007199254740995}"))
+        .containsOnly(201);
+    assertThat(
+            postJson("/vases/_search", "{'query':{'exists':{'field':'code'}},'sort':'code'}")
+                .findValues("sort"))
+        .map(JsonNode::toString)
+        .containsExactly("[7]", "[9007199254740993]", "[9007199254740995]");
+    assertThat(client.get("/vases/_mapping").requireSuccess().at("/vases/mappings/properties/code"))
+        .hasToString("{\"type\":\"long\",\"ignore_malformed\":true}");
   }
 
   /** Tools send back the mapping that they have read, which must not start to drop fractions. */
@@ -236,6 +241,19 @@ final class WideningIT {
             postJson("/stools/_search", "{'query':{'term':{'price':19.5}}}")
                 .findValuesAsString("_id"))
         .containsExactly("1");
+  }
+
+  @Test
+  void fractionOfAScriptThatCannotWidenIsIgnoredAsMalformed() {
+    createWithTemplate("bowls", "code", "{'ignore_malformed':true}");
+    indexDocuments("bowls", 0, "{'code':9007199254740993}", "{'code':1}");
+
+    postJson("/bowls/_update/1", "{'script':'ctx._source.code = 1.5'}");
+
+    assertThat(
+            postJson("/bowls/_search", "{'query':{'exists':{'field':'code'}}}")
+                .findValuesAsString("_id"))
+        .containsExactly("0");
   }
 
   private static void createWithTemplate(String index, String field, String mapping) {

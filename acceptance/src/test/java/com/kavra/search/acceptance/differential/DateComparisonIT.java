@@ -111,11 +111,13 @@ final class DateComparisonIT {
         systems.recordOutcomes(format + " " + texts.get(i), actual.get(i), expected.get(i));
         if (!expected.get(i).equals(REFUSED) && !actual.get(i).equals(REFUSED)) {
           compareQueryBound(texts.get(i), format);
-          // OpenSearch shifts an epoch time by the zone.
+          // OpenSearch shifts an epoch time by the zone, and reads basic_date in UTC.
           compareBucketBounds(
               texts.get(i),
               format,
-              format.startsWith("epoch_") ? "UTC" : systems.chooseElement(ZONES));
+              format.startsWith("epoch_") || format.equals("basic_date")
+                  ? "UTC"
+                  : systems.chooseElement(ZONES));
         }
       }
       for (int i = 0; i < 10; i++) {
@@ -318,7 +320,7 @@ final class DateComparisonIT {
         systems.chooseElement(
             switch (format) {
               case "basic_date" -> List.of("UTC");
-              case "date_time_no_millis" -> List.of("UTC", "-03:30");
+              case "date_time_no_millis" -> List.of("Z", "-03:30");
               default -> List.of("UTC", "Europe/Berlin", "-03:30");
             });
     long millis = chooseInstant().toEpochMilli();

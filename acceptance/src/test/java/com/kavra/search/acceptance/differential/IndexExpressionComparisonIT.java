@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.differential;
 
 import static com.kavra.search.acceptance.differential.ComparedSystems.toJson;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Ordering;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
@@ -33,7 +34,7 @@ final class IndexExpressionComparisonIT {
 
   /** OpenSearch ignores the exclusion of an alias, so it gets that of the alias's indices. */
   private static final Map<String, String> INDICES_BY_EXCLUDED_ALIAS =
-      Map.of("-ex-both", "-ex-a1,-ex-a2", "-ex-one", "-ex-c1", "-ex-o*", "-ex-c1");
+      Map.of("-ex-both", "-ex-a1,-ex-a2", "-ex-one", "-ex-c1");
 
   private static final List<String> TERMS =
       List.of(
@@ -125,6 +126,11 @@ final class IndexExpressionComparisonIT {
         }
         String expression = String.join(",", terms);
         String options = systems.chooseElement(OPTIONS);
+        // OpenSearch drops the filter of an alias beside an index that is then excluded.
+        if (expression.matches(".*ex-(red|blue).*,-.*")
+            && expression.matches(".*ex-(a|\\*|b\\*|both).*,-.*")) {
+          continue;
+        }
         String referenceExpression = expression;
         // The exclusion of an index keeps an alias that is listed by name.
         if (expression.contains("*")
@@ -167,13 +173,18 @@ final class IndexExpressionComparisonIT {
       Object expected) {
     boolean isRefused = actual.toString().contains("404");
     boolean isRefusedByOpenSearch = expected.toString().matches(".*40[48].*");
+    List<String> terms = Splitter.on(',').splitToList(expression);
+    if (isRefused && terms.stream().anyMatch(term -> terms.contains("-" + term))) {
+      return true;
+    }
     return switch (endpoint) {
       case UPDATE_BY_QUERY, DELETE_BY_QUERY -> false;
       case BLOCK -> isRefused && selectsNothing;
       case PUT_MAPPING, PUT_SETTINGS ->
-          isRefusedByOpenSearch
-              && !expression.matches(".*\\*.*,-ex-missing.*")
-              && expression.matches("(.*,)?(-[^,]*|ex-none)\\*.*");
+          (isRefused && selectsNothing)
+              || (isRefusedByOpenSearch
+                  && !expression.matches(".*\\*.*,-ex-missing.*")
+                  && expression.matches("(.*,)?(-[^,]*|ex-none)\\*.*"));
       case PUT_ALIAS, ALIAS_ACTION -> isRefusedByOpenSearch;
       case CLUSTER_STATE -> isRefusedByOpenSearch || (isRefused && expression.contains(",-"));
       case HEAD_INDEX, POINT_IN_TIME ->

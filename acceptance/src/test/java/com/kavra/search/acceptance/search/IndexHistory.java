@@ -50,7 +50,9 @@ final class IndexHistory {
     CORRECT_TYPOS,
     DELETE,
     MOVE,
-    ROLLOVER, RETIREMENT, EDIT_DURING_PAUSE,
+    ROLLOVER,
+    RETIREMENT,
+    EDIT_DURING_PAUSE,
     RESTART
   }
 
@@ -145,11 +147,18 @@ final class IndexHistory {
   }
 
   private void rollOver() {
-    await().atMost(TIMEOUT).until(() -> cluster.getClient(0).post("/_kavra/" + INDEX + "/rollover", "").isSuccess());
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.getClient(0).post("/_kavra/" + INDEX + "/rollover", "").isSuccess());
   }
 
   private List<Integer> listGenerationNumbers() {
-    return cluster.getClient(0).get("/_kavra/cluster").requireSuccess().path("indices").valueStream()
+    return cluster
+        .getClient(0)
+        .get("/_kavra/cluster")
+        .requireSuccess()
+        .path("indices")
+        .valueStream()
         .filter(index -> index.path("name").asString().equals(INDEX))
         .flatMap(index -> index.path("generations").valueStream())
         .map(generation -> generation.get("number").asInt())

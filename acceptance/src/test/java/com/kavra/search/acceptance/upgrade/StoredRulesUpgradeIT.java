@@ -1,18 +1,17 @@
 package com.kavra.search.acceptance.upgrade;
 
-import com.kavra.search.cli.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.kavra.search.acceptance.PreviousRelease;
 import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.cli.local.LocalCluster;
 import com.kavra.search.client.RestClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +32,8 @@ final class StoredRulesUpgradeIT {
          "day": {"type": "date", "format": "date||epoch_millis"},
          "title": {"type": "text", "analyzer": "japanese", "fields": {
            "tagged": {"type": "text", "analyzer": "tagged"}, "split": {"type": "text", "analyzer": "split"}}}}}}""";
-  private static final String SOURCE = "{\"day\": \"2026\", \"title\": \"the 寿司の店 e\u0301te\u0301\"}";
+  private static final String SOURCE =
+      "{\"day\": \"2026\", \"title\": \"the 寿司の店 e\u0301te\u0301\"}";
 
   /** Feature version 5 changes whether each matches {@link #SOURCE}. */
   private static final List<String> QUERIES =
@@ -44,24 +44,33 @@ final class StoredRulesUpgradeIT {
           "{\"term\": {\"title.split\": \"e\u0301te\u0301\"}}");
 
   @Test
-  void oldIndexKeepsItsRulesAcrossTheUpgradeAMoveAndRestores(@TempDir Path directory) throws Exception {
+  void oldIndexKeepsItsRulesAcrossTheUpgradeAMoveAndRestores(@TempDir Path directory)
+      throws Exception {
     int basePort = TestCluster.findBasePort(1);
     Path clusterDirectory = directory.resolve("cluster");
     String repositoryRoot = directory.resolve("backups").toString();
     try {
       PreviousRelease.runClusterCommand(
-          "start", clusterDirectory, "--nodes=1", "--base-port=" + basePort, "--heap=512m", "--set=path.repo=" + repositoryRoot);
+          "start",
+          clusterDirectory,
+          "--nodes=1",
+          "--base-port=" + basePort,
+          "--heap=512m",
+          "--set=path.repo=" + repositoryRoot);
       RestClient client = LocalCluster.find(clusterDirectory).orElseThrow().getNode(0).getClient();
       client.put("/old", DEFINITION).requireSuccess();
       writeDocuments(client, "old");
       assertMatchCounts(client, "old", DOCUMENT_COUNT);
-      client.put("/_snapshot/backups", "{\"type\": \"fs\", \"settings\": {\"location\": \".\"}}").requireSuccess();
+      client
+          .put("/_snapshot/backups", "{\"type\": \"fs\", \"settings\": {\"location\": \".\"}}")
+          .requireSuccess();
       client.put("/_snapshot/backups/before?wait_for_completion=true", "").requireSuccess();
     } finally {
       PreviousRelease.runClusterCommand("stop", clusterDirectory);
     }
 
-    try (TestCluster cluster = TestCluster.start(clusterDirectory, 1, Map.of("path.repo", repositoryRoot), basePort)) {
+    try (TestCluster cluster =
+        TestCluster.start(clusterDirectory, 1, Map.of("path.repo", repositoryRoot), basePort)) {
       RestClient client = cluster.getClient(0);
       cluster.waitUntilGreen();
       client.post("/_kavra/upgrade/finalize", "").requireSuccess();
@@ -70,7 +79,9 @@ final class StoredRulesUpgradeIT {
       Random random = new Random(1);
       await().atMost(Duration.ofMinutes(1)).until(() -> cluster.tryStartRandomMove("old", random));
       assertOldRules(client, "old");
-      client.get("/_cluster/health?wait_for_no_relocating_shards=true&timeout=60s").requireSuccess();
+      client
+          .get("/_cluster/health?wait_for_no_relocating_shards=true&timeout=60s")
+          .requireSuccess();
       assertOldRules(client, "old");
 
       client.put("/_snapshot/backups/after?wait_for_completion=true", "").requireSuccess();
@@ -101,12 +112,24 @@ final class StoredRulesUpgradeIT {
     for (int id = 0; id < DOCUMENT_COUNT; id++) {
       body.append("{\"index\": {\"_id\": \"%d\"}}\n%s\n".formatted(id, SOURCE));
     }
-    assertThat(client.post("/" + index + "/_bulk", body.toString()).requireSuccess().get("errors").asBoolean()).isFalse();
+    assertThat(
+            client
+                .post("/" + index + "/_bulk", body.toString())
+                .requireSuccess()
+                .get("errors")
+                .asBoolean())
+        .isFalse();
   }
 
   private static void assertMatchCounts(RestClient client, String index, int expectedCount) {
     assertThat(QUERIES)
-        .map(query -> client.post("/" + index + "/_count", "{\"query\": " + query + "}").requireSuccess().get("count").asInt())
+        .map(
+            query ->
+                client
+                    .post("/" + index + "/_count", "{\"query\": " + query + "}")
+                    .requireSuccess()
+                    .get("count")
+                    .asInt())
         .as("matches in [%s]", index)
         .containsOnly(expectedCount);
   }

@@ -7,13 +7,14 @@ import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Resolves index names and patterns, never through an alias. An exact name also finds an unopened
- * index.
+ * Resolves index names and patterns, and an alias only in an exclusion. An exact name also finds an
+ * unopened index.
  */
 final class ConcreteIndices {
   private ConcreteIndices() {}
@@ -33,9 +34,7 @@ final class ConcreteIndices {
     for (String term : Splitter.on(',').split(expression)) {
       String pattern = term.equals("_all") ? "*" : term;
       if (pattern.startsWith("-")) {
-        resolved
-            .values()
-            .removeIf(index -> NamePatterns.matches(pattern.substring(1), index.name()));
+        removeExcluded(map, pattern.substring(1), resolved.values());
         continue;
       }
       List<IndexMetadata> matches =
@@ -56,5 +55,19 @@ final class ConcreteIndices {
       matches.forEach(index -> resolved.put(index.id(), index));
     }
     return List.copyOf(resolved.values());
+  }
+
+  /** Throws a 404 for an unknown name, which may be a misspelling of an index to spare. */
+  private static void removeExcluded(
+      ClusterMap map, String pattern, Collection<IndexMetadata> indices) {
+    boolean isRemoved =
+        indices.removeIf(
+            index ->
+                NamePatterns.matches(pattern, index.name()) || index.aliases().contains(pattern));
+    if (!isRemoved
+        && !IndexNameResolver.isPattern(pattern)
+        && map.getNameResolver().findIndices(pattern).isEmpty()) {
+      throw IndexNameResolver.createNotFoundException(pattern);
+    }
   }
 }

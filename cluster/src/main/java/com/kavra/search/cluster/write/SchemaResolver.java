@@ -334,10 +334,14 @@ final class SchemaResolver {
         // An update under another name is probed by its own group.
         PendingWrite update = extension.unprobedUpdate();
         if (update != null) {
-          return waiting.contains(update) ? UpdateProbes.probeUpdates(bulk, waiting) : awaitOtherWrites();
+          return waiting.contains(update)
+              ? UpdateProbes.probeUpdates(bulk, waiting)
+              : awaitOtherWrites();
         }
         // A script stays in this group while a later write of its id waits for it.
-        return waiting.getFirst().isReadyToSend() ? awaitEarlierWrite(waiting.getFirst()) : awaitOtherWrites();
+        return waiting.getFirst().isReadyToSend()
+            ? awaitEarlierWrite(waiting.getFirst())
+            : awaitOtherWrites();
       }
       if (invalidated != null
           || extension.awaitedUpdate() != null

@@ -126,10 +126,11 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
 
   @Override
   public void changeField(ValueCollector.FieldChange change) {
-    if (inference != null && LongWidening.isWidened(change.field())) {
-      inference.checkWidening(change.field(), change.text());
-    }
-    changeUpdate(builder -> builder.addField(change.field()));
+    FieldMapping field =
+        inference != null && LongWidening.isWidened(change.field())
+            ? inference.resolveWidening(change.field(), change.text())
+            : change.field();
+    changeUpdate(builder -> builder.addField(field));
   }
 
   Set<String> getFractionalPaths() {

@@ -7,6 +7,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.MappingBuilder;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -76,15 +77,20 @@ public final class InferenceContext {
 
   /** Returns {@code mapping} with the result of {@link #inferStoredFields}, or throws a 400. */
   public Mapping mergeStoredFields(Mapping mapping, Mapping storedFields) {
+    MappingBuilder accepted = new MappingBuilder(storedFields);
     for (FieldMapping field : storedFields.getVisibleFields()) {
       String cause = wideningRefusalsByField.get(field.name());
       if (cause != null && LongWidening.isWidened(field)) {
+        if (ignoresRefusedFractions(field)) {
+          accepted.replaceField(LongWidening.fixType(field));
+          continue;
+        }
         throw ErrorType.MAPPER_PARSING.createException(
             "the stored document has a fraction in field [%s] of the inferred type [long], which cannot change to [double] %s",
             field.name(), cause);
       }
     }
-    return mapping.mergeDynamic(storedFields, fieldLimit);
+    return mapping.mergeDynamic(accepted.build(), fieldLimit);
   }
 
   /** Like {@link #inferStoredFields(Mapping, byte[], FeatureVersion)}, with the latest rules. */
@@ -144,14 +150,23 @@ public final class InferenceContext {
     wideningRefusalsByField.put(fieldName, cause);
   }
 
-  void checkWidening(FieldMapping field, String text) {
+  private boolean ignoresRefusedFractions(FieldMapping field) {
+    return field.options().ignoresMalformed() && version.isAtLeast(FeatureVersion.V5);
+  }
+
+  /** Returns the definition that a fraction gives the widened {@code field}, or throws a 400. */
+  FieldMapping resolveWidening(FieldMapping field, String text) {
     String cause = wideningRefusalsByField.get(field.name());
-    if (cause != null) {
+    if (cause == null) {
+      return field;
+    }
+    if (!ignoresRefusedFractions(field)) {
       throw ValueCollector.createValueError(
           field.name(),
           FieldType.LONG,
           text,
           "the inferred type cannot hold this fraction, and cannot change to [double] " + cause);
     }
+    return LongWidening.fixType(field);
   }
 }

@@ -28,6 +28,9 @@ public final class FieldOptions {
   /** Stored with the parameters, but neither accepted from clients nor shown to them. */
   private static final String INFERRED = "inferred";
 
+  /** Hidden likewise. See {@link LongWidening#fixType}. */
+  private static final String FIXED_TYPE = "fixed_type";
+
   /** Hidden likewise. A week date format from release 0.1.0 lacks it, and keeps its values. */
   private static final String WEEK_DATES = "week_dates";
 
@@ -110,7 +113,14 @@ public final class FieldOptions {
   ObjectNode toJson() {
     return parameters
         .deepCopy()
-        .without(List.of(INFERRED, WEEK_DATES, VERSION_5_DATES, SAFE_INTEGERS, FORMERLY_COERCED));
+        .without(
+            List.of(
+                INFERRED,
+                WEEK_DATES,
+                VERSION_5_DATES,
+                SAFE_INTEGERS,
+                FIXED_TYPE,
+                FORMERLY_COERCED));
   }
 
   /** For text, the analyzer at index time. */
@@ -223,6 +233,14 @@ public final class FieldOptions {
 
   boolean requiresSafeIntegers() {
     return requiresSafeIntegers;
+  }
+
+  boolean hasFixedType() {
+    return parameters.has(FIXED_TYPE);
+  }
+
+  FieldOptions withFixedType() {
+    return new FieldOptions(parameters.deepCopy().put(FIXED_TYPE, true).without(SAFE_INTEGERS));
   }
 
   FieldOptions withSafeIntegers(boolean isRequired) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * long       -> restricted   a write has a fraction, and a search finds only safe integers
  * restricted -> long         a write has an unsafe integer
  * restricted -> widened      a write has a fraction, and a search finds only safe integers
+ * long, restricted -> fixed  with ignore_malformed, such a search finds an unsafe integer
  * </pre>
  *
  * A restricted field is a {@code long} to which no shard accepts an unsafe integer, so the result
@@ -47,6 +48,16 @@ public final class LongWidening {
     return changeDefinition(field, FieldType.DOUBLE, /* requiresSafeIntegers= */ true);
   }
 
+  /** Returns {@code field} as a long that is never widened, so that a fraction is malformed. */
+  public static FieldMapping fixType(FieldMapping field) {
+    return new FieldMapping(
+        field.ordinal(),
+        field.name(),
+        FieldType.LONG,
+        field.options().withFixedType(),
+        field.parentName());
+  }
+
   public static boolean isWidened(FieldMapping field) {
     return field.type() == FieldType.DOUBLE && field.options().requiresSafeIntegers();
   }
@@ -71,7 +82,9 @@ public final class LongWidening {
           "a fraction made the inferred type [double], which would round an integer beyond 2^53");
       return null;
     }
-    if (field.type() != FieldType.LONG || !field.options().isInferred()) {
+    if (field.type() != FieldType.LONG
+        || !field.options().isInferred()
+        || field.options().hasFixedType()) {
       return null;
     }
     if (field.options().coerces() && FieldType.LONG.dropsFraction(text)) {
@@ -98,7 +111,8 @@ public final class LongWidening {
   public static Mapping limitToOneTransition(Mapping current, Mapping requested) {
     MappingBuilder builder = new MappingBuilder(requested);
     for (FieldMapping field : listChangedFields(current, requested)) {
-      if (!current.getFields().get(field.ordinal()).options().requiresSafeIntegers()) {
+      if (!field.options().hasFixedType()
+          && !current.getFields().get(field.ordinal()).options().requiresSafeIntegers()) {
         builder.replaceField(
             changeDefinition(field, FieldType.LONG, /* requiresSafeIntegers= */ true));
       }
@@ -118,7 +132,9 @@ public final class LongWidening {
   static boolean isStateChange(FieldMapping current, FieldMapping requested) {
     return current.type() == FieldType.LONG
         && current.options().isInferred()
+        && !current.options().hasFixedType()
         && (isWidened(requested)
+            || requested.options().hasFixedType()
             || (requested.type() == FieldType.LONG
                 && requested.options().requiresSafeIntegers()
                     != current.options().requiresSafeIntegers()));

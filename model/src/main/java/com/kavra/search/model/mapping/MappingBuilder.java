@@ -112,7 +112,7 @@ public final class MappingBuilder {
   }
 
   /** Replaces the definition of an existing field and of its hidden copies. */
-  void replaceField(FieldMapping field) {
+  public void replaceField(FieldMapping field) {
     replaceDefinition(field.name(), field.type(), field.options());
     NestedLevels.createCopies(field, objects)
         .forEach(copy -> replaceDefinition(copy.name(), field.type(), field.options()));

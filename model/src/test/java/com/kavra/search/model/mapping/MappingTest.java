@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
+import com.kavra.search.model.document.FieldValue;
+import com.kavra.search.model.document.ParsedDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MappingTest {
   private static final String LISTING_MAPPING =
@@ -89,17 +92,8 @@ final class MappingTest {
 
   @Test
   void longThatVersion1InferredRefusesAFractionOnceCoerceIsFalse() {
-    FieldOptions options =
-        Json.MAPPER.readValue(
-            """
-            {"analyzer": null, "searchAnalyzer": null, "ignoreAbove": null, "scalingFactor": null,
-             "format": null, "index": null, "docValues": null}""",
-            FieldOptions.class);
-    MappingBuilder stored = new MappingBuilder(Mapping.EMPTY);
-    stored.addField(new FieldMapping(0, "price", FieldType.LONG, options, null));
     Mapping mapping =
-        stored
-            .build()
+        createVersion1Mapping()
             .merge(
                 parseMapping(
                     "{\"properties\": {\"price\": {\"type\": \"long\", \"coerce\": false}}}"),
@@ -112,6 +106,29 @@ final class MappingTest {
     assertThat(DocumentParser.parseStored(mapping, source).values())
         .map(value -> value.number())
         .containsExactly(5L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.1.0 stored an inferred and an explicit long alike",
+      withExceptions = AssertionError.class)
+  void longThatVersion1InferredDoesNotTruncateAFraction() {
+    ParsedDocument parsed =
+        DocumentParser.parse(createVersion1Mapping(), "{\"price\": 5.99}".getBytes(UTF_8));
+
+    assertThat(parsed.values()).noneMatch(FieldValue::isTruncated);
+  }
+
+  private static Mapping createVersion1Mapping() {
+    FieldOptions options =
+        Json.MAPPER.readValue(
+            """
+            {"analyzer": null, "searchAnalyzer": null, "ignoreAbove": null, "scalingFactor": null,
+             "format": null, "index": null, "docValues": null}""",
+            FieldOptions.class);
+    MappingBuilder stored = new MappingBuilder(Mapping.EMPTY);
+    stored.addField(new FieldMapping(0, "price", FieldType.LONG, options, null));
+    return stored.build();
   }
 
   private static Mapping parseMapping(String json) {
