@@ -5,6 +5,7 @@ import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.recovery.RecoveryPlan;
+import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
 import com.kavra.search.engine.DocumentState;
@@ -211,6 +212,9 @@ public final class CombinedRun {
       assertThat(shop.client.getIndex(ALIAS).id()).as("the disputed index").isEqualTo(aliasIndexId);
       listEngines(shard).forEach(engine -> engine.removeIds(partition, List.of(DIFFERING_ID)));
       compareCopies();
+      // The removal is in no log, so a restart would undo it.
+      listReplicas(shard)
+          .forEach(replica -> shop.simulator.waitFor(replica.getGroup().writeCheckpoint()));
     }
     shop.cluster.waitUntilSettled();
     assertThat(listEngines(shard))
@@ -224,9 +228,14 @@ public final class CombinedRun {
     shop.simulator.runFor(Duration.ofSeconds(5));
   }
 
-  private List<ShardEngine> listEngines(ShardId shard) {
+  private List<ShardReplica> listReplicas(ShardId shard) {
     return shop.cluster.getNodes().stream()
         .flatMap(node -> Stream.ofNullable(node.findReplica(shard)))
+        .toList();
+  }
+
+  private List<ShardEngine> listEngines(ShardId shard) {
+    return listReplicas(shard).stream()
         .map(replica -> replica.getStateMachine().getEngine())
         .collect(Collectors.toCollection(ArrayList::new));
   }
