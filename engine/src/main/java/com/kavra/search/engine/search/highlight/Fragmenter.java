@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.highlight;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,8 @@ final class Fragmenter {
    */
   private record Fragment(int fieldOffset, String value, int start, int end, List<Token> matches) {}
 
+  private record ValueBoundaries(TextBoundaries sentences, TextBoundaries words) {}
+
   Fragmenter(Highlight.Field options, boolean isKeyword, boolean prefersRareTerms) {
     this.prefersRareTerms = prefersRareTerms;
     this.options = options;
@@ -53,13 +57,19 @@ final class Fragmenter {
   /** Adds the next value of the field, with its matches by ascending start offset. */
   void addValue(String value, List<Token> matches) {
     firstValue = firstValue == null && !value.isEmpty() ? value : firstValue;
+    Supplier<ValueBoundaries> boundaries =
+        Suppliers.memoize(
+            () ->
+                new ValueBoundaries(
+                    new TextBoundaries(BreakIterator.getSentenceInstance(Locale.ROOT), value),
+                    createWordBoundaries(value)));
     int previousEnd = 0;
     int matchIndex = 0;
     while (matchIndex < matches.size()) {
       CurrentTask.pollPreemption();
       Token first = matches.get(matchIndex);
-      int start = keepsValuesWhole ? 0 : findStart(value, first, previousEnd);
-      int end = keepsValuesWhole ? value.length() : findEnd(value, first, start);
+      int start = keepsValuesWhole ? 0 : findStart(boundaries.get(), first, previousEnd);
+      int end = keepsValuesWhole ? value.length() : findEnd(boundaries.get(), first, start);
       int firstIndex = matchIndex;
       do {
         matchIndex++;
@@ -80,7 +90,10 @@ final class Fragmenter {
           ? List.of()
           : List.of(
               escape(
-                  firstValue.substring(0, findWordEnd(firstValue, options.noMatchSize())).strip()));
+                  firstValue
+                      .substring(
+                          0, createWordBoundaries(firstValue).findFollowing(options.noMatchSize()))
+                      .strip()));
     }
     Stream<Fragment> best =
         fragments.stream()
@@ -117,38 +130,36 @@ final class Fragmenter {
     return score * (1 + 1 / Math.log(AVERAGE_SENTENCE_LENGTH + fragment.fieldOffset()));
   }
 
-  private int findStart(String value, Token match, int previousEnd) {
-    BreakIterator sentences = createIterator(BreakIterator.getSentenceInstance(Locale.ROOT), value);
-    int sentenceStart = Math.max(previousEnd, findPreceding(sentences, match.startOffset(), value));
+  private int findStart(ValueBoundaries boundaries, Token match, int previousEnd) {
+    int sentenceStart =
+        Math.max(previousEnd, boundaries.sentences().findPreceding(match.startOffset()));
     int wordStart = match.startOffset() - options.fragmentSize();
     if (options.fragmentSize() == 0 || wordStart <= sentenceStart) {
       return Math.min(sentenceStart, match.startOffset());
     }
-    BreakIterator words = createIterator(BreakIterator.getWordInstance(Locale.ROOT), value);
-    return Math.max(sentenceStart, findPreceding(words, wordStart, value));
+    return Math.max(sentenceStart, boundaries.words().findPreceding(wordStart));
   }
 
-  private int findEnd(String value, Token match, int start) {
-    BreakIterator sentences = createIterator(BreakIterator.getSentenceInstance(Locale.ROOT), value);
-    int end =
-        match.startOffset() < value.length()
-            ? sentences.following(match.startOffset())
-            : value.length();
+  private int findEnd(ValueBoundaries boundaries, Token match, int start) {
+    TextBoundaries sentences = boundaries.sentences();
+    int end = sentences.findFollowing(match.startOffset());
     if (options.fragmentSize() == 0) {
       return end;
     }
     if (end - start > options.fragmentSize()) {
       return Math.min(
           end,
-          findWordEnd(value, Math.max(start + options.fragmentSize(), match.startOffset() + 1)));
+          boundaries
+              .words()
+              .findFollowing(Math.max(start + options.fragmentSize(), match.startOffset() + 1)));
     }
-    if (findPreceding(sentences, match.startOffset(), value) < start) {
+    if (sentences.findPreceding(match.startOffset()) < start) {
       // The rest of a sentence that was cut is not joined with the next sentence.
       return end;
     }
-    for (int next = sentences.following(end);
-        next != BreakIterator.DONE && next - start <= options.fragmentSize();
-        next = sentences.next()) {
+    for (int next = sentences.findFollowing(end);
+        next > end && next - start <= options.fragmentSize();
+        next = sentences.findFollowing(end)) {
       end = next;
     }
     return end;
@@ -192,22 +203,7 @@ final class Fragmenter {
     return options.escapeHtml() ? Highlight.escapeHtmlText(text) : text;
   }
 
-  /** Returns the first word boundary after {@code offset}, or the end of {@code value}. */
-  private static int findWordEnd(String value, int offset) {
-    return offset >= value.length()
-        ? value.length()
-        : createIterator(BreakIterator.getWordInstance(Locale.ROOT), value).following(offset);
-  }
-
-  /** Returns the last boundary at or before {@code offset}. */
-  private static int findPreceding(BreakIterator boundaries, int offset, String value) {
-    return offset >= value.length()
-        ? value.length()
-        : Math.max(0, boundaries.preceding(offset + 1));
-  }
-
-  private static BreakIterator createIterator(BreakIterator iterator, String value) {
-    iterator.setText(value);
-    return iterator;
+  private static TextBoundaries createWordBoundaries(String value) {
+    return new TextBoundaries(BreakIterator.getWordInstance(Locale.ROOT), value);
   }
 }
