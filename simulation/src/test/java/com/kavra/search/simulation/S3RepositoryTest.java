@@ -36,6 +36,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -146,6 +148,25 @@ final class S3RepositoryTest extends RepositoryContract {
     } finally {
       server.writeCredentials(SeaweedFs.SECRET_KEY);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONFLICT", "THROTTLED", "BAD_GATEWAY", "REQUEST_TIMEOUT", "LATE_ERROR"})
+  void uploadIsRepeatedAfterATransientError(Fault fault) throws IOException {
+    Set<String> failedRequests = ConcurrentHashMap.newKeySet();
+    proxy.setFaultSelector(
+        request ->
+            (isCompletion(request) || (request.startsWith("PUT") && fault != Fault.LATE_ERROR))
+                    && failedRequests.add(request)
+                ? fault
+                : Fault.NONE);
+
+    openStore("proxied").writeBlob("small", new ArraySource(new byte[1]));
+    openStore("proxied").writeBlob("large", new ArraySource(new byte[6 << 20]));
+
+    assertThat(failedRequests).isNotEmpty();
+    assertThat(openStore("direct").hasBlob("small")).isTrue();
+    assertThat(openStore("direct").hasBlob("large")).isTrue();
   }
 
   @ParameterizedTest

@@ -35,6 +35,16 @@ public final class FaultyHttpProxy implements AutoCloseable {
     UNAVAILABLE,
     /** The same with a 403. */
     FORBIDDEN,
+    /** The same with a 409, as for one of two concurrent conditional writes. */
+    CONFLICT,
+    /** The same with a 429. */
+    THROTTLED,
+    /** The same with a 502. */
+    BAD_GATEWAY,
+    /** The same with a 400, as for an upload whose connection was idle. */
+    REQUEST_TIMEOUT,
+    /** A 200 with an error in its body, as for a completion that fails after its headers. */
+    LATE_ERROR,
     /** No response. */
     TIMEOUT,
     /** The request takes effect, and the client receives a 500. */
@@ -89,6 +99,11 @@ public final class FaultyHttpProxy implements AutoCloseable {
       case NONE -> relayResponse(exchange, forwardRequest(exchange, body), 1);
       case UNAVAILABLE -> sendError(exchange, 503, "SlowDown");
       case FORBIDDEN -> sendError(exchange, 403, "AccessDenied");
+      case CONFLICT -> sendError(exchange, 409, "ConditionalRequestConflict");
+      case THROTTLED -> sendError(exchange, 429, "TooManyRequests");
+      case BAD_GATEWAY -> sendError(exchange, 502, "BadGateway");
+      case REQUEST_TIMEOUT -> sendError(exchange, 400, "RequestTimeout");
+      case LATE_ERROR -> sendError(exchange, 200, "InternalError");
       case TIMEOUT -> {
         return;
       }
