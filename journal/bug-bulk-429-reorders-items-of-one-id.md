@@ -38,3 +38,7 @@ Of the 20 cases of the first five sources, 16 failed before; the others were add
 
 On three nodes of 512 MB, Flink replaced 30,000 listings with titles of 150 words and then updated their prices. Release 0.4.0 left 9,339 prices
 stale, and this one none. Four JavaScript bulk helpers retried 443,436 items, and each of their 24,000 scripts applied once.
+Both also left no stale price when the shard's leader was killed meanwhile.
+
+The `BulkIngester` of opensearch-java 3.10 queues each retry behind newer operations, which a server cannot tell from their real order.
+With a `backoffPolicy`, about 20 of 32,000 listings missed an update before it hung in its own locks. The manual names that limit.
