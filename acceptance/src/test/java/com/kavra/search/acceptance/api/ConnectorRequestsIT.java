@@ -371,6 +371,13 @@ class ConnectorRequestsIT {
     sendRequest("PUT /part-2", "").requireSuccess();
 
     assertThat(sendRequest("PUT /part-*,-retird/_alias/parts", "").status()).isEqualTo(404);
+    assertThat(sendRequest("DELETE /part-*,-retird/_alias/retired", "").status()).isEqualTo(404);
+    assertThat(
+            sendRequest(
+                    "POST /_reindex",
+                    "{'source': {'index': 'part-*,-retird'}, 'dest': {'index': 'copied'}}")
+                .status())
+        .isEqualTo(404);
     sendRequest("PUT /part-*,-retired/_alias/parts", "").requireSuccess();
 
     assertThat(sendRequest("GET /_alias/parts", "").requireSuccess().propertyNames())

@@ -178,7 +178,7 @@ final class IndexExpressionComparisonIT {
       return true;
     }
     return switch (endpoint) {
-      case UPDATE_BY_QUERY, DELETE_BY_QUERY -> false;
+      case UPDATE_BY_QUERY, DELETE_BY_QUERY, REINDEX -> false;
       case BLOCK -> isRefused && selectsNothing;
       case PUT_MAPPING, PUT_SETTINGS ->
           (isRefused && selectsNothing)

@@ -134,7 +134,9 @@ record ChunkSelector(int maxChunkBytes, ClusterMapSource mapSource, WriteValidat
       validator.validateAll(List.of(write), map);
       return write.needsSchemaChange()
           || (write.validated != null
-              && indicesWithPostponedFields.contains(write.validated.index().name()))
+              && (indicesWithPostponedFields.contains(write.validated.index().name())
+                  || EarlierUpdates.mayAddFields(
+                      write, write.validated.index().schema().mapping())))
           || MappingExtension.hasStrictRefusal(write);
     }
 

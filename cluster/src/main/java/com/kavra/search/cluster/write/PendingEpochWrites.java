@@ -1,5 +1,8 @@
 package com.kavra.search.cluster.write;
 
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.SchemaChange;
@@ -33,7 +36,16 @@ record PendingEpochWrites(WriteValidator validator) {
     }
     Set<String> acceptedIds = new HashSet<>();
     Set<String> refusedIds = new HashSet<>();
+    Set<String> updatedIds = new HashSet<>();
+    boolean changesMapping = changesDefinitions(index, next);
     for (PendingWrite write : group.writes()) {
+      // An update that only the pending mapping refuses is sent again, so nothing may follow it.
+      if (updatedIds.contains(write.getValidated().id())) {
+        refusedIds.add(write.getValidated().id());
+      }
+      if (changesMapping && write.isUnfinishedUpdate() && !write.getValidated().isColumnUpdate()) {
+        updatedIds.add(write.getValidated().id());
+      }
       write.validatedForPendingEpoch =
           write.validatedMapVersion == map.getVersion() && write.indexScope.allowsIndex(next)
               ? validator.tryValidateForIndex(write, next)
@@ -43,6 +55,27 @@ record PendingEpochWrites(WriteValidator validator) {
     }
     acceptedIds.removeAll(refusedIds);
     return acceptedIds;
+  }
+
+  /**
+   * Returns whether {@code outcome} of a write with the pending epoch may hold only after the
+   * publication. The coordinator cannot validate the result of an update.
+   */
+  static boolean isRefusedByPendingMapping(
+      ClusterMap map, PendingWrite write, OperationOutcome outcome) {
+    IndexMetadata index = write.getValidated().index();
+    return outcome instanceof OperationOutcome.Failure(KavraException error)
+        && (error.getType() == ErrorType.STRICT_DYNAMIC_MAPPING
+            || error.getType() == ErrorType.MAPPER_PARSING)
+        && write.isUnfinishedUpdate()
+        && !write.getValidated().isColumnUpdate()
+        && map.findIndex(index.id()) != null
+        && changesDefinitions(index, map.getNewestDefinition(index.id()));
+  }
+
+  /** Returns false for a change that only adds fields. */
+  private static boolean changesDefinitions(IndexMetadata index, IndexMetadata next) {
+    return !index.schema().mapping().agreesWith(next.schema().mapping());
   }
 
   private static boolean changesAlias(ClusterMap map, SchemaChange change, WriteGroup group) {

@@ -99,6 +99,10 @@ final class WriteRouter implements ShardChannel.Listener {
           }
           needsFields = true;
         }
+        case ItemResult.Finished(OperationOutcome outcome)
+            when group.usesPendingEpoch()
+                && PendingEpochWrites.isRefusedByPendingMapping(map, write, outcome) ->
+            needsFields = true;
         case ItemResult.Finished(OperationOutcome outcome) -> {
           WriteOutcome result =
               outcome.toWriteOutcome(

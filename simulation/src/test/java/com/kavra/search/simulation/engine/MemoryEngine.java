@@ -24,10 +24,12 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.script.ScriptJson;
 import com.kavra.search.model.script.UpdateScript;
 import com.kavra.search.model.script.WorkMeter;
@@ -45,12 +47,16 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ShardEngine} for a few dozen {@link Listing}s, with the real engine's versions, sequence
  * numbers and tombstones. A patch replaces the whole document.
  */
 public final class MemoryEngine implements ShardEngine {
+  /** Validates the results of scripts. Null until the schema changes after this engine opened. */
+  private @Nullable Mapping changedMapping;
+
   private record MemoryImport(List<MemoryPartition> partitions) implements PreparedImport {
     @Override
     public void discard() {}
@@ -86,7 +92,9 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
-  public void setSchema(IndexSchema schema) {}
+  public void setSchema(IndexSchema schema) {
+    changedMapping = schema.mapping();
+  }
 
   @Override
   public WriteSequence startWrites(
@@ -167,6 +175,13 @@ public final class MemoryEngine implements ShardEngine {
             && new String(source, UTF_8).equals("{}"))) {
       return new OperationOutcome.Success(
           WriteResult.NOOP, previous.version(), previous.sequenceNumber());
+    }
+    if (changedMapping != null && operation.action() instanceof WriteAction.ScriptedUpdate) {
+      try {
+        var _ = DocumentParser.parse(changedMapping, source);
+      } catch (KavraException e) {
+        return new OperationOutcome.Failure(e);
+      }
     }
     DocumentState state =
         new DocumentState(

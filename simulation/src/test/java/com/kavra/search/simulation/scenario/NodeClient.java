@@ -9,10 +9,13 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.model.script.ScriptRequest;
+import com.kavra.search.model.script.UpdateScript;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -57,6 +60,19 @@ record NodeClient(SimulatedCluster cluster, SimulatedNode node) {
       String index, String id, String json, WriteCondition condition) {
     return new WriteRequest(
         index, id, new WriteAction.Update(encodeJson(json), null, false), condition);
+  }
+
+  static WriteRequest createScriptRequest(String index, String id, String source) {
+    ScriptRequest script =
+        JsonCursor.parse(Json.MAPPER.writeValueAsBytes(source), ScriptRequest::read);
+    WriteAction action =
+        new WriteAction.ScriptedUpdate(
+            UpdateScript.compileSource(source),
+            script.encodedParams(),
+            null,
+            /* isScriptedUpsert= */ false,
+            /* returnsSource= */ false);
+    return new WriteRequest(index, id, action, WriteCondition.NONE);
   }
 
   static WriteRequest createDeleteRequest(String index, String id) {

@@ -1,6 +1,7 @@
 package com.kavra.search.simulation.scenario;
 
 import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
+import static com.kavra.search.simulation.scenario.NodeClient.createScriptRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -188,6 +189,28 @@ final class SchemaStallScenarioTest {
         .startsWith(503)
         .filteredOn(status -> status == 200)
         .hasSize(15);
+  }
+
+  @Test
+  void updateThatOnlyThePendingMappingRefusesWaitsForIt() {
+    simulator.waitFor(controller.getAdmin().putMapping(INDEX, parseJson("{'dynamic': false}")));
+    client.executeBulk(createIndexRequest(INDEX, "a", "{'value':1001}"));
+    Hold stall =
+        stallChange(
+            () -> controller.getAdmin().putMapping(INDEX, parseJson("{'dynamic': 'strict'}")),
+            Step.PUBLICATION);
+    simulator.runFor(Duration.ofMillis(200));
+    WriteRequest script = createScriptRequest(INDEX, "a", "ctx._source.color = 'red'");
+
+    assertThat(client.executeBulk(script)).containsExactly(503);
+    assertThat(client.executeBulk(script, createIndexRequest(INDEX, "a", "{'value':1002}")))
+        .containsExactly(503, 503);
+    assertThat(client.executeBulk(createScriptRequest(INDEX, "a", "ctx._source.value = 1003")))
+        .containsExactly(200);
+
+    stall.release();
+    simulator.waitUntil(() -> cluster.getNewestMap().getSchemaChanges().isEmpty());
+    assertThat(client.executeBulk(script)).containsExactly(400);
   }
 
   @Test

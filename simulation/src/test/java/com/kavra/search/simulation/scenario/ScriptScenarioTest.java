@@ -10,15 +10,11 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ShardInfo;
-import com.kavra.search.model.codec.Json;
-import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
-import com.kavra.search.model.script.ScriptRequest;
-import com.kavra.search.model.script.UpdateScript;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -186,15 +182,6 @@ final class ScriptScenarioTest {
   }
 
   private static WriteRequest createScriptRequest(String source) {
-    ScriptRequest script =
-        JsonCursor.parse(Json.MAPPER.writeValueAsBytes(source), ScriptRequest::read);
-    WriteAction action =
-        new WriteAction.ScriptedUpdate(
-            UpdateScript.compileSource(source),
-            script.encodedParams(),
-            null,
-            /* isScriptedUpsert= */ false,
-            /* returnsSource= */ false);
-    return new WriteRequest(INDEX, "lamp", action, WriteCondition.NONE);
+    return NodeClient.createScriptRequest(INDEX, "lamp", source);
   }
 }

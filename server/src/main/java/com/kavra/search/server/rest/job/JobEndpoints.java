@@ -93,7 +93,9 @@ public final class JobEndpoints {
     String source = parser.getSourceExpression();
     RemoteConnection remote = parser.findRemote();
     if (remote == null) {
-      return jobs.startJob(job, () -> source, options).thenApply(JobRenderer::renderAnswer);
+      return jobs.startJob(
+              job, new IndexSelector(source, /* ignoreUnavailable= */ false).forChange(), options)
+          .thenApply(JobRenderer::renderAnswer);
     }
     remote.checkAllowed(remoteAllowlist);
     MemoryBudget budget = request.getMemoryAccount().getBudget();
