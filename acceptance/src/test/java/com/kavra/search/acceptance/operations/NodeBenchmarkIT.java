@@ -47,7 +47,10 @@ final class NodeBenchmarkIT {
         .containsPattern("SOURCE: [1-9]\\d* checks, 0 failed")
         .containsPattern("READ_AFTER_WRITE: [1-9]\\d* checks, 0 failed")
         .containsPattern("CPU us a sub-request: .*transport")
-        .doesNotContain("failed, ");
+        .containsPattern("COUNT: [1-9]\\d* checks, 0 failed");
+    // A coordinator would repeat these two refusals, which depend on the timing of a cold node.
+    assertThat(output.toString().lines().filter(line -> line.contains("failed, ")))
+        .allMatch(line -> line.matches(".*failed, search: (OVERLOADED |ANSWERED .* is behind ).*"));
 
     String prefix = "listings-20000-of-260000-description-10-seed-";
     Files.move(directory.resolve(prefix + 1), directory.resolve(prefix + 2));

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.job;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
@@ -14,7 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Closes the jobs that nobody will close, on the shards that this node leads: those whose node was
@@ -29,10 +30,13 @@ public final class LostJobCloser {
    */
   private static final int KEPT_JOB_COUNT = 64;
 
+  /** Ends those too, since their receipts can prevent a move. */
+  private static final Duration MAX_AGE = Duration.ofMinutes(10);
+
   private final ShardService shardService;
   private final ClusterMapSource mapSource;
   private final SerialExecutor executor;
-  private Map<ShardId, Set<Long>> lastOpenIdsByShard = Map.of();
+  private Map<ShardId, Map<Long, Duration>> agesByShard = Map.of();
 
   private LostJobCloser(
       ShardService shardService, ClusterMapSource mapSource, SerialExecutor executor) {
@@ -50,33 +54,49 @@ public final class LostJobCloser {
 
   private void checkShards() {
     executor.schedule(CHECK_INTERVAL, this::checkShards);
-    Map<ShardId, Set<Long>> openIdsByShard = new HashMap<>();
+    Map<ShardId, Map<Long, Duration>> nextAgesByShard = new HashMap<>();
     for (ShardReplica replica : shardService.getReplicas()) {
       if (replica.getGroup().getStatus().isLeader()) {
-        List<Long> openIds = replica.getStateMachine().getMetadata().getJobs().getOpenJobIds();
-        openIdsByShard.put(replica.getShardId(), Set.copyOf(openIds));
-        List<Long> oldIds =
-            openIds.stream()
-                .filter(lastOpenIdsByShard.getOrDefault(replica.getShardId(), Set.of())::contains)
-                .toList();
-        if (oldIds.size() > KEPT_JOB_COUNT) {
+        Map<Long, Duration> lastAges = agesByShard.getOrDefault(replica.getShardId(), Map.of());
+        Map<Long, Duration> ages =
+            Maps.toMap(
+                replica.getStateMachine().getMetadata().getJobs().getOpenJobIds(),
+                id -> lastAges.getOrDefault(id, CHECK_INTERVAL.negated()).plus(CHECK_INTERVAL));
+        nextAgesByShard.put(replica.getShardId(), ages);
+        if (!selectLostJobs(ages, mapSource.getMap()).isEmpty()) {
           // The next check repeats a failed attempt.
           var _ =
               mapSource
                   .confirmLatestMap()
-                  .thenAcceptAsync(map -> closeJobs(replica, oldIds, map), executor);
+                  .thenAcceptAsync(map -> closeJobs(replica, selectLostJobs(ages, map)), executor);
         }
       }
     }
-    lastOpenIdsByShard = openIdsByShard;
+    agesByShard = nextAgesByShard;
   }
 
-  private static void closeJobs(ShardReplica replica, List<Long> jobIds, ClusterMap map) {
-    List<Long> lostIds =
-        jobIds.stream()
-            .filter(id -> Optional.ofNullable(map.findJob(id)).filter(Job::isActive).isEmpty())
+  /** {@code ages} has the time for which this leader has seen each open job, oldest first. */
+  private static List<Long> selectLostJobs(Map<Long, Duration> ages, ClusterMap map) {
+    List<Map.Entry<Long, Duration>> candidates =
+        ages.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getValue().isPositive()
+                        && Optional.ofNullable(map.findJob(entry.getKey()))
+                            .filter(Job::isActive)
+                            .isEmpty())
             .toList();
-    for (long jobId : lostIds.subList(0, Math.max(0, lostIds.size() - KEPT_JOB_COUNT))) {
+    return IntStream.range(0, candidates.size())
+        .filter(
+            index ->
+                index < candidates.size() - KEPT_JOB_COUNT
+                    || candidates.get(index).getValue().compareTo(MAX_AGE) >= 0)
+        .mapToObj(index -> candidates.get(index).getKey())
+        .toList();
+  }
+
+  private static void closeJobs(ShardReplica replica, List<Long> jobIds) {
+    for (long jobId : jobIds) {
       var _ = replica.appendCommand(new ShardCommand.OpenJob(jobId, JobReceipts.ENDED));
     }
   }

@@ -53,6 +53,12 @@ final class LostJobScenarioTest {
             leader ->
                 assertThat(leader.getStateMachine().getMetadata().getJobs().getOpenJobIds())
                     .hasSize(64));
+    fixture.simulator.runFor(Duration.ofMinutes(10));
+    assertThat(listLeaders(cluster))
+        .allSatisfy(
+            leader ->
+                assertThat(leader.getStateMachine().getMetadata().getJobs().getOpenJobIds())
+                    .isEmpty());
   }
 
   private static List<ShardReplica> listLeaders(SimulatedCluster cluster) {
