@@ -40,6 +40,7 @@ allocating thread, before it throws. It exits with status 3, as the option does,
 - 4 MB can still be allocated, so the other threads can continue.
 
 A first version called `Runtime.halt`, which allocates. On a full heap it recursed until the JVM aborted. The handler now calls `_exit`.
+Another counted the lock that a Netty event loop always holds, and so exited for every small request. `LargeArrayTest` covers each HTTP thread.
 
 ## Work outside the search workers
 

@@ -21,7 +21,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +38,9 @@ public final class OutOfMemoryHandler {
 
   /** If this much can be allocated, other threads can continue. */
   private static final int PROBE_BYTES = 4 << 20;
+
+  /** The JDK specializes a method handle at its 128th call, which allocates. */
+  private static final int WARM_UP_CALL_COUNT = 200;
 
   // From jni.h and jvmti.h. The indices are those of the function and callback tables.
   private static final int JVMTI_VERSION_1_2 = 0x30010200;
@@ -81,7 +83,10 @@ public final class OutOfMemoryHandler {
               .findStatic(OutOfMemoryHandler.class, "handleExhaustion", CALLBACK.toMethodType());
       MemorySegment callback = linker.upcallStub(handler, CALLBACK, Arena.global());
       // Links the callback and the calls of its exit, while the heap has room.
-      linker.downcallHandle(callback, CALLBACK).invokeExact(0L, 0L, THREADS_FLAG, 0L, 0L);
+      MethodHandle caller = linker.downcallHandle(callback, CALLBACK);
+      for (int i = 0; i < WARM_UP_CALL_COUNT; i++) {
+        caller.invokeExact(0L, 0L, THREADS_FLAG, 0L, 0L);
+      }
       callFunction(linker.defaultLookup().findOrThrow("srand"), 1);
       ERROR_OUTPUT.write(EXIT_MESSAGE, 0, 0);
       registerCallback(callback);
@@ -161,18 +166,21 @@ public final class OutOfMemoryHandler {
     }
   }
 
-  /** What a lock guards is shared, and an error could leave it half changed. */
+  /**
+   * What a lock guards is shared, and an error could leave it half changed. Explicit locks count
+   * only on a search worker: no guarded step takes one, and the threads of pools and event loops
+   * always hold one of their own.
+   */
   private static boolean holdsLock() {
     ThreadInfo thread =
         ManagementFactory.getThreadMXBean()
             .getThreadInfo(
                 new long[] {Thread.currentThread().threadId()},
                 /* lockedMonitors= */ true,
-                /* lockedSynchronizers= */ true)[0];
+                /* lockedSynchronizers= */ Thread.currentThread() instanceof WorkerThread)[0];
     // A virtual thread has no information.
     return thread == null
-        || Arrays.stream(thread.getLockedSynchronizers())
-            .anyMatch(lock -> !lock.getClassName().startsWith(ThreadPoolExecutor.class.getName()))
+        || thread.getLockedSynchronizers().length > 0
         || Arrays.stream(thread.getLockedMonitors())
             .filter(lock -> !lock.getClassName().equals(StatelessLock.class.getName()))
             .map(lock -> String.valueOf(lock.getLockedStackFrame()))

@@ -87,8 +87,9 @@ final class OutOfMemoryHandlerTest {
         case "monitor" ->
             ignoreError(() -> GuardedStep.callStep(() -> allocateInMonitor(RETAINED)));
         case "lock" -> {
-          LOCK.lock();
-          ignoreError(() -> GuardedStep.callStep(() -> allocateArray(1 << 28)));
+          try (var runner = new SearchRunner(1 << 20)) {
+            ignoreError(runner.startStep(Scenarios::allocateInLock)::join);
+          }
         }
         default -> ignoreError(() -> GuardedStep.callStep(() -> LargeConstant.LENGTH));
       }
@@ -118,6 +119,15 @@ final class OutOfMemoryHandlerTest {
         action.run();
       } catch (Throwable _) {
         Runtime.getRuntime().halt(0);
+      }
+    }
+
+    private static int allocateInLock() {
+      LOCK.lock();
+      try {
+        return allocateArray(1 << 28);
+      } finally {
+        LOCK.unlock();
       }
     }
 
