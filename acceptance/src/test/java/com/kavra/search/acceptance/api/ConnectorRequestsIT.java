@@ -7,7 +7,9 @@ import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -119,6 +121,35 @@ class ConnectorRequestsIT {
     RestResponse response = sendRequest(request, "");
 
     assertThat(response.status()).as(response.body()).isEqualTo(404);
+  }
+
+  @Test
+  void itemsThatAreResentAfterTheLimitOfReturnedSourcesApplyOnceAndInOrder() {
+    sendRequest("PUT /large", "{'mappings': {'dynamic': false}}").requireSuccess();
+    sendRequest("PUT /large/_doc/1", "{'step': 0, 'text': '%s'}".formatted("x".repeat(1 << 20)))
+        .requireSuccess();
+    String template =
+        """
+        {'update': {'_id': '1', '_source': %b}}
+        {'script': {'source': 'if (ctx._source.step == params.step) { ctx._source.step += 1 } else { ctx._source.step = -1 }', 'params': {'step': %d}}}
+        """;
+    List<String> items =
+        IntStream.range(0, 48).mapToObj(step -> template.formatted(step % 2 == 0, step)).toList();
+    int refusalCount = 0;
+
+    for (int attemptNumber = 0; attemptNumber < 48 && !items.isEmpty(); attemptNumber++) {
+      JsonNode results = sendRequest("POST /large/_bulk", String.join("", items)).requireSuccess();
+      items =
+          IntStream.range(0, items.size())
+              .filter(index -> results.at("/items/" + index + "/update/status").asInt() == 429)
+              .mapToObj(items::get)
+              .toList();
+      refusalCount += items.size();
+    }
+
+    assertThat(refusalCount).isPositive();
+    assertThat(sendRequest("GET /large/_source/1", "").requireSuccess().get("step").asInt())
+        .isEqualTo(48);
   }
 
   @Test
