@@ -48,6 +48,11 @@ class ToolsIT {
   }
 
   @Test
+  void highLevelClientSendsEverySupportedRequest() throws Exception {
+    runJavaDriver("spring-data", "pom.xml", "HighLevelClientDriver", getUrl());
+  }
+
+  @Test
   void flinkSinkWritesEveryChange() throws Exception {
     runJavaDriver("flink", "pom.xml", "FlinkDriver", getUrl(), "100000");
   }
