@@ -139,6 +139,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 
 - [Simulation](simulation.md)
 - [One simulation of all operations](combined-simulation.md)
+- [Two symptoms of recoveries that were seen once](recovery-symptoms.md)
 - [Fault testing on real processes](fault-testing.md)
 - [Review of the tests that release 0.4.0 changed](test-review.md)
 - [Suspected bugs that did not appear](refuted-suspicions.md)
