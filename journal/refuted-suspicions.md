@@ -11,3 +11,4 @@
 | Missing values sort differently from OpenSearch's across an integer and a `double` index | `integer` and `long` beside `double`, `float` and `long`, in both directions, on both systems | The order and the sort values were equal in all 12 searches. |
 | `SchemaResolver.rejectExtension` fails the write of another group wrongly | `BulkFieldOrderScenarioTest.rejectedFieldFailsOnlyTheItemsThatHaveItUnderEitherName` | The controller rejects a field only under the current epoch, which refuses that write in its own group too. A late rejection now also spares a write that has since been validated; no test forces that order. |
 | `PUT _mapping` of `long` should make an inferred field explicit | `WideningIT.repeatedMappingLeavesAFieldInferredUnlessItDisablesCoercion` | It stays inferred, on purpose. Tools send back the mapping that they have read, and the field would then drop fractions. `"coerce": false` keeps the type. |
+| A move marks a widened field as omitted for a large integer that was stored before the field was mapped | `WidenedColumnTest.movedUpdateBesideAnUnindexedUnsafeIntegerStopsNoSearch`, and four kinds of update on a node | An update in place stays in place on the target, and any other gets 400 on the source. A move that replays an export with a later mapping was not tried. |

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches with the members, encodings and converted values that client libraries send. */
 class ClientRequestsTest {
@@ -229,6 +230,23 @@ class ClientRequestsTest {
         .containsExactly("0", "1", "2");
     assertThat(runSearch("{'sort': ['sold'], 'search_after': ['1772323200']}").listIds())
         .containsExactly("1", "2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "the milliseconds of an early date are also the seconds of a date before the year 10000",
+      withExceptions = AssertionError.class)
+  void pagesAfterMillisecondsOf1970AsStringsUnderEpochSecond(@TempDir Path directory)
+      throws IOException {
+    fixture.close();
+    fixture =
+        new SearchFixture(
+            directory, "{\"sold\": {\"type\": \"date\", \"format\": \"epoch_second\"}}", "{}");
+    fixture.addDocuments("{\"sold\": 1772323}", "{\"sold\": 1772324}");
+
+    assertThat(listPagedIds("'sort': ['sold']", value -> "'" + value + "'"))
+        .containsExactly("0", "1");
   }
 
   @Test

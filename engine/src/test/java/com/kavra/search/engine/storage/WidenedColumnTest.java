@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -189,6 +190,41 @@ final class WidenedColumnTest {
     assertThatThrownBy(() -> readPrices(snapshot, doubleMapping))
         .hasMessageContaining("document [f]");
     snapshot.release();
+  }
+
+  /** The integer was stored before its field was mapped, so the source of the move ignores it. */
+  @Test
+  void movedUpdateBesideAnUnindexedUnsafeIntegerStopsNoSearch(@TempDir Path directory)
+      throws IOException {
+    try (EngineHarness target = new EngineHarness(directory, EngineHarness.createSettings(4))) {
+      Mapping ignoring =
+          EngineHarness.parseSchema(
+                  "{\"dynamic\":false,\"properties\":{\"stock\":{\"type\":\"long\"}}}")
+              .mapping();
+      target.setSchema(new IndexSchema(2, ignoring, AnalysisSettings.EMPTY));
+      String source = "{\"stock\":%d,\"code\":1152921504606846979}";
+      target.index("a", source.formatted(1));
+      Mapping mapping =
+          ignoring.merge(EngineHarness.parseSchema("{\"dynamic\":true}").mapping(), 10);
+      long epoch = 3;
+      for (String other : List.of("{\"code\":1}", "{\"code\":1.5}")) {
+        mapping = new InferenceContext(10).extendMapping(mapping, other.getBytes(UTF_8));
+        target.setSchema(new IndexSchema(epoch++, mapping, AnalysisSettings.EMPTY));
+        target.index("b", other);
+      }
+
+      target
+          .getEngine()
+          .putDocumentState(
+              EngineHarness.PARTITION,
+              new DocumentState("a", 2, 100, source.formatted(2).getBytes(UTF_8), 0),
+              FeatureVersion.LATEST);
+
+      EngineSnapshot snapshot = target.getEngine().createSnapshot();
+      Set<String> incompleteIds = Set.copyOf(snapshot.getIncompleteDocumentIds());
+      snapshot.release();
+      assertThat(incompleteIds).isEmpty();
+    }
   }
 
   @Test
