@@ -31,6 +31,9 @@ From feature version 5 on, the scroll id counts the returned hits. `ScrollPager`
 page that both kinds of client read. A page without a point in time also creates a new one, so only the matches that began before it add to that page.
 If they do not fit the memory of one request, the page gets a 413 that names the cause.
 
+This changes the earlier goal, that every original match is among the first `hits.total` hits. Without a point in time it comes by the end of the page
+that reaches the total, and that page can pass both `size` and the total. A client that cuts that page at the total can still omit documents.
+
 No fix avoids both the larger page and the error. An update can make any document match, so telling the original matches from the others takes state
 that grows with the writes, and a scroll id never expires.
 

@@ -419,7 +419,10 @@ final class ScriptedUpdateIT {
         "{'update':{'_id':'%d'}}\n{'script':'ctx._source.note = 1','scripted_upsert':true,'upsert':{}}\n";
     String body = IntStream.range(0, 200).mapToObj(item::formatted).collect(Collectors.joining());
 
-    assertThat(postJson("/ignoring/_bulk", body).requireSuccess().findValuesAsString("status"))
+    assertThat(
+            postJson("/ignoring/_bulk?timeout=10m", body)
+                .requireSuccess()
+                .findValuesAsString("status"))
         .containsOnly("201");
   }
 
