@@ -48,9 +48,9 @@ final class NodeBenchmarkIT {
         .containsPattern("READ_AFTER_WRITE: [1-9]\\d* checks, 0 failed")
         .containsPattern("CPU us a sub-request: .*transport")
         .containsPattern("COUNT: [1-9]\\d* checks, 0 failed");
-    // A coordinator would repeat these two refusals, which depend on the timing of a cold node.
+    // A cold node on busy cores may shed searches.
     assertThat(output.toString().lines().filter(line -> line.contains("failed, ")))
-        .allMatch(line -> line.matches(".*failed, search: (OVERLOADED |ANSWERED .* is behind ).*"));
+        .allMatch(line -> line.contains("failed, search: OVERLOADED"));
 
     String prefix = "listings-20000-of-260000-description-10-seed-";
     Files.move(directory.resolve(prefix + 1), directory.resolve(prefix + 2));

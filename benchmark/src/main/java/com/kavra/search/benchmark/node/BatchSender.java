@@ -1,6 +1,7 @@
 package com.kavra.search.benchmark.node;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Streams;
 import com.kavra.search.benchmark.check.Check;
@@ -33,17 +34,23 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
  * Sends the write batches of one coordinator's session, and reports every outcome to the {@link
- * ExpectedState}. Nothing is retried. Confined to the I/O thread of its transport.
+ * ExpectedState}. Only a refusal for lack of leadership is retried. Confined to the I/O thread of
+ * its transport.
  */
 final class BatchSender {
   /** A probe follows the acknowledgement of one batch in this many. */
   private static final int PROBE_PERIOD = 32;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
   private final TrafficContext context;
   private final ExpectedState state;
@@ -164,8 +171,7 @@ final class BatchSender {
   }
 
   private <Q, R> CompletableFuture<R> sendToLeader(MessageType<Q, LeaderReply<R>> type, Q request) {
-    return transport
-        .send(context.shard().getNode().id(), type, request, TIMEOUT)
+    return sendUntilNodeLeads(type, request, System.nanoTime() + TIMEOUT.toNanos())
         .thenApply(
             reply ->
                 switch (reply) {
@@ -173,6 +179,22 @@ final class BatchSender {
                   case LeaderReply.Failed<R> failed ->
                       throw new KavraException(ErrorType.UNAVAILABLE, failed.message());
                 });
+  }
+
+  /** A node that has stalled gets its leadership back from {@link ShardVoters}. */
+  private <Q, R> CompletableFuture<LeaderReply<R>> sendUntilNodeLeads(
+      MessageType<Q, LeaderReply<R>> type, Q request, long deadlineNanos) {
+    return transport
+        .send(context.shard().getNode().id(), type, request, TIMEOUT)
+        .thenCompose(
+            reply ->
+                reply instanceof LeaderReply.Failed<R> failed
+                        && failed.reason() == LeaderReply.Reason.NOT_LEADER
+                        && System.nanoTime() - deadlineNanos < 0
+                    ? completedFuture(reply)
+                        .thenComposeAsync(
+                            _ -> sendUntilNodeLeads(type, request, deadlineNanos), RETRY_EXECUTOR)
+                    : completedFuture(reply));
   }
 
   private ShardId getShardId() {

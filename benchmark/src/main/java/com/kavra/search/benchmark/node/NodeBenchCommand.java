@@ -261,7 +261,7 @@ public final class NodeBenchCommand implements Callable<Integer> {
           Duration.ofSeconds(1).minusNanos(System.nanoTime() - startNanos));
       lastSampleNanos = System.nanoTime();
       LatencyRecorder.Interval interval = recorder.takeInterval();
-      if (!interval.failures().isEmpty()) {
+      if (!interval.failures().isEmpty() || interval.getCount(Stage.WRITE) == 0) {
         // A node that stalls transfers its leadership, and all updates are sent to this node.
         var _ = voters.transferLeadership();
       }

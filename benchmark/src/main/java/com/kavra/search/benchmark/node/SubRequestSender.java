@@ -41,8 +41,8 @@ import java.util.function.Consumer;
 /**
  * Sends the messages that one coordinator sends to one of an index's shards for a search. Ids are
  * hashed, so each rank of the merged page is this shard's with equal probability; drawing those
- * ranks decides whether the result is extended, and how many hits are fetched. Nothing is retried.
- * Confined to the I/O thread of its transport.
+ * ranks decides whether the result is extended, and how many hits are fetched. Only a query of a
+ * replica that is behind is retried. Confined to the I/O thread of its transport.
  */
 final class SubRequestSender {
   private static final Duration LEASE = Duration.ofSeconds(2);
@@ -110,9 +110,10 @@ final class SubRequestSender {
 
   /** A query and its follow-ups. */
   private final class Exchange {
-    private final long requestId = nextRequestId++;
+    private final long deadlineNanos = System.nanoTime() + ReadMessages.DEFAULT_TIMEOUT.toNanos();
     private final byte[] json;
     private final int rankCount;
+    private long requestId;
 
     /** {@code rankCount} is the number of hits of the page that come from this shard. */
     Exchange(Search search, int rankCount) {
@@ -125,7 +126,7 @@ final class SubRequestSender {
         BiConsumer<QueryResult, List<FetchedDocument>> pageListener) {
       CompletableFuture<SearchedIndex> compilation = shard.compileSearch(json);
       compilation
-          .thenComposeAsync(this::sendQuery, executor)
+          .thenComposeAsync(this::sendUntilCaughtUp, executor)
           .thenCompose(
               response -> {
                 QueryReply reply = response.body();
@@ -147,6 +148,19 @@ final class SubRequestSender {
                 context.recorder().recordFailure("search", failure);
                 return null;
               });
+    }
+
+    /** The replica's read barrier spaces the attempts. */
+    private CompletableFuture<ReadResponse<QueryReply>> sendUntilCaughtUp(SearchedIndex index) {
+      requestId = nextRequestId++;
+      return sendQuery(index)
+          .thenCompose(
+              response ->
+                  response.status() == ReadResponse.Status.ANSWERED
+                          && !response.isComplete()
+                          && System.nanoTime() - deadlineNanos < 0
+                      ? completedFuture(index).thenComposeAsync(this::sendUntilCaughtUp, executor)
+                      : completedFuture(response));
     }
 
     private CompletableFuture<ReadResponse<QueryReply>> sendQuery(SearchedIndex index) {

@@ -141,6 +141,9 @@ final class AnalysisPatternTest {
         }
       }
       assertThat(compiledCount).isGreaterThan(200);
+      // Earlier releases have accepted these, so an index may store them.
+      RegularExpressions.compile("(a{999}b{999}c{999}){0}(x){20}");
+      RegularExpressions.compile("a\\Q\\E{20}".repeat(10));
       RegularExpressions.compile("([%s]){20}a{900}".formatted("\\x{300}".repeat(100)));
     }
   }

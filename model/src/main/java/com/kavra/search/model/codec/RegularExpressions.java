@@ -23,8 +23,8 @@ public final class RegularExpressions {
 
   private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d+,)?(\\d{1,9}),?}");
 
-  /** No expression within the limits has a higher estimate. */
-  private static final int MAX_ESTIMATED_INSTRUCTION_COUNT = 100_000;
+  /** Far above the nodes of any program within the limit, and small enough to compile. */
+  private static final int MAX_EXPANDED_NODE_COUNT = 100_000;
 
   /** Group 1 precedes the braces if they are no repetition, or if their operand may be compound. */
   private static final Pattern REPETITION =
@@ -127,12 +127,12 @@ public final class RegularExpressions {
           "a regular expression may have at most %d characters, and the repetition counts of its groups may multiply to at most %d",
           MAX_LENGTH, MAX_GROUP_REPETITIONS);
     }
-    if (estimateInstructionCount(expression) > MAX_ESTIMATED_INSTRUCTION_COUNT) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "a regular expression may expand to at most %d instructions, and the repetitions of [%.100s] exceed that",
-          MAX_INSTRUCTION_COUNT, expression);
-    }
     try {
+      if (ExpressionTree.countExpandedNodes(expression) > MAX_EXPANDED_NODE_COUNT) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "a regular expression may expand to at most %d instructions, and the repetitions of [%.100s] exceed that",
+            MAX_INSTRUCTION_COUNT, expression);
+      }
       Pattern pattern = Pattern.compile(expression);
       if (pattern.programSize() > MAX_INSTRUCTION_COUNT) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
