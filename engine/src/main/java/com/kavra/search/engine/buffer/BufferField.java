@@ -146,6 +146,11 @@ public final class BufferField implements FieldLengths {
     truncate(entries, documentCount);
   }
 
+  /** See {@link PostingsLists#findPartEnd}. */
+  int findPartEnd(int termId, PostingsLists.Cursor cursor, int firstDocument) {
+    return lists.findPartEnd(termId, cursor, firstDocument);
+  }
+
   long getMemoryBytes() {
     return OVERHEAD_BYTES
         + terms.getMemoryBytes()

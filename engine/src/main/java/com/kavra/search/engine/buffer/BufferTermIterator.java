@@ -5,6 +5,7 @@ import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.PostingsBuffer;
 import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.scheduler.CurrentTask;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +88,15 @@ final class BufferTermIterator implements AddressableTerms.AddressIterator {
 
   @Override
   public TermPostings openPostings() {
-    PostingsBuffer buffer = new PostingsBuffer(field.hasPositions());
-    readPostings(buffer);
+    PostingsBuffer buffer = PostingsBuffer.createPaged(field.hasPositions());
+    if (field.findPartEnd(termId, new PostingsLists.Cursor(), 0) >= documentCount) {
+      readPostings(buffer);
+    } else {
+      TermFollower follower = new TermFollower(field, termId);
+      while (follower.readNextPart(documentCount, buffer) < documentCount) {
+        CurrentTask.pollPreemption();
+      }
+    }
     return buffer.createView(documentCount, field);
   }
 

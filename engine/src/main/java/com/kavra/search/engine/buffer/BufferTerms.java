@@ -2,9 +2,7 @@ package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.GrowingTerms;
-import com.kavra.search.engine.postings.PostingsBuffer;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IntsRefBuilder;
 
 /** The terms of a buffer field's first {@code documentCount} documents. */
 record BufferTerms(BufferField field, int documentCount) implements GrowingTerms, AddressableTerms {
@@ -25,18 +23,6 @@ record BufferTerms(BufferField field, int documentCount) implements GrowingTerms
 
   @Override
   public Follower followTerm(BytesRef term) {
-    int termId = field.getTerms().find(term.bytes, term.offset, term.length);
-    return new Follower() {
-      private final PostingsLists.Cursor cursor = new PostingsLists.Cursor();
-      private int readCount;
-
-      @Override
-      public void readNewPostings(int newDocumentCount, PostingsBuffer target) {
-        IntsRefBuilder entries = new IntsRefBuilder();
-        field.readOccurrences(termId, cursor, newDocumentCount, entries);
-        Occurrences.decodeEntries(entries, readCount, target);
-        readCount = newDocumentCount;
-      }
-    };
+    return new TermFollower(field, field.getTerms().find(term.bytes, term.offset, term.length));
   }
 }

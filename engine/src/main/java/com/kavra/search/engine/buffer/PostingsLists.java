@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One append-only list of {@link Occurrences} entries for each term of a field. A list is a chain
@@ -20,7 +21,10 @@ final class PostingsLists {
 
   private static final int PREFETCH_DISTANCE = 128;
 
-  /** A search or a flush decodes a list into one array, which needs contiguous heap. */
+  /** A search decodes this many entries, and the rest of their last document, between two polls. */
+  private static final int PART_ENTRY_COUNT = 32_768;
+
+  /** A flush decodes a list into one array, which needs contiguous heap. */
   private static final int LONG_LIST_ENTRY_COUNT = 2_000_000;
 
   private static final int FIRST_ADDRESS = 0;
@@ -109,8 +113,8 @@ final class PostingsLists {
   }
 
   /**
-   * Replaces the content of {@code entries} with the list of {@code termId} from {@code cursor} on.
-   * It moves the cursor to the last slice that starts below {@code documentCount}.
+   * Replaces the content of {@code entries} with the list of {@code termId} from {@code cursor} on,
+   * at least up to {@code documentCount}. It moves the cursor to the last slice that starts below {@code documentCount}.
    */
   void copyList(int termId, Cursor cursor, int documentCount, IntsRefBuilder entries) {
     int header = termId * HEADER_LENGTH;
@@ -120,6 +124,10 @@ final class PostingsLists {
       return;
     }
     int entryCount = (int) ELEMENT.getAcquire(current, header + ENTRY_COUNT);
+    Cursor end = findDistantSlice(current, header, cursor, documentCount);
+    if (end != null) {
+      entryCount = Math.min(entryCount, end.precedingEntryCount);
+    }
     int firstIndex = cursor.precedingEntryCount;
     entries.growNoCopy(entryCount - firstIndex);
     entries.setLength(entryCount - firstIndex);
@@ -137,8 +145,46 @@ final class PostingsLists {
     }
   }
 
+  /**
+   * Returns a document count above {@code firstDocument}, up to which the list has about {@link
+   * #PART_ENTRY_COUNT} entries from {@code cursor} on, or the maximum int if it has fewer.
+   */
+  int findPartEnd(int termId, Cursor cursor, int firstDocument) {
+    int header = termId * HEADER_LENGTH;
+    int[] current = headers;
+    Cursor end =
+        header < current.length ? findDistantSlice(current, header, cursor, firstDocument) : null;
+    return end == null ? Integer.MAX_VALUE : Occurrences.getDocument(pool.get(end.address)) + 1;
+  }
+
   long getMemoryBytes() {
     return ArraySizes.estimateHeapBytes((long) headers.length * Integer.BYTES);
+  }
+
+  /**
+   * Returns the first slice that is {@link #PART_ENTRY_COUNT} entries beyond {@code cursor} and
+   * starts at or above {@code minDocument}, if there is one.
+   */
+  private @Nullable Cursor findDistantSlice(int[] current, int header, Cursor cursor, int minDocument) {
+    int entryCount = (int) ELEMENT.getAcquire(current, header + ENTRY_COUNT);
+    int minIndex = cursor.precedingEntryCount + PART_ENTRY_COUNT;
+    if (entryCount <= minIndex) {
+      return null;
+    }
+    Cursor slice = new Cursor();
+    slice.precedingEntryCount = cursor.precedingEntryCount;
+    slice.address =
+        cursor.precedingEntryCount == 0 ? current[header + FIRST_ADDRESS] : cursor.address;
+    while (slice.precedingEntryCount < minIndex
+        || Occurrences.getDocument(pool.get(slice.address)) < minDocument) {
+      int length = getSliceLength(slice.precedingEntryCount);
+      slice.precedingEntryCount += length;
+      if (slice.precedingEntryCount >= entryCount) {
+        return null;
+      }
+      slice.address = pool.get(slice.address + length);
+    }
+    return slice;
   }
 
   /** Copies one header field of a range of terms to {@code values}, and returns their number. */

@@ -17,7 +17,8 @@ final class DecodedPostings implements TermPostings {
   private final int maxFrequency;
   private final int[] firstPositions;
   private final int[] laterStarts;
-  private final int[] laterPositions;
+  private final IntSequence laterPositions;
+  private final long laterPositionCapacity;
   private final Function<Bm25, ImpactTiers> tiersFactory;
 
   /** Threads that race to build them store equally valid tiers. */
@@ -34,7 +35,8 @@ final class DecodedPostings implements TermPostings {
     this.repeatingDocuments = repeatingDocuments;
     this.firstPositions = buffer.firstPositions;
     this.laterStarts = buffer.laterStarts;
-    this.laterPositions = buffer.laterPositions;
+    this.laterPositions = buffer.createLaterPositionView();
+    this.laterPositionCapacity = buffer.getLaterPositionCapacity();
     this.tiersFactory = tiersFactory;
   }
 
@@ -65,7 +67,7 @@ final class DecodedPostings implements TermPostings {
 
   @Override
   public IntSequence getLaterPositions() {
-    return IntSequence.wrap(laterPositions);
+    return laterPositions;
   }
 
   @Override
@@ -81,7 +83,7 @@ final class DecodedPostings implements TermPostings {
   @Override
   public long getMemoryBytes() {
     // The buffer's documents and the tiers add little more than another copy of the positions.
-    long intCount = 2L * firstPositions.length + 2L * laterStarts.length + laterPositions.length;
+    long intCount = 2L * firstPositions.length + 2L * laterStarts.length + laterPositionCapacity;
     return documents.getMemoryBytes()
         + repeatingDocuments.getMemoryBytes()
         + intCount * Integer.BYTES;

@@ -1,6 +1,8 @@
 package com.kavra.search.engine.postings;
 
 import com.kavra.search.engine.postings.set.GrowingSet;
+import com.kavra.search.scheduler.CurrentTask;
+import org.jspecify.annotations.Nullable;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -26,13 +28,25 @@ public final class GrowingPostings {
   public GrowingPostings(GrowingTerms terms, BytesRef term, FieldLengths lengths) {
     this.lengths = lengths;
     this.follower = terms.followTerm(term);
-    this.buffer = new PostingsBuffer(terms.hasPositions());
+    this.buffer = PostingsBuffer.createPaged(terms.hasPositions());
   }
 
   /** Returns the postings in a snapshot that has {@code maxDocument} documents. */
-  public synchronized TermPostings getPostings(int maxDocument) {
+  public TermPostings getPostings(int maxDocument) {
+    TermPostings postings;
+    while ((postings = tryCreateView(maxDocument)) == null) {
+      CurrentTask.pollPreemption();
+    }
+    return postings;
+  }
+
+  /** Decodes one part, and returns null if that does not reach {@code maxDocument}. */
+  private synchronized @Nullable TermPostings tryCreateView(int maxDocument) {
     if (maxDocument > decodedDocumentCount) {
-      decodeNewDocuments(maxDocument);
+      decodeNextPart(maxDocument);
+    }
+    if (maxDocument > decodedDocumentCount) {
+      return null;
     }
     int frequencyBound = maxFrequency;
     int normBound = Bm25.encodeLength(minLength);
@@ -47,16 +61,16 @@ public final class GrowingPostings {
                 bm25.getAverageLength()));
   }
 
-  private void decodeNewDocuments(int maxDocument) {
+  private void decodeNextPart(int maxDocument) {
     int oldSize = buffer.size;
     int oldRepeatingCount = buffer.repeatingCount;
-    follower.readNewPostings(maxDocument, buffer);
+    int partEnd = follower.readNextPart(maxDocument, buffer);
     for (int i = oldSize; i < buffer.size; i++) {
       minLength = Math.min(minLength, lengths.get(buffer.documents[i]));
     }
     maxFrequency = Math.max(maxFrequency, buffer.findMaxFrequency(oldRepeatingCount));
-    documents.appendMembers(buffer.documents, buffer.size, maxDocument);
-    repeatingDocuments.appendMembers(buffer.repeatingDocuments, buffer.repeatingCount, maxDocument);
-    decodedDocumentCount = maxDocument;
+    documents.appendMembers(buffer.documents, buffer.size, partEnd);
+    repeatingDocuments.appendMembers(buffer.repeatingDocuments, buffer.repeatingCount, partEnd);
+    decodedDocumentCount = partEnd;
   }
 }

@@ -7,10 +7,11 @@ public interface GrowingTerms extends FieldTerms {
   /** Reads one term's postings as they are added. Not thread-safe. */
   interface Follower {
     /**
-     * Appends the postings from the last call's {@code documentCount}, or from the start, up to
-     * this one, which a snapshot of the leaf has.
+     * Appends the postings from where the last call ended, or from the start, up to
+     * at most {@code documentCount}, which a snapshot of the leaf has. Returns the count that it has reached,
+     * which is lower for a long list.
      */
-    void readNewPostings(int documentCount, PostingsBuffer target);
+    int readNextPart(int documentCount, PostingsBuffer target);
   }
 
   /** Returns a follower of {@code term}, which the field has. */

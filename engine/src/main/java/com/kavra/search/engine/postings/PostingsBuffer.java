@@ -1,5 +1,7 @@
 package com.kavra.search.engine.postings;
 
+import com.google.common.collect.ImmutableList;
+import java.util.List;
 import com.kavra.search.engine.postings.file.IntSequence;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.scheduler.CurrentTask;
@@ -16,6 +18,10 @@ public final class PostingsBuffer {
   private static final int MIN_RESERVED_BYTES = 64 << 10;
 
   private final boolean hasPositions;
+  private final int pageLength;
+
+  /** The later positions that precede {@link #laterPositions}. Replaced, since views share it. */
+  private List<int[]> fullPositionPages = List.of();
   int[] documents = NO_INTS;
   int[] firstPositions = NO_INTS;
   int size;
@@ -31,7 +37,20 @@ public final class PostingsBuffer {
   private float[] scratchSaturations = {};
 
   public PostingsBuffer(boolean hasPositions) {
+    this(hasPositions, /* pageLength= */ Integer.MAX_VALUE);
+  }
+
+  private PostingsBuffer(boolean hasPositions, int pageLength) {
     this.hasPositions = hasPositions;
+    this.pageLength = pageLength;
+  }
+
+  /**
+   * Returns a buffer for a search, which only appends occurrences and reads a view. It keeps later
+   * positions in pages, so that no step allocates or copies all of them.
+   */
+  public static PostingsBuffer createPaged(boolean hasPositions) {
+    return new PostingsBuffer(hasPositions, PagedInts.PAGE_LENGTH);
   }
 
   /** Returns a buffer with no positions, which serves only {@link #buildTiers}. */
@@ -61,7 +80,7 @@ public final class PostingsBuffer {
    */
   public boolean tryAdoptPositionArray(int[] array) {
     boolean isAdopted =
-        hasPositions && getLaterPositionCount() == 0 && laterPositions.length < array.length;
+        hasPositions && getLaterPositionCount() == 0 && laterPositions.length < array.length && array.length <= pageLength;
     if (isAdopted) {
       laterPositions = array;
     }
@@ -88,8 +107,15 @@ public final class PostingsBuffer {
       reserveRepeats(1);
       repeatingDocuments[repeatingCount++] = documents[size - 1];
     }
-    laterPositions = ArrayUtil.grow(laterPositions, positionCount + 1);
-    laterPositions[positionCount] = position;
+    int index = positionCount - fullPositionPages.size() * PagedInts.PAGE_LENGTH;
+    if (index == pageLength) {
+      fullPositionPages =
+          ImmutableList.<int[]>builder().addAll(fullPositionPages).add(laterPositions).build();
+      laterPositions = new int[pageLength];
+      index = 0;
+    }
+    laterPositions = ArrayUtil.grow(laterPositions, index + 1);
+    laterPositions[index] = position;
     laterStarts[repeatingCount] = positionCount + 1;
   }
 
@@ -99,7 +125,7 @@ public final class PostingsBuffer {
    * @param lengths the lengths of the field, from which the tiers are built when first needed
    */
   public TermPostings createView(int maxDocument, FieldLengths lengths) {
-    long positionBytes = (long) laterPositions.length * Integer.BYTES;
+    long positionBytes = getLaterPositionCapacity() * Integer.BYTES;
     if (positionBytes >= MIN_RESERVED_BYTES) {
       CurrentTask.reserveMemory(positionBytes);
     }
@@ -128,6 +154,16 @@ public final class PostingsBuffer {
   void clear() {
     size = 0;
     repeatingCount = 0;
+  }
+
+  IntSequence createLaterPositionView() {
+    return fullPositionPages.isEmpty()
+        ? IntSequence.wrap(laterPositions)
+        : new PagedInts(fullPositionPages, laterPositions);
+  }
+
+  long getLaterPositionCapacity() {
+    return (long) fullPositionPages.size() * PagedInts.PAGE_LENGTH + laterPositions.length;
   }
 
   int getLaterPositionCount() {

@@ -191,9 +191,6 @@ final class PreemptionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A term is copied from the write buffer in one step, under a lock",
-      withExceptions = AssertionError.class)
   void searchCopiesAFrequentTermFromTheWriteBufferInParts(@TempDir Path directory)
       throws IOException {
     try (SearchFixture buffered =
@@ -207,6 +204,12 @@ final class PreemptionTest {
       PollCounter counter =
           PollCounter.startStep(() -> buffered.search(search.formatted("oak")), Long.MAX_VALUE)
               .join();
+
+      assertThat(counter.getMaxUnpolledBytes()).isLessThan(2 << 20);
+
+      // The second search of a term fills its shared postings.
+      String otherSearch = "{\"query\": {\"match_phrase\": {\"title\": \"desk oak\"}}}";
+      counter = PollCounter.startStep(() -> buffered.search(otherSearch), Long.MAX_VALUE).join();
 
       assertThat(counter.getMaxUnpolledBytes()).isLessThan(2 << 20);
     }
