@@ -14,6 +14,8 @@ import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.query.MoreLikeThis;
 import com.kavra.search.model.search.ParsedSearch;
 import java.io.IOException;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -228,6 +230,25 @@ final class PreemptionTest {
         PollCounter.startStep(() -> array.set(0, 1L << 40), Long.MAX_VALUE).join();
 
     assertThat(counter.getMaxUnpolledBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each value becomes objects, which a young collection copies while the search lasts",
+      withExceptions = AssertionError.class)
+  void largeListOfTermsIsParsedIntoLittleMoreThanItsBytes() {
+    byte[] body =
+        "{\"query\": {\"terms\": {\"_id\": [%s]}}}"
+            .formatted(joinItems(60_000, i -> "\"listing-" + i + "\""))
+            .getBytes(UTF_8);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    // Loads the classes.
+    var _ = ParsedSearch.parse(body);
+
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    var _ = ParsedSearch.parse(body);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(2L * body.length);
   }
 
   private static void assertPolls(Runnable step, int minPollCount) {

@@ -77,6 +77,23 @@ final class OverloadLimitsTest {
 
   @Test
   @ExpectedToFail(
+      value = "Refusing 38,000 requests a second takes half of two cores, mostly in the kernel",
+      withExceptions = AssertionError.class)
+  void twoCoresAnswerSeventyPercentOfTheirPeakAtTenTimesThatRate() {
+    // As measured on a node, whose peak is 4,000 searches a second.
+    workers.setRefusalCost(Duration.ofNanos(25_000));
+    workers.runTraffic(createLightTraffic(0.5), PHASE_DURATION);
+    List<Traffic> overload =
+        List.of(new Traffic(1, /* meanMillis= */ 0.4, /* logDeviation= */ 0.1, /* cpuShare= */ 8));
+
+    workers.runTraffic(overload, PHASE_DURATION);
+
+    assertThat(workers.countCompletions(overload) / PHASE_DURATION.toSeconds())
+        .isGreaterThanOrEqualTo(2800);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "A process needs about 30 s to compile its code, and has no warm peer to rely on",
       withExceptions = AssertionError.class)
   void coldProcessServesSixtyPercentOfItsPeak() {

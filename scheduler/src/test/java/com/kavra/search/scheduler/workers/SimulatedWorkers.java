@@ -48,6 +48,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   private long nowNanos;
   private long cpuNanos;
   private double availableCpuShare = 1;
+  private long refusalNanos;
   private long arrivalNanos;
   private long compilationNanos;
   private boolean isCompiling;
@@ -118,6 +119,11 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   /** Lets other threads preempt the workers for all but {@code share} of the time. */
   void setAvailableCpuShare(double share) {
     availableCpuShare = share;
+  }
+
+  /** Takes {@code cpuTime} from a worker for each refusal, as an event loop on its core does. */
+  void setRefusalCost(Duration cpuTime) {
+    refusalNanos = cpuTime.toNanos();
   }
 
   /** Starts or stops a JIT compiler that takes a quarter of the CPU. */
@@ -236,6 +242,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     TaskEntry entry = createEntry(traffic, new CompletableFuture<>());
     if (workers.shouldShedLoad(entry.getShape()) || !workers.offerTask(entry)) {
       refusals.add(traffic);
+      stepEndNanos[Longs.indexOf(stepEndNanos, Longs.min(stepEndNanos))] += refusalNanos;
     }
   }
 
