@@ -2,6 +2,7 @@ package com.kavra.search.scheduler.workers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 final class BackgroundPacerTest {
@@ -15,6 +16,19 @@ final class BackgroundPacerTest {
   @Test
   void taskKeepsAFifthOfTheTimeUnderLastingOverload() {
     assertThat(computeWorkingShare(Long.MAX_VALUE)).isBetween(0.19, 0.22);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each thread keeps its own share, so catching up on indexing delays searches",
+      withExceptions = AssertionError.class)
+  void fourThreadsOfATwoCoreNodeTogetherKeepAFifthOfItsTime() {
+    double usedCores = 0;
+    for (int thread = 0; thread < 4; thread++) {
+      nowNanos = 0;
+      usedCores += computeWorkingShare(Long.MAX_VALUE);
+    }
+    assertThat(usedCores / 2).isLessThanOrEqualTo(0.22);
   }
 
   private double computeWorkingShare(long queueDelayNanos) {
