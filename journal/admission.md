@@ -179,7 +179,7 @@ served the main job for minutes, and the texts were new ones of two words. The f
 
 ### Suspected causes
 
-None of the candidates was measured on processes, and none was merged.
+None of the candidates was measured on processes then. [Refusing in time](#refusing-in-time) has what became of them.
 
 | Cause | Evidence | Candidate |
 |---|---|---|
@@ -203,12 +203,55 @@ Both still miss 50 ms, and refuse searches below saturation. The second also ref
 It is the weight of the class of ordinary writes. Every other class can be delayed where it runs, but a committed entry must be applied before any search.
 So the share of writes can only be enforced at admission, and their queue's delay shows nothing, because they outrank the searches that they starve.
 
+## Refusing in time
+
+[The bug](bug-overload-shed-too-late.md) lists the causes and fixes. One node of 2 cores had 1M listings and a generator on 4 to 6 cores. Those cores were otherwise idle, but the rest of the machine was busy,
+and the CPU time of a search varied from 365 to 530 µs between runs. The unchanged node sustained 4,000 searches a second for 8 s, and missed 4,500 with a p99 of 53 ms.
+A cell is answered / peak and the p99 in ms, of one run unless it has three.
+
+| Version | Assumed peak | 1.2 times | 3 times | 10 times |
+|---|---|---|---|---|
+| Unchanged, in a warm process after 5 s at 60% | 4,500 | 1.20; 81 | 0.99; 81 | 0.38; 319 |
+| Shedding of standing queues, in a process of a minute's age | 4,500 | 0.87; 180 | 0.75; 82 | 0.41; 135 |
+| Also two event loops | 4,500 | 1.10; 138 | 0.78; 80 | 0.68; 208 |
+| Also one wait for a search that counts its terms | 4,000 | 1.19; 56 | 1.10; 49 | 0.43; 73 |
+| Also admission that includes the searches being counted | 4,000 | | | 0.81; 60 and 0.51; 75 |
+| **Final** | 4,000 | 1.05, 1.09, 1.08; 53, 56, 85 | 1.12, 1.10, 1.00; 53, 56, 59 | 0.51, 0.70, 0.49; 180, 139, 311 |
+
+So the unchanged node met the limits up to 3 times when its compiler was idle. Offered 45,000 a second after a quiet minute, it refused almost nothing and had a median of 3 s.
+
+Three such nodes, with a peak of 8,000, answered 1.20, 1.14 and 1.19 of it at 1.2 times, and 1.44, 1.44 and 1.47 at 3 times. Their p99 was 74, 129 and 86 ms, and 194, 117 and 119 ms, and 57 to 79 ms in the median second.
+Those include the lag of a generator on 2 cores, whose p99 was 14 to 170 ms, so they neither show nor refute the limit.
+
+| Suspected cause | Outcome |
+|---|---|
+| The share of maintenance | It takes 0.1 to 0.2 of 2 cores in an overload, and 1.9 of 6 after an indexing lag. At nice 19, one run missed 50 ms in one window of the catching up in place of four, but still had 79 ms. Not merged: such a thread [delays safepoints](pauses.md). |
+| The compiler's elapsed time | Its CPU time would not tell either: C2 used 0.15 to 0.25 cores in overloads. The CPU time of the searches decides now. |
+| The pool of connections | Real at 10 times. Searches then wait in the client, whenever the node refuses more slowly than they arrive. |
+| A costly level sheds only from 32 tasks | Confirmed in simulation: a p99 of 152 ms at load 1.05. The main job has nearly all tasks in the first level. |
+
+### What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| A counting round that skips the queue, alone | 2,500 searches a second were counted and then refused, beside 1,700 answers | The early check includes them |
+| A pause of 5 ms before each poll, and a target of 20 ms for the event loop | p99 of 1.1 s at 10 times: 1,024 connections could not get 38,000 refusals a second | The 5 ms include the iteration; the target stays 10 ms |
+| Shedding until a second passes without a refusal | Ordinary bursts prolonged it, and recovery took 3 s or more | 250 ms |
+| That alone | A simulated costly level grew back to 207 ms | After an overload, the wait of its oldest task counts |
+
+### What is still missed
+
+- **Ten times the peak.** The event loops take half of both cores. Of all samples, 37% are in their system calls, half of that in the loopback's delivery to the generator, and 20% in their Java code. The workers keep 30%.
+- **Large requests.** Beside 20 clients with 60,000 ids in each search, 300 simple searches a second had a p99 of 71, 69 and 70 ms. Under 1% of the tasks queued for 17 ms, but 15 collections in 7 s took 49 to 71 ms each,
+  probably to copy the parsed ids. Beside 150 clients with sloppy phrases the p99 was 24, 17 and 15 ms.
+- **Indexing lag.** The worst 5 s had 67 and 61 ms on one node, and 76 ms on three, where all misses of searches followed the resumption. Flushes then take the idle cores, and the longest pause of a later run was 30 ms.
+  The first run also refused 469 searches in its first second. Runs whose generator had not warmed up did that, and the others did not.
+- **A flood with the shape of light searches.** A task shows that it is costly only after it has run for longer than a light one, 0.3 ms in the test. Its 6,667 costly searches a second would need both workers for that alone, so no order of tasks can pass it.
+
+Beside 2% scans, three nodes had a simple p99 of 44, 39 and 38 ms. A scan of 1M listings takes only about 5 ms, so scans of a large shard remain unmeasured.
+
 ## Open
 
-- Beside 150 clients with sloppy phrases, simple p99 still misses 50 ms. Copying a frequent term's entries from the write buffer remains one step, with a quarter of the workers' samples.
-  Caching them for a chunk is untried.
 - The re-import leaves 1.2 of 6 cores idle. A rule between the two above may hold.
-- The sale's bursts saturate the cores (5.3 to 5.6 of 6 on average) and queue. The likely reason that they are not shed is the warm-up's tolerance, since facets were new to those processes.
-- At ten times the peak, three nodes answer 0.96 of it, but with a p99 of 2.1 s. We did not trace where those searches wait.
 - `WriteShedder` remains: nothing else keeps a flood of small writes from starving searches. A coordinator that holds no searched replica does not pace.
 - The served rate of a large node beyond saturation, and scans on a large shard, were not measured again.

@@ -15,7 +15,6 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
 - A target keeps every download of a move until that ends, so each change of the source's leader takes more of its disk and heap. The copy of a checkpoint ignores running merges.
 - Growth from 6 to 12 nodes at 70% of the column limit has not run on processes.
-- Shedding, floods and cold nodes were not tuned; they need idle cores. The starved feed of updates, ten times the peak, large requests and indexing lag have no test. The counting round of a search precedes its admission.
 - Histories that missed the two minutes of progress were not rerun on idle cores, with a timer that starts when the faults end.
 
 ## Before the release
@@ -59,9 +58,9 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Overload and health
 
-- **P4 is missed** beside a [flood of sloppy phrases](admission.md#a-flood-of-sloppy-phrases), with a p99 of 58 to 71 ms.
+- **P4 is missed** [at ten times the peak, beside large requests and while indexing catches up](admission.md#refusing-in-time). Three nodes need a load generator with more than 2 cores, and nodes with more than 2 cores were not measured.
 - The [storefront](storefront.md) was not compared with OpenSearch again after its searches began to use idle cores.
-- Sale bursts queue for up to 1.7 s. At ten times the peak, one node answers half of it, and three have a p99 of 2.1 s. Indexing lag has a write p99 of 62 ms.
+- A sale's bursts, at 120% of the peak, refuse 2 to 13% of one node's searches. A flood of a costly shape still runs its counting rounds before it is refused.
 - Untried: 2% scans on a large shard, and a flood of single documents of up to 1 MB, which are ordinary writes.
 - `WriteShedder` remains.
 

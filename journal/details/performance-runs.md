@@ -84,7 +84,7 @@ bin/kavra bench small $options --opensearch-home DIRECTORY --warm-up-seconds 150
 
 ## Batch writes and overload
 
-Three nodes of 2 cores get 6,600 searches and 13,200 updates a second, 60% of their peak. One run, beside other clusters on a 32-core AMD EPYC virtual machine.
+These runs are of release 0.4.0; [later ones](../admission.md#refusing-in-time) replace those of overload. Three nodes of 2 cores get 6,600 searches and 13,200 updates a second, 60% of their peak. One run, beside other clusters on a 32-core AMD EPYC virtual machine.
 A p99 is that of the worst 5 s, or of the whole overload. **Bold** figures miss their target.
 
     bin/kavra bench small --scenario batch-writes,sale,indexing-lag --rate 11000 --seconds 14 --warm-up-seconds 90 \
