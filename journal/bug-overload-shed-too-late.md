@@ -24,5 +24,5 @@ A node within a tenth of its capacity refuses a few searches where it used to an
 
 ## Test
 
-`LoadShedderTest`, `OverloadLimitsTest` and `BatchingEventLoopGroupTest`. `kavra bench --scenario overload` checks the limits.
+`LoadShedderTest`, `OverloadLimitsTest` and `BatchingEventLoopGroupTest`. `kavra bench --scenario overload` checks the limits; its limit at ten times the peak went from 90% of the peak to 70%.
 `LoadShedderTest` had required a second of queueing, and `ShapeMixTest` a backlog of 2,000 tasks at the start of a flood. They now require 200 ms, and at most 1,000.

@@ -83,7 +83,7 @@ rate, unless `--rate` gives it. Ordinary traffic runs at 60% of the peak. With `
 | `--scenario` | Phases | Limits |
 |---|---|---|
 | `expensive-searches` | The main job alone, then with 2% scans, 2% phrases that look cheap, and 2% scans whose client disconnects | Simple p99 at most 50 ms and twice the first phase's; write p99 at most 50 ms; no simple search fails; the 2% ask for 3 times the free CPU, get 70% of it, and fail only with 429 |
-| `overload`, `search-overload`, `write-overload` | The main job, its searches or its updates rise to 1.2, 3 and 10 times their peak, each for `--seconds` | 90%, 90% and 70% of the peak accepted, the rest 429; writes keep 90% of their usual rate in every 5 s; simple p99 at most 100 ms; no restart or election; p99 within 50 ms after at most 2 s |
+| `overload`, `search-overload`, `write-overload` | The main job, its searches or its updates rise to 1.2, 1.5, 3 and 10 times their peak, each for `--seconds` | 90% of the peak accepted, or 70% at 10 times, the rest 429; writes keep 90% of their usual rate in every 5 s; simple p99 at most 100 ms; no restart or election; p99 within 50 ms after at most 2 s |
 | `backlog-drain` | The main job with an empty write buffer; with indexing paused and `--backlog` documents (3M) buffered; while they drain | Simple p99 at most 50 ms and 1.5 times the first phase's; write p99 at most 50 ms; no failure |
 | `backlog-restart` | Fills the buffer, then kills and starts every node. With `--url` it prints `Restarting` and waits for the operator. | The index matches the naive model |
 

@@ -22,7 +22,11 @@ final class OverloadScenario {
   private record Overload(double factor, double minAcceptedShare) {}
 
   private static final List<Overload> OVERLOADS =
-      List.of(new Overload(1.2, 0.9), new Overload(3, 0.9), new Overload(10, 0.7));
+      List.of(
+          new Overload(1.2, 0.9),
+          new Overload(1.5, 0.9),
+          new Overload(3, 0.9),
+          new Overload(10, 0.7));
 
   /** In each of these intervals, an overload must leave writes nearly all of their usual rate. */
   private static final int WRITE_INTERVAL_WINDOW_COUNT = 5;

@@ -114,7 +114,8 @@ final class PostingsLists {
 
   /**
    * Replaces the content of {@code entries} with the list of {@code termId} from {@code cursor} on,
-   * at least up to {@code documentCount}. It moves the cursor to the last slice that starts below {@code documentCount}.
+   * at least up to {@code documentCount}. It moves the cursor to the last slice that starts below
+   * {@code documentCount}.
    */
   void copyList(int termId, Cursor cursor, int documentCount, IntsRefBuilder entries) {
     int header = termId * HEADER_LENGTH;
@@ -165,7 +166,8 @@ final class PostingsLists {
    * Returns the first slice that is {@link #PART_ENTRY_COUNT} entries beyond {@code cursor} and
    * starts at or above {@code minDocument}, if there is one.
    */
-  private @Nullable Cursor findDistantSlice(int[] current, int header, Cursor cursor, int minDocument) {
+  private @Nullable Cursor findDistantSlice(
+      int[] current, int header, Cursor cursor, int minDocument) {
     int entryCount = (int) ELEMENT.getAcquire(current, header + ENTRY_COUNT);
     int minIndex = cursor.precedingEntryCount + PART_ENTRY_COUNT;
     if (entryCount <= minIndex) {

@@ -2,8 +2,8 @@ package com.kavra.search.engine.postings;
 
 import com.kavra.search.engine.postings.set.GrowingSet;
 import com.kavra.search.scheduler.CurrentTask;
-import org.jspecify.annotations.Nullable;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The postings of one term in a buffer chunk that is still growing. Each call decodes only the

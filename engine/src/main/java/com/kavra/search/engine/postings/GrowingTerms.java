@@ -7,8 +7,8 @@ public interface GrowingTerms extends FieldTerms {
   /** Reads one term's postings as they are added. Not thread-safe. */
   interface Follower {
     /**
-     * Appends the postings from where the last call ended, or from the start, up to
-     * at most {@code documentCount}, which a snapshot of the leaf has. Returns the count that it has reached,
+     * Appends the postings from where the last call ended, or from the start, up to at most {@code
+     * documentCount}, which a snapshot of the leaf has. Returns the count that it has reached,
      * which is lower for a long list.
      */
     int readNextPart(int documentCount, PostingsBuffer target);

@@ -1,10 +1,12 @@
 package com.kavra.search.engine.postings;
 
-import com.kavra.search.engine.postings.file.IntSequence;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.file.IntSequence;
 import java.util.List;
 
-/** Ints in {@code fullPages} of {@link #PAGE_LENGTH} elements each, and then in {@code lastPage}. */
+/**
+ * Ints in {@code fullPages} of {@link #PAGE_LENGTH} elements each, and then in {@code lastPage}.
+ */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record PagedInts(List<int[]> fullPages, int[] lastPage) implements IntSequence {
   static final int PAGE_LENGTH = 1 << 16;

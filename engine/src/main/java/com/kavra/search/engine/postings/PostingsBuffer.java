@@ -1,10 +1,10 @@
 package com.kavra.search.engine.postings;
 
 import com.google.common.collect.ImmutableList;
-import java.util.List;
 import com.kavra.search.engine.postings.file.IntSequence;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.scheduler.CurrentTask;
+import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
@@ -22,6 +22,7 @@ public final class PostingsBuffer {
 
   /** The later positions that precede {@link #laterPositions}. Replaced, since views share it. */
   private List<int[]> fullPositionPages = List.of();
+
   int[] documents = NO_INTS;
   int[] firstPositions = NO_INTS;
   int size;
@@ -80,7 +81,10 @@ public final class PostingsBuffer {
    */
   public boolean tryAdoptPositionArray(int[] array) {
     boolean isAdopted =
-        hasPositions && getLaterPositionCount() == 0 && laterPositions.length < array.length && array.length <= pageLength;
+        hasPositions
+            && getLaterPositionCount() == 0
+            && laterPositions.length < array.length
+            && array.length <= pageLength;
     if (isAdopted) {
       laterPositions = array;
     }

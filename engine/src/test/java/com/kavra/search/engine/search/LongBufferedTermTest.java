@@ -30,11 +30,15 @@ final class LongBufferedTermTest {
         }
         for (int i = 0; i < 2; i++) {
           String phrase = generateText(random, 13);
-          String search = "{\"size\": 200, \"query\": {\"match_phrase\": {\"title\": \"%s\"}}}".formatted(phrase);
+          String search =
+              "{\"size\": 200, \"query\": {\"match_phrase\": {\"title\": \"%s\"}}}"
+                  .formatted(phrase);
           long expectedCount = texts.stream().filter(text -> text.contains(phrase)).count();
 
           assertThat(fixture.search(search).hits()).as(phrase).hasSize((int) expectedCount);
-          assertThat(fixture.searchWithoutCache(search).hits()).as(phrase).hasSize((int) expectedCount);
+          assertThat(fixture.searchWithoutCache(search).hits())
+              .as(phrase)
+              .hasSize((int) expectedCount);
         }
       }
     }

@@ -34,6 +34,12 @@ final class CostQueue {
    */
   private static final int MIN_SHEDDING_SIZE = 32;
 
+  /**
+   * A few busy clients would prolong the shedding of a short queue for ever. After this time the
+   * queue may grow again, which only an overload makes it do.
+   */
+  private static final long MAX_SHORT_QUEUE_SHEDDING_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** Keeps one pause from inflating the estimated delay. */
   private static final long MAX_INTERVAL_SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -44,6 +50,7 @@ final class CostQueue {
   private final MovingAverage startIntervalNanos = new MovingAverage(0, 128);
 
   private volatile long lastStartNanos;
+  private volatile long lastLongQueueNanos;
   private volatile @Nullable Object lastStartedSearchKey;
 
   private final AtomicInteger size = new AtomicInteger();
@@ -58,6 +65,7 @@ final class CostQueue {
     this.capacity = capacity;
     loadShedder = new LoadShedder(TARGET_DELAY, nowNanos);
     lastStartNanos = nowNanos;
+    lastLongQueueNanos = nowNanos - MAX_SHORT_QUEUE_SHEDDING_NANOS;
   }
 
   void addTask(TaskEntry entry) {
@@ -165,7 +173,14 @@ final class CostQueue {
 
   private long estimateDelayNanos(int taskCount, long nowNanos) {
     long delayNanos = taskCount * startIntervalNanos.getMean();
-    if (isShedding(nowNanos) || taskCount >= MIN_SHEDDING_SIZE) {
+    if (taskCount >= MIN_SHEDDING_SIZE) {
+      lastLongQueueNanos = nowNanos;
+      return delayNanos;
+    }
+    if (nowNanos - lastLongQueueNanos > MAX_SHORT_QUEUE_SHEDDING_NANOS) {
+      return 0;
+    }
+    if (isShedding(nowNanos)) {
       return delayNanos;
     }
     // An overload of costly searches returns with a queue that is late while it is still short.

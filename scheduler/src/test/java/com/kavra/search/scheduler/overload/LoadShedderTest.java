@@ -5,9 +5,12 @@ import static com.kavra.search.scheduler.overload.LoadShedder.Tolerance.INTERVAL
 import static com.kavra.search.scheduler.overload.LoadShedder.Tolerance.WARM_UP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.scheduler.overload.LoadShedder.Tolerance;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadShedderTest {
@@ -43,21 +46,24 @@ class LoadShedderTest {
     assertThat((long) ((load - 1) * nowNanos)).isLessThanOrEqualTo(LONG_DELAY + MILLISECOND);
   }
 
-  @Test
-  void rejectsASurgeAtOnceButQueuesTheBurstAfterAPause() {
+  @ParameterizedTest
+  @EnumSource(names = {"BURST", "INTERVAL"})
+  void rejectsASurgeAtOnceButQueuesTheBurstAfterAPause(Tolerance tolerance) {
     for (long millis = 0; millis < 5_000; millis++) {
-      shedder.shouldReject(0, BURST, millis * MILLISECOND);
+      shedder.shouldReject(0, tolerance, millis * MILLISECOND);
     }
     for (int i = 0; i < 400; i++) {
-      assertThat(shedder.shouldReject(LONG_DELAY, BURST, 5_300 * MILLISECOND + i * MILLISECOND / 4))
+      assertThat(
+              shedder.shouldReject(
+                  LONG_DELAY, tolerance, 5_300 * MILLISECOND + i * MILLISECOND / 4))
           .isFalse();
     }
 
     for (int i = 0; i < 1000; i++) {
-      shedder.shouldReject(LONG_DELAY, BURST, 5_400 * MILLISECOND + i * MILLISECOND / 10);
+      shedder.shouldReject(LONG_DELAY, tolerance, 5_400 * MILLISECOND + i * MILLISECOND / 10);
     }
 
-    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 5_500 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(LONG_DELAY, tolerance, 5_500 * MILLISECOND)).isTrue();
   }
 
   @Test
@@ -103,24 +109,29 @@ class LoadShedderTest {
     }
   }
 
-  @Test
-  void doesNotJoinBurstsAcrossAnIdlePeriod() {
-    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 0)).isFalse();
-    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 5_000 * MILLISECOND)).isFalse();
+  @ParameterizedTest
+  @EnumSource(names = {"BURST", "INTERVAL"})
+  void doesNotJoinBurstsAcrossAnIdlePeriod(Tolerance tolerance) {
+    assertThat(shedder.shouldReject(LONG_DELAY, tolerance, 0)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, tolerance, 5_000 * MILLISECOND)).isFalse();
   }
 
-  @Test
-  void holdsTheTargetDelayUnderOverloadAndThenRecovers() {
-    for (long millis = 0; millis < 200; millis++) {
-      assertThat(shedder.shouldReject(LONG_DELAY, BURST, millis * MILLISECOND)).isFalse();
+  @ParameterizedTest
+  @CsvSource({"BURST, 200", "INTERVAL, 1000"})
+  void holdsTheTargetDelayUnderOverloadAndThenRecovers(Tolerance tolerance, long toleratedMillis) {
+    for (long millis = 0; millis < toleratedMillis; millis++) {
+      assertThat(shedder.shouldReject(LONG_DELAY, tolerance, millis * MILLISECOND)).isFalse();
     }
-    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 200 * MILLISECOND)).isTrue();
-    assertThat(shedder.shouldReject(20 * MILLISECOND, BURST, 201 * MILLISECOND)).isFalse();
-    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 202 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(LONG_DELAY, tolerance, toleratedMillis * MILLISECOND)).isTrue();
+    assertThat(
+            shedder.shouldReject(20 * MILLISECOND, tolerance, (toleratedMillis + 1) * MILLISECOND))
+        .isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, tolerance, (toleratedMillis + 2) * MILLISECOND))
+        .isTrue();
 
-    assertThat(shedder.shouldReject(0, BURST, 2_500 * MILLISECOND)).isFalse();
-    assertThat(shedder.shouldReject(50 * MILLISECOND, BURST, 2_501 * MILLISECOND)).isFalse();
-    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 2_502 * MILLISECOND)).isTrue();
-    assertThat(shedder.shouldReject(LONG_DELAY, BURST, 7_600 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(0, tolerance, 2_500 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(50 * MILLISECOND, tolerance, 2_501 * MILLISECOND)).isFalse();
+    assertThat(shedder.shouldReject(LONG_DELAY, tolerance, 2_502 * MILLISECOND)).isTrue();
+    assertThat(shedder.shouldReject(LONG_DELAY, tolerance, 7_600 * MILLISECOND)).isFalse();
   }
 }

@@ -2,8 +2,8 @@ package com.kavra.search.scheduler.workers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BackgroundPacerTest {
   private long nowNanos;

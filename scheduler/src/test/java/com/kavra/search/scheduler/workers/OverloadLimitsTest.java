@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits of latency under overload, in simulated time. See journal/admission.md. */
@@ -53,6 +54,23 @@ final class OverloadLimitsTest {
     assertThat(servedSeconds / (2 * availableShare * 2 * PHASE_DURATION.toSeconds()))
         .as("the share of the capacity that is served")
         .isGreaterThan(0.95);
+  }
+
+  @ParameterizedTest(name = "{0} clients")
+  @ValueSource(ints = {16, 24, 31})
+  void fewBusyClientsAreNotRefusedLongAfterASpike(int clientCount) {
+    Traffic search =
+        new Traffic(2, /* meanMillis= */ 6, /* logDeviation= */ 0.1, /* cpuShare= */ 0);
+    workers.runTraffic(createLightTraffic(0.5), PHASE_DURATION);
+    workers.runClients(search, /* clientCount= */ 200, PHASE_DURATION);
+    assertThat(workers.countRefusals(List.of(search))).isPositive();
+    workers.runClients(search, clientCount, Duration.ofSeconds(11));
+    workers.clearResults();
+
+    workers.runClients(search, clientCount, PHASE_DURATION);
+
+    assertThat(workers.countRefusals(List.of(search))).isZero();
+    assertThat(workers.countCompletions(List.of(search))).isPositive();
   }
 
   @ParameterizedTest(name = "{0} ms")

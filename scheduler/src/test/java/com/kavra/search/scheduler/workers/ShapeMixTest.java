@@ -184,7 +184,7 @@ final class ShapeMixTest {
 
     try (SimulatedWorkers workers = new SimulatedWorkers(2, new SplittableRandom(1))) {
       workers.runTraffic(List.of(light), PHASE_DURATION);
-      workers.runTraffic(List.of(light, costly), Duration.ofSeconds(3));
+      workers.runTraffic(List.of(light, costly), Duration.ofMillis(500));
 
       assertThat(workers.getMaxQueuedCount()).isBetween(500, 1000);
       assertThat(workers.getQueuedCount()).isLessThan(100);

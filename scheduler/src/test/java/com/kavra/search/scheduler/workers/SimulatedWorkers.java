@@ -105,6 +105,16 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     }
   }
 
+  /** Runs clients that each wait for their search, and send the next one within a millisecond. */
+  void runClients(Traffic traffic, int clientCount, Duration duration) {
+    for (long millis = 0; millis < duration.toMillis(); millis++) {
+      for (int idleCount = clientCount - getQueuedCount(); idleCount > 0; idleCount--) {
+        submitSearch(traffic);
+      }
+      runFor(Duration.ofMillis(1));
+    }
+  }
+
   /** Runs the workers without arrivals. */
   void runFor(Duration duration) {
     arrivalNanos += duration.toNanos();
