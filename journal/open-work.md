@@ -14,8 +14,8 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - `RequestLimitsIT` and `RetainedHeapIT` have one node, so they miss the replies of other nodes. `AllAccountsIT` needs five runs.
 - Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
 - A target keeps every download of a move until that ends, so each change of the source's leader takes more of its disk and heap. The copy of a checkpoint ignores running merges.
-- Growth from 6 to 12 nodes at 70% of the column limit has not run on processes.
-- Histories that missed the two minutes of progress were not rerun on idle cores, with a timer that starts when the faults end.
+- `FullClusterGrowthIT` has passed once. Its estimate of twice the size for an imported partition is not measured.
+- Of the histories that missed the two minutes of progress, none was [repeated](growth-at-the-column-limit.md#time-to-settle) with its own seed and options.
 
 ## Before the release
 

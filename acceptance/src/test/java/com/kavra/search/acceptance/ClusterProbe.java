@@ -13,9 +13,13 @@ import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /** Checks progress: once faults stop, the cluster must recover with no operator step. */
-public record ClusterProbe(List<RestClient> clients) {
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+public record ClusterProbe(List<RestClient> clients, Duration timeout) {
+  public static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  public ClusterProbe(List<RestClient> clients) {
+    this(clients, RECOVERY_TIMEOUT);
+  }
 
   /** Waits until every node has joined and every shard has a leader. Returns each node's answer. */
   public List<JsonNode> waitUntilAvailable() {
@@ -60,7 +64,7 @@ public record ClusterProbe(List<RestClient> clients) {
     await()
         .pollInSameThread()
         .pollInterval(Duration.ofMillis(200))
-        .atMost(RECOVERY_TIMEOUT)
+        .atMost(timeout)
         .untilAsserted(
             () -> {
               statuses.clear();

@@ -3,7 +3,9 @@ package com.kavra.search.acceptance.faults;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.faults.check.Checkers;
 import com.kavra.search.acceptance.faults.check.Violation;
@@ -14,6 +16,7 @@ import com.kavra.search.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
@@ -43,15 +46,19 @@ public final class CheckedRound {
       FaultPhase faultPhase)
       throws IOException {
     String indexName = "faults-" + seed;
-    var probe = new ClusterProbe(clients);
     var workload = new RecordedWorkload(clients, indexName, seed, voterLimit);
     logEvent("time 0 of the history of " + indexName);
     try {
       workload.start();
       faultPhase.run();
-      probe.waitUntilRecovered();
+      // One limit covers the recovery and the moves, from the end of the faults.
+      Stopwatch progressTime = Stopwatch.createStarted();
+      new ClusterProbe(clients).waitUntilRecovered();
       workload.stop();
-      probe.waitUntilMovesEnd();
+      Duration remainingTime = ClusterProbe.RECOVERY_TIMEOUT.minus(progressTime.elapsed());
+      assertThat(remainingTime).as("time left for the moves").isGreaterThan(Duration.ofSeconds(1));
+      new ClusterProbe(clients, remainingTime).waitUntilMovesEnd();
+      logEvent("settled after " + progressTime);
       workload.recordFinalState();
     } catch (RuntimeException | AssertionError e) {
       logEvent("no progress: " + e.getMessage());
@@ -70,7 +77,7 @@ public final class CheckedRound {
     System.out.println(Instant.now() + " " + event);
   }
 
-  private static void assertNoViolation(History history, Path outputDirectory) throws IOException {
+  static void assertNoViolation(History history, Path outputDirectory) throws IOException {
     List<Violation> violations = Checkers.findViolations(history);
     if (violations.isEmpty()) {
       return;

@@ -19,6 +19,12 @@ final class MoveMemory {
   /** Above the share at which nodes merge away the columns of partitions that have left. */
   private static final double MAX_SHARE_AFTER_MOVE = 0.95;
 
+  /**
+   * Until its merge, an imported partition is a segment of its own, with more heap than its share
+   * of the source. The reports show the real size only after the move.
+   */
+  private static final int IMPORT_OVERHEAD_FACTOR = 2;
+
   private final ClusterMap map;
   private final ColumnUsage usage;
   private final GenerationSizes sizes;
@@ -61,7 +67,9 @@ final class MoveMemory {
             voter ->
                 byteCount > 0
                     && usage.computeShare(
-                            voter, incomingBytesByNode.getOrDefault(voter, 0L) + byteCount)
+                            voter,
+                            IMPORT_OVERHEAD_FACTOR
+                                * (incomingBytesByNode.getOrDefault(voter, 0L) + byteCount))
                         > MAX_SHARE_AFTER_MOVE)
         .toList();
   }

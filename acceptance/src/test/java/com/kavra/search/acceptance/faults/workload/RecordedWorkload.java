@@ -82,11 +82,27 @@ public final class RecordedWorkload {
 
   /** Creates and fills the index, and starts the clients. */
   public void start() {
+    createIndex(
+        "{\"number_of_shards\":3,\"partitions_per_generation\":%d}"
+            .formatted(RandomOperator.SLOT_COUNT));
+    startClients();
+    RandomGenerator bulkRandom = seedRandom.split();
+    loops.startLoop(LARGE_BULK_INTERVAL, () -> sendLargeBulk(bulkRandom));
+    loops.startLoop(OPERATOR_INTERVAL, operator::runStep);
+    loops.startLoop(FILLER_INTERVAL, fillerLoader::sendBulk);
+    nameWorkloads.forEach(this::startNameWorkload);
+  }
+
+  /** Creates the index with the JSON object {@code settings}, and writes every key. */
+  public void createIndex(String settings) {
     String definition =
-        "{\"settings\":{\"number_of_shards\":3,\"partitions_per_generation\":%d},\"mappings\":%s}"
-            .formatted(RandomOperator.SLOT_COUNT, ListingJson.MAPPINGS);
+        "{\"settings\":%s,\"mappings\":%s}".formatted(settings, ListingJson.MAPPINGS);
     getAdminClient().put("/" + indexName, definition).requireSuccess();
     writeAllKeys();
+  }
+
+  /** Starts only the writers and readers of the keys, which leaves placement to the cluster. */
+  public void startClients() {
     for (int i = 0; i < CLIENT_PAIRS_PER_NODE * writeClients.size(); i++) {
       int nodeIndex = i % writeClients.size();
       RandomGenerator writeRandom = seedRandom.split();
@@ -98,11 +114,6 @@ public final class RecordedWorkload {
       RandomGenerator random = seedRandom.split();
       loops.startLoop(CLIENT_INTERVAL, () -> sendWriteThenRead(client, random));
     }
-    RandomGenerator bulkRandom = seedRandom.split();
-    loops.startLoop(LARGE_BULK_INTERVAL, () -> sendLargeBulk(bulkRandom));
-    loops.startLoop(OPERATOR_INTERVAL, operator::runStep);
-    loops.startLoop(FILLER_INTERVAL, fillerLoader::sendBulk);
-    nameWorkloads.forEach(this::startNameWorkload);
   }
 
   /** Stops the clients, and waits for their last requests. */

@@ -1,0 +1,27 @@
+# Growth at the column limit
+
+`FullClusterGrowthIT` loads six nodes in three zones, with heaps of 256 MB, to at least 70% of their column limit. It adds six, kills one and drains the other five.
+Clients update, search and add documents meanwhile, and their history is checked. All twelve nodes and the clients shared three cores.
+
+| Load, in percent of half the heap less 72 MB | Grew in | Repaired in | Shrank in | Refused new documents | Violations |
+|---|---|---|---|---|---|
+| 87 | 47 s | 29 s | **Failed:** the last move ended after 200 s, but a slow node kept health yellow | 0 of 17,280 | 0 |
+| 77 to 79 | 43 s | 29 s | 100 s | **15** of 7,140, for the column limit | 0 |
+| 64 to 78, with the fix below | 39 s | 29 s | 125 s | 0 of 8,060 | 0 |
+
+## A batch of moves passed the limit
+
+Found by a model, in the second run. Ten partitions arrived within four seconds, and three nodes were at their limit for a second.
+The planner gives a partition its share of the source's columns. The likely cause is that an import is a segment of its own, which takes more until it is merged; that was not measured.
+`MoveMemory` now counts running moves twice when it adds to a batch. A single move is judged as before, so nothing waits that could move before.
+The cost is smaller batches near the limit. Only this long test shows it, and not in every run.
+
+## Time to settle
+
+`CheckedRound` allowed two minutes for green health, and two more for the moves. One limit of two minutes now covers both, from the end of the faults.
+
+One history of 90 s with all kinds of fault, on seven nodes and three otherwise idle cores, settled 58 s after its faults had ended. Two things delay settling without any work being stuck:
+
+- `rebalancing` stays true while an emptied shard is kept, which is 30 s after its last move. Health was green from the second second on.
+- A coordinator that shares overloaded cores counts as slow, and health stays yellow for as long as its clients send. In the first run above, that lasted until they stopped, 160 s after the last move.
+  It may be the 124 s of yellow in [growth.md](growth.md), whose logs are gone.
