@@ -17,7 +17,7 @@ Exports reserved nothing and could take three quarters of the free space. A down
 
 - An engine measures after loading each import, and at each periodic check while it has several segments.
 - Merges, exports and downloads each add their reservation, then read the others', and then measure the disk. A merge does that on its own thread before it writes, and is planned again if its space is gone.
-- A merge leaves 16 MiB above the write reserve for the logs, a rewrite 2 MiB, and an export 32 MiB, as a download does.
+- A merge leaves 16 MiB above the write reserve for the logs, a rewrite 2 MiB, and an export 32 MiB, as a download does. An export of up to 8 MiB may take half of the space above the reserve instead.
 - An export takes the reserve only if the disk lacks it already, or after 16 failures while no other export of the shard is on disk. A nearly full shard can so still move.
 - `ScarceDisks`: a node that lacks the space for all that it is to receive gives up partitions first.
 
@@ -34,6 +34,8 @@ Each row is one or two runs of the reproduction, which observes 140 s.
 | They wait for every outgoing move that can progress | 0 | 63 MiB | green after 66 s in one run. In the other, failed exports passed the leadership around, and the targets kept a download for each leader. |
 
 So the leadership now stays while an earlier export is on disk.
+
+Without the exception for small exports, an independent tester (a model) measured 158 s for a growth from 3 to 6 nodes with 85 MiB free, against 39 s before: each export waited for 16 failures and their changes of leader. Larger partitions still do.
 
 ## Cost
 

@@ -154,7 +154,7 @@ final class ScarceDiskMergeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1024, true", "96, false", "63, true"})
+  @CsvSource({"1024, true", "85, true", "65, false", "63, true"})
   void exportTakesTheWriteReserveOnlyFromADiskThatLacksIt(
       long freeMebibytes, boolean isExported, @TempDir Path directory) throws IOException {
     try (EngineHarness harness = openWithTenPartitions(directory)) {

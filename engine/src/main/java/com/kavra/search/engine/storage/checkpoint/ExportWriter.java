@@ -50,7 +50,10 @@ public final class ExportWriter implements SnapshotWriter {
   /** Several partitions can be exported again in smaller passes. */
   private static final double MAX_BATCH_FREE_SPACE_SHARE = 0.5;
 
-  /** What an export leaves above the write reserve, as a download does, for logs and rewrites. */
+  /**
+   * What an export leaves above the write reserve, as a download does, for logs and rewrites. A
+   * small export may take a quarter of it, so that a nearly full node gives up partitions at once.
+   */
   private static final long MOVE_MARGIN_BYTES = 32 << 20;
 
   private final EngineContext context;
@@ -197,7 +200,11 @@ public final class ExportWriter implements SnapshotWriter {
     long spareBytes = FreeDisk.of(measuredBytes, context.memory().getUnflushedBytes()).spareBytes();
     // A node that already refuses writes must be able to drain.
     if (keepsWriteReserve && spareBytes >= 0) {
-      availableBytes = Math.clamp(spareBytes - otherBytes - MOVE_MARGIN_BYTES, 0, availableBytes);
+      long unreservedBytes = spareBytes - otherBytes;
+      long smallExportBytes = Math.min(unreservedBytes / 2, MOVE_MARGIN_BYTES / 4);
+      availableBytes =
+          Math.clamp(
+              Math.max(unreservedBytes - MOVE_MARGIN_BYTES, smallExportBytes), 0, availableBytes);
     }
     if (estimatedBytes > availableBytes) {
       budget.requestDiskSpace();
