@@ -16,7 +16,9 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexRouting;
+import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
+import com.kavra.search.model.job.JobLimits;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -92,7 +94,7 @@ public final class CombinedRun {
       int operation = random.nextInt(13);
       LOGGER.info("Step {} is operation {}", step, operation);
       switch (operation) {
-        case 0, 1 -> startLiveReindex();
+        case 0, 1 -> startLiveReindex(/* expectedStatus= */ 200);
         case 2 -> startSnapshot();
         case 3 -> restoreSnapshot();
         case 4 -> addField();
@@ -111,10 +113,12 @@ public final class CombinedRun {
     restoreSnapshot();
   }
 
-  private void startLiveReindex() {
-    if (shop.cluster.getNewestMap().getJobs().stream()
-        .noneMatch(
-            job -> job.isActive() && job.plan().request().action() instanceof JobAction.Replace)) {
+  private void startLiveReindex(int expectedStatus) {
+    List<Job> activeJobs =
+        shop.cluster.getNewestMap().getJobs().stream().filter(Job::isActive).toList();
+    if (activeJobs.size() < JobLimits.ADMISSION.maxActiveCount()
+        && activeJobs.stream()
+            .noneMatch(job -> job.plan().request().action() instanceof JobAction.Replace)) {
       String destination = "index-" + nextNumber++;
       shop.createIndex(
           destination, /* shardCount= */ 2, /* replicaCount= */ random.nextBoolean() ? 2 : 4);
@@ -124,7 +128,7 @@ public final class CombinedRun {
       assertThat(
               shop.client.awaitStatus(
                   shop.startLiveReindex(destination, random.nextBoolean(), requestsPerSecond)))
-          .isIn(200, 409, 429);
+          .isEqualTo(expectedStatus);
     }
   }
 
@@ -206,7 +210,7 @@ public final class CombinedRun {
             .isPresent();
     IndexId aliasIndexId = shop.client.getIndex(ALIAS).id();
     startSnapshot();
-    startLiveReindex();
+    startLiveReindex(isDisputed && aliasIndexId.equals(index.id()) ? 409 : 200);
     history.writeDocuments(Duration.ofSeconds(5));
     if (isDisputed) {
       assertThat(shop.client.getIndex(ALIAS).id()).as("the disputed index").isEqualTo(aliasIndexId);
