@@ -34,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Stalls each kind of change of an index at each of its steps, while clients run (I1). */
@@ -211,6 +212,34 @@ final class SchemaStallScenarioTest {
     stall.release();
     simulator.waitUntil(() -> cluster.getNewestMap().getSchemaChanges().isEmpty());
     assertThat(client.executeBulk(script)).containsExactly(400);
+  }
+
+  /** Searches use the published mapping, and would miss the field. */
+  @Test
+  void scriptStoresNoValueThatOnlyThePendingMappingCanSearch() {
+    client.executeBulk(createIndexRequest(INDEX, "a", "{'color':null,'value':1001}"));
+    Hold stall = stallChange(() -> startChange(Kind.MAPPING), Step.PUBLICATION);
+    simulator.runFor(Duration.ofMillis(200));
+    WriteRequest script = createScriptRequest(INDEX, "a", "ctx._source.color = 'red'");
+
+    assertThat(client.executeBulk(script)).containsExactly(503);
+
+    stall.release();
+    simulator.waitUntil(() -> cluster.getNewestMap().getSchemaChanges().isEmpty());
+    assertThat(client.executeBulk(script)).containsExactly(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the coordinator cannot tell which values a script stores",
+      withExceptions = AssertionError.class)
+  void scriptOfOtherFieldsSucceedsWhileAnExplicitMappingIsStalled() {
+    client.executeBulk(createIndexRequest(INDEX, "a", "{'value':1001}"));
+    var _ = stallChange(() -> startChange(Kind.MAPPING), Step.PUBLICATION);
+    simulator.runFor(Duration.ofMillis(200));
+
+    assertThat(client.executeBulk(createScriptRequest(INDEX, "a", "ctx._source.value = 1003")))
+        .containsExactly(200);
   }
 
   @Test
