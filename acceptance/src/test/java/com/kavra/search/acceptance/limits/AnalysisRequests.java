@@ -18,7 +18,7 @@ final class AnalysisRequests {
 
   private static final String GRAMS = "'min_gram': 1, 'max_gram': 32766";
   private static final String COPIES =
-      "'pattern': '(.+)', 'replacement': '" + "$1".repeat(32) + "'";
+      "'pattern': '(w.+)', 'replacement': '" + "$1".repeat(32) + "'";
   private static final String PARTS =
       "'catenate_all': true, 'catenate_words': true, 'preserve_original': true, ";
 
@@ -67,6 +67,17 @@ final class AnalysisRequests {
     String type = subject.split(" ", 2)[1];
     boolean hasList = PARAMETERS.getOrDefault(subject, "").contains("#");
     List<LimitRequest> requests = new ArrayList<>();
+    String component =
+        kind.equals("analyzer")
+            ? "'" + type + "'"
+            : formatDefinition(subject, type, /* listLength= */ 1);
+    requests.add(
+        createAnalysis(
+            subject,
+            LimitRequest.PLAIN_CONTEXT,
+            "/_analyze",
+            "'" + kind + "': " + component,
+            "w0"));
     if (!isLongRun && !PARAMETERS.containsKey(subject)) {
       requests.add(
           createAnalysis(
@@ -77,7 +88,7 @@ final class AnalysisRequests {
               generateText(40_000)));
       return requests;
     }
-    String definition = formatDefinition(subject, type);
+    String definition = formatDefinition(subject, type, LIST_LENGTH);
     String analysis = "'" + kind + "': {'c': " + definition + "}";
     String analyzer =
         kind.equals("analyzer")
@@ -129,7 +140,7 @@ final class AnalysisRequests {
         : "'%s': '%s'".formatted(kind, name);
   }
 
-  private static String formatDefinition(String subject, String type) {
+  private static String formatDefinition(String subject, String type, int listLength) {
     String parameters = PARAMETERS.get(subject);
     if (parameters == null) {
       return "{'type': '" + type + "'}";
@@ -137,8 +148,7 @@ final class AnalysisRequests {
     int listOffset = parameters.lastIndexOf('[') + 1;
     if (parameters.contains("#")) {
       String element = parameters.substring(listOffset, parameters.length() - 1);
-      parameters =
-          parameters.substring(0, listOffset) + joinCopies(LIST_LENGTH, ",", element) + "]";
+      parameters = parameters.substring(0, listOffset) + joinCopies(listLength, ",", element) + "]";
     }
     return "{'type': '" + type + "', " + parameters + "}";
   }

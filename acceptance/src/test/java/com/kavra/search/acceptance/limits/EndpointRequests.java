@@ -44,6 +44,14 @@ final class EndpointRequests {
           "task_id",
           "$task");
 
+  /** They get their requests, which a single node must refuse. */
+  private static final Set<String> MULTI_NODE_SUBJECTS =
+      Set.of(
+          "endpoint POST /_kavra/{index}/move",
+          "endpoint DELETE /_kavra/moves/{id}",
+          "endpoint POST /_kavra/nodes/{names}/drain",
+          "endpoint POST /_kavra/recovery");
+
   private static final String FIELDS =
       "'properties': {"
           + joinCopies(900, ",", "'" + "f".repeat(100) + "#': {'type': 'keyword'}")
@@ -81,6 +89,7 @@ final class EndpointRequests {
     Set<String> subjects = new TreeSet<>();
     endpoints.forEach(
         endpoint -> subjects.add(formatSubject(endpoint.methods(), endpoint.paths())));
+    subjects.removeAll(MULTI_NODE_SUBJECTS);
     return subjects;
   }
 
@@ -95,6 +104,7 @@ final class EndpointRequests {
       }
     }
     addReads();
+    addPlainRequests();
     addWrites();
     addAdministration();
     return requests;
@@ -169,6 +179,24 @@ final class EndpointRequests {
         .forEach(request -> addRequest(request, /* isRepeatable= */ true));
   }
 
+  /** For the routes whose other requests are refused or disconnected. */
+  private void addPlainRequests() {
+    Stream.of(
+            "POST /data/_search {}",
+            "POST /data/_msearch {}\n{}\n",
+            "POST /data/_count {}",
+            "POST /data/_mget {'ids': ['1']}",
+            "POST /data/_explain/1 {'query': {'match_all': {}}}",
+            "POST /data/_search/point_in_time?keep_alive=1s",
+            "PUT /data/_doc/plain {}",
+            "POST /data/_doc {}",
+            "POST /data/_update/plain {'doc': {}}",
+            "DELETE /data/_doc/plain",
+            "PUT /data/_create/plain {}",
+            "POST /data/_bulk {'delete': {'_id': 'plain'}}\n")
+        .forEach(text -> addRequest(text, LimitRequest.PLAIN_CONTEXT, /* isRepeatable= */ false));
+  }
+
   private void addWrites() {
     String numbers = "{'number': [" + joinCopies(290_000, ",", "#") + "]}";
     String job = "conflicts=proceed&scroll_size=10000&max_docs=";
@@ -232,12 +260,18 @@ final class EndpointRequests {
   }
 
   private void addRequest(String text, boolean isRepeatable) {
+    String path = text.split(" ", 3)[1];
+    addRequest(
+        text, path.replace(PATTERNS, "PATTERNS").replaceAll("(?<=.{60}).+", "..."), isRepeatable);
+  }
+
+  private void addRequest(String text, String context, boolean isRepeatable) {
     LimitRequest parsed = LimitRequest.parseChange("", "", text);
     Route route = router.resolve(parsed.method(), RequestTarget.parse(parsed.path())).route();
     requests.add(
         new LimitRequest(
             formatSubject(route.methods(), route.paths()),
-            parsed.path().replace(PATTERNS, "PATTERNS").replaceAll("(?<=.{60}).+", "..."),
+            context,
             parsed.method(),
             parsed.path(),
             parsed.body(),

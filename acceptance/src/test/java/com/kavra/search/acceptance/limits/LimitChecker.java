@@ -3,7 +3,9 @@ package com.kavra.search.acceptance.limits;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import com.kavra.search.acceptance.limits.NodeMeter.Reading;
+import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -24,13 +26,9 @@ import java.util.stream.Stream;
 /** Sends {@link LimitRequest}s to a {@link MeteredNode}, and collects what they violate. */
 final class LimitChecker {
 
-  /** A step ends only once the overrun monitor has run, which a busy machine can delay. */
-  private static final long MAX_LATE_UNITS = 300_000_000;
-
   /** A 400 that shows that the request was understood. */
   private static final Pattern EXCEEDED_LIMIT =
-      Pattern.compile(
-          "too many|more than \\d+ characters\"|fewer than \\d+ tokens|not an active shard|confirmation_code");
+      Pattern.compile("too many|more than \\d+ characters\"|fewer than \\d+ tokens");
 
   private static final long MIN_CONCURRENT_BYTES = 4 << 20;
   private static final int CONCURRENT_COPY_COUNT = 6;
@@ -42,7 +40,8 @@ final class LimitChecker {
 
   private final MeteredNode node;
   private final List<String> violations = new ArrayList<>();
-  private final Set<String> coveredSubjects = new TreeSet<>();
+  private final Set<String> strainedSubjects = new TreeSet<>();
+  private final Set<String> answeredSubjects = new TreeSet<>();
 
   private final boolean isLongRun;
   private final int concurrencyPeriod;
@@ -58,9 +57,9 @@ final class LimitChecker {
     return violations;
   }
 
-  /** Returns the subjects with a request that was not refused as invalid. */
+  /** Returns the subjects with a successful request, and with a valid one at the limits. */
   Set<String> getCoveredSubjects() {
-    return coveredSubjects;
+    return Sets.intersection(answeredSubjects, strainedSubjects);
   }
 
   /**
@@ -69,6 +68,10 @@ final class LimitChecker {
    */
   void checkRequest(LimitRequest request) throws IOException {
     try {
+      if (request.context().equals(LimitRequest.PLAIN_CONTEXT)) {
+        checkPlainRequest(request);
+        return;
+      }
       Reading reading = sendCopies(request, request.path(), 1);
       if (request.isRepeatable()
           && reading.reservedBytes() >= MIN_CONCURRENT_BYTES
@@ -89,6 +92,23 @@ final class LimitChecker {
   /** Returns the work after which a read loses its client. Analyzers take long to grow. */
   private long getDisconnectUnits(LimitRequest request) {
     return isLongRun || request.path().equals("/words/_analyze") ? 60_000_000 : 6_000_000;
+  }
+
+  /** Repeats {@code request} while the node is busy. */
+  private void checkPlainRequest(LimitRequest request) {
+    HttpResponse<String> response =
+        await()
+            .pollInSameThread()
+            .pollDelay(Duration.ZERO)
+            .atMost(TIMEOUT)
+            .until(
+                () -> sendRequest(request, request.path()).join(),
+                last -> !RestResponse.isRetryable(last.statusCode()));
+    if (response.statusCode() < 300) {
+      answeredSubjects.add(request.subject());
+    } else {
+      addViolation(request, response.body());
+    }
   }
 
   private Reading sendCopies(LimitRequest request, String path, int copyCount) {
@@ -119,7 +139,7 @@ final class LimitChecker {
             .until(
                 node::readMeasurement, last -> last.areWorkersIdle() && last.requestBytes() == 0);
     reading.violations().forEach(violation -> addViolation(request, violation));
-    if (reading.lateUnits() > MAX_LATE_UNITS) {
+    if (reading.lateUnits() > NodeMeter.MAX_LATE_UNITS) {
       addViolation(request, reading.lateUnits() + " units after a timeout or disconnect");
     }
     System.out.printf(
@@ -140,7 +160,7 @@ final class LimitChecker {
       LimitRequest request, CompletableFuture<HttpResponse<String>> future) {
     if (!future.isDone()) {
       future.cancel(/* mayInterruptIfRunning= */ true);
-      coveredSubjects.add(request.subject());
+      strainedSubjects.add(request.subject());
       return "disconnected";
     }
     if (future.isCompletedExceptionally()) {
@@ -153,8 +173,12 @@ final class LimitChecker {
     // Another 5xx is a timeout, which a busy machine can cause.
     if (response.body().contains("internal_server_error")) {
       addViolation(request, outcome);
-    } else if (response.statusCode() != 400 || EXCEEDED_LIMIT.matcher(response.body()).find()) {
-      coveredSubjects.add(request.subject());
+    } else if ((response.statusCode() != 400 && response.statusCode() != 404)
+        || EXCEEDED_LIMIT.matcher(response.body()).find()) {
+      strainedSubjects.add(request.subject());
+    }
+    if (response.statusCode() < 300) {
+      answeredSubjects.add(request.subject());
     }
     return outcome;
   }

@@ -9,6 +9,9 @@ package com.kavra.search.acceptance.limits;
  */
 record LimitRequest(
     String subject, String context, String method, String path, String body, boolean isRepeatable) {
+  /** That of a small request, which must succeed. */
+  static final String PLAIN_CONTEXT = "plain";
+
   LimitRequest {
     body = body.replace('\'', '"');
   }

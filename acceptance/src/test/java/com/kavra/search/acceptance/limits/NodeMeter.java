@@ -28,6 +28,17 @@ public final class NodeMeter {
   /** A few passes over a body of 4 MB. */
   private static final long MAX_STEP_UNITS = 30_000_000;
 
+  /** The work of the search workers after a timeout or disconnect. */
+  static final long MAX_LATE_UNITS = 300_000_000;
+
+  /**
+   * From here on the workers sleep, for about 40 s in all. So the threads that deliver the
+   * cancellation run before the limit, however busy the machine is.
+   */
+  private static final long MAX_PROMPT_LATE_UNITS = 50_000_000;
+
+  private static final long LATE_SLEEP_NANOS = 10_000_000;
+
   /** The live heap may grow by this multiple of the growth of the accounts. */
   private static final int MAX_RETENTION_FACTOR = 3;
 
@@ -230,7 +241,13 @@ public final class NodeMeter {
   private static void checkStep(int offset) {
     Thread thread = Thread.currentThread();
     if (thread instanceof WorkerThread worker && worker.findSearchKey() != null) {
-      SEARCH_UNITS.addAndGet(UNITS_PER_CHECK);
+      long cancellationUnits = UNITS_AT_CANCELLATION.get();
+      long lateUnits = SEARCH_UNITS.addAndGet(UNITS_PER_CHECK) - cancellationUnits;
+      if (cancellationUnits >= 0
+          && lateUnits > MAX_PROMPT_LATE_UNITS
+          && lateUnits <= MAX_LATE_UNITS) {
+        LockSupport.parkNanos(LATE_SLEEP_NANOS);
+      }
     } else if (thread instanceof WorkerThread
         || !SHARED_THREAD.matcher(thread.getName()).matches()) {
       return;

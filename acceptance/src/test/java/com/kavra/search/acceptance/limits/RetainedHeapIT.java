@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What a node keeps between requests is in an account, or is freed with its index. */
 final class RetainedHeapIT {
@@ -44,6 +47,7 @@ final class RetainedHeapIT {
   }
 
   @Test
+  @Tag("long")
   void heapReturnsAfterIndicesSynonymsPointsInTimeAndTasks() {
     checkLifecycles(/* warmUpCount= */ 12, /* count= */ 20, /* ruleCount= */ 5000);
   }
@@ -118,18 +122,14 @@ final class RetainedHeapIT {
             joinLinePairs(20, "{'index': {}}", "{'text': 'lamp w#', 'tag': 't#', 'n': #}"))
         .requireSuccess();
     String pointInTimeId =
-        client
-            .post(path + "/_search/point_in_time?keep_alive=1h", "")
-            .requireSuccess()
+        postUntilAdmitted(path + "/_search/point_in_time?keep_alive=1h", "")
             .required("pit_id")
             .asString();
     client.put(path + "/_settings", formatAnalysis(name + "b", ruleCount)).requireSuccess();
     String search =
         "'query': {'match': {'text': {'query': 'lamps w1', 'fuzziness': 1}}}, 'aggs': {'t': {'terms': {'field': 'tag'}}}";
-    client.post(path + "/_search", formatJson("{%s}", search)).requireSuccess();
-    client
-        .post("/_search", formatJson("{%s, 'pit': {'id': '%s'}}", search, pointInTimeId))
-        .requireSuccess();
+    postUntilAdmitted(path + "/_search", formatJson("{%s}", search));
+    postUntilAdmitted("/_search", formatJson("{%s, 'pit': {'id': '%s'}}", search, pointInTimeId));
     String taskId =
         client
             .post(
@@ -140,6 +140,17 @@ final class RetainedHeapIT {
             .asString();
     client.get("/_tasks/" + taskId + "?wait_for_completion=true&timeout=100s").requireSuccess();
     client.delete(path).requireSuccess();
+  }
+
+  @CanIgnoreReturnValue
+  private JsonNode postUntilAdmitted(String path, String body) {
+    return await()
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () -> client.post(path, body), response -> !RestResponse.isRetryable(response.status()))
+        .requireSuccess();
   }
 
   private static String formatAnalysis(String prefix, int ruleCount) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Puts each type of query, aggregation, sort and suggester, with its own limits at their maximum,
@@ -91,6 +92,14 @@ final class SearchRequests {
                         "'suggest': {"
                             + joinCopies(16, ",", "'s#': {" + text + suggester + "}")
                             + "}")));
+    Stream.of("term", "phrase")
+        .forEach(
+            type ->
+                requests.add(
+                    createSearch(
+                        "suggester " + type,
+                        LimitRequest.PLAIN_CONTEXT,
+                        "'suggest': {'s': {'text': 'lamp', '" + type + "': {'field': 'text'}}}")));
     return requests;
   }
 
@@ -209,6 +218,9 @@ final class SearchRequests {
     String union = "{'bool': {'should': [" + copies + "]}}";
     requests.add(
         createSearch(
+            subject, LimitRequest.PLAIN_CONTEXT, "'query': " + query.apply(1).replace("#", "1")));
+    requests.add(
+        createSearch(
             subject, "most clauses", "'size': 250000, '_source': false, 'query': " + union));
     requests.add(
         createSearch(
@@ -274,6 +286,9 @@ final class SearchRequests {
     String type = name.split(" ", 2)[0];
     String subject = "query " + type;
     String template = "{'" + type + "': " + sample.replace("#", "1") + "}";
+    requests.add(
+        createSearch(
+            subject, LimitRequest.PLAIN_CONTEXT, "'query': " + template.replace("%s", MATCH)));
     String nested = MATCH;
     String named = "{'terms': {'tag': [" + joinCopies(65_000, ",", "'t#'") + "]}}";
     for (int level = 0; level < QUERY_DEPTH; level++) {
@@ -385,6 +400,7 @@ final class SearchRequests {
       }
       contexts.put("7 levels", nested);
     }
+    contexts.put(LimitRequest.PLAIN_CONTEXT, single);
     contexts.forEach(
         (context, aggregations) ->
             requests.add(
@@ -392,11 +408,18 @@ final class SearchRequests {
                     "aggregation " + type,
                     context,
                     "'size': 0, 'query': "
-                        + (type.equals("top_hits") ? MATCH : "{'match_all': {}}")
+                        + selectQuery(type, context)
                         + ", 'aggs': "
                         + (type.equals("reverse_nested")
                             ? nestAggregations("'nested': {'path': 'parts'}", aggregations)
                             : aggregations))));
+  }
+
+  private static String selectQuery(String aggregationType, String context) {
+    if (context.equals(LimitRequest.PLAIN_CONTEXT)) {
+      return "{'ids': {'values': ['1']}}";
+    }
+    return aggregationType.equals("top_hits") ? MATCH : "{'match_all': {}}";
   }
 
   /** By the name of the class of their {@code SortKey}. */
@@ -433,6 +456,12 @@ final class SearchRequests {
       requests.add(
           createRead(
               subject,
+              LimitRequest.PLAIN_CONTEXT,
+              "/_search",
+              "{'pit': {'id': '$pit'}, " + sort + "}"));
+      requests.add(
+          createRead(
+              subject,
               "largest page",
               "/_search",
               "{'size': 250000, 'pit': {'id': '$pit'}, " + sort + "}"));
@@ -441,6 +470,11 @@ final class SearchRequests {
     requests.add(
         createSearch(
             subject, name + " in the largest page", "'size': 250000, '_source': false, " + sort));
+    requests.add(
+        createSearch(
+            subject, name + " in 10,000 hits", "'size': 10000, '_source': false, " + sort));
+    requests.add(
+        createSearch(subject, LimitRequest.PLAIN_CONTEXT, "'sort': " + key.replace("#", "1")));
     if (isLongRun) {
       String hits = "'size': 100, '_source': false, " + sort;
       requests.add(
