@@ -220,7 +220,8 @@ final class SchemaStallScenarioTest {
     client.executeBulk(createIndexRequest(INDEX, "a", "{'color':null,'value':1001}"));
     Hold stall = stallChange(() -> startChange(Kind.MAPPING), Step.PUBLICATION);
     simulator.runFor(Duration.ofMillis(200));
-    WriteRequest script = createScriptRequest(INDEX, "a", "ctx._source.color = 'red'");
+    WriteRequest script =
+        createScriptRequest(INDEX, "a", "ctx._source.color = 'red'; ctx._source.value++");
 
     assertThat(client.executeBulk(script)).containsExactly(503);
 
